@@ -35,6 +35,12 @@ final class AbstractValue {
     IDENTITY_HASH,
     /** The result of {@code toString} contains an identity hash. */
     IDENTITY_STRING,
+    /** Not a container, and not known to have {@link #IDENTITY_STRING}. */
+    STABLE_STRING,
+    /** A restored state holds a copy of the value. */
+    COPIED,
+    /** An enum, a {@code Boolean} or another value that {@code ==} may compare. */
+    UNCOPIED,
     /** The iteration order differs between JVM runs. */
     UNORDERED
   }
@@ -66,6 +72,42 @@ final class AbstractValue {
                 value ->
                     containsProperty(value.elements, property, visited)
                         || containsProperty(value.keys, property, visited));
+  }
+
+  /**
+   * Returns whether the text of {@code values} contains an identity hash. The analysis merges all
+   * calls of a generic method, so values that also include one with a stable text do not count.
+   */
+  static boolean printsIdentityString(Set<AbstractValue> values) {
+    return findStringProperties(values, new HashMap<>()).equals(Set.of(Property.IDENTITY_STRING));
+  }
+
+  private static Set<Property> findStringProperties(
+      Set<AbstractValue> values, Map<AbstractValue, Set<Property>> propertiesByValue) {
+    Set<Property> union = EnumSet.noneOf(Property.class);
+    values.forEach(value -> union.addAll(value.findStringProperty(propertiesByValue)));
+    return union;
+  }
+
+  /** Returns an empty set if nothing is known of the text, as for an empty container. */
+  private Set<Property> findStringProperty(Map<AbstractValue, Set<Property>> propertiesByValue) {
+    Set<Property> result = EnumSet.of(Property.IDENTITY_STRING, Property.STABLE_STRING);
+    result.retainAll(properties);
+    Set<Property> knownResult = propertiesByValue.putIfAbsent(this, result);
+    if (knownResult != null) {
+      return knownResult;
+    }
+    if (result.isEmpty()) {
+      Set<Property> ofElements = findStringProperties(elements, propertiesByValue);
+      Set<Property> ofKeys = findStringProperties(keys, propertiesByValue);
+      if (ofElements.equals(Set.of(Property.IDENTITY_STRING))
+          || ofKeys.equals(Set.of(Property.IDENTITY_STRING))) {
+        result.add(Property.IDENTITY_STRING);
+      } else if (!ofElements.isEmpty() || !ofKeys.isEmpty()) {
+        result.add(Property.STABLE_STRING);
+      }
+    }
+    return result;
   }
 
   static Set<AbstractValue> collectValues(

@@ -191,7 +191,10 @@ final class ContainerModel {
       }
       case COLLECTION -> {
         // A collector may keep only a part of each element, such as its name.
-        elements.removeIf(element -> element.properties.contains(Property.IDENTITY_STRING));
+        elements.removeIf(
+            element ->
+                element.properties.contains(Property.IDENTITY_STRING)
+                    || element.properties.contains(Property.COPIED));
         call.getLastArgument().stream()
             .filter(collector -> !collector.properties.contains(Property.HASH_MAP))
             .forEach(collector -> addValues(collector.elements, elements));

@@ -37,16 +37,13 @@ final class DataClassCheck {
           "createInitialState|applyEvent|applyRowChange|completeImport|createView|mergeRows");
 
   private final ClassHierarchy hierarchy;
-  private final ValueFlow valueFlow;
   private final Map<String, ClassNode> dataClasses = new TreeMap<>();
 
   DataClassCheck(
       ClassHierarchy hierarchy,
-      ValueFlow valueFlow,
       List<Class<?>> roots,
       Map<ClassHierarchy.MethodBody, MethodFlow> flows) {
     this.hierarchy = hierarchy;
-    this.valueFlow = valueFlow;
     roots.stream()
         .filter(
             root ->
@@ -57,7 +54,8 @@ final class DataClassCheck {
   }
 
   /** Returns whether {@code instruction} stores a collection whose order the engine replaces. */
-  boolean discardsOrder(ClassHierarchy.MethodBody method, AbstractInsnNode instruction) {
+  boolean discardsOrder(
+      ValueFlow valueFlow, ClassHierarchy.MethodBody method, AbstractInsnNode instruction) {
     String signature;
     if (instruction instanceof FieldInsnNode access
         && access.getOpcode() == Opcodes.PUTFIELD

@@ -3,9 +3,7 @@ package io.pinlog.engine.check;
 import static java.util.Objects.requireNonNull;
 
 import io.pinlog.engine.check.ClassHierarchy.MethodBody;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.HashSet;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -74,8 +72,8 @@ final class DeterminismScan {
             .toList();
     paths.forEach(path -> flows.computeIfAbsent(path.method(), MethodFlow::new));
     identityHashes = new IdentityHashes(hierarchy, reachability);
-    valueFlow = new ValueFlow(hierarchy, reachability, identityHashes, flows);
-    dataClasses = new DataClassCheck(hierarchy, valueFlow, roots, flows);
+    dataClasses = new DataClassCheck(hierarchy, roots, flows);
+    valueFlow = new ValueFlow(hierarchy, reachability, identityHashes, dataClasses, flows);
     referenceComparisons = new ReferenceComparisons(hierarchy, dataClasses, valueFlow, flows);
     staticMutation = new StaticMutationAnalysis(hierarchy, flows);
   }
@@ -117,7 +115,7 @@ final class DeterminismScan {
     if (call != null && IterationOrderAnalysis.observesOrder(flow, instruction, call)) {
       return Optional.of(describeViolation(operation, Hazard.ITERATION_ORDER));
     }
-    if (dataClasses.discardsOrder(method, instruction)) {
+    if (dataClasses.discardsOrder(valueFlow, method, instruction)) {
       return Optional.of(
           describeViolation(members.isEmpty() ? "The state" : operation, Hazard.DISCARDED_ORDER));
     }
@@ -269,35 +267,28 @@ final class DeterminismScan {
         && listArgumentTypes(flow, instruction).anyMatch(identityHashes::hasIdentityString)) {
       return true;
     }
-    return (isConversion || call.formatMember().startsWith("java/lang/String.format"))
-        && call.arguments().stream()
-            .anyMatch(
-                argument ->
-                    AbstractValue.containsProperty(
-                        argument, AbstractValue.Property.IDENTITY_STRING, new HashSet<>()))
+    Stream<Set<AbstractValue>> printedValues =
+        call.formatMember().startsWith("java/lang/String.format")
+            ? listFormatArguments(method, flow, instruction)
+            : isConversion ? call.arguments().stream() : Stream.empty();
+    return printedValues.anyMatch(AbstractValue::printsIdentityString)
         && flow.canReturn(instruction)
-        && !isLogged(method, flow, instruction);
+        && !new TextUsage(hierarchy, reachability, flows).isDiagnosticOnly(method, instruction);
   }
 
-  /** Returns whether {@code text} becomes a part of a log message, which no record contains. */
-  private static boolean isLogged(MethodBody method, MethodFlow flow, AbstractInsnNode text) {
-    Deque<AbstractInsnNode> pending = new ArrayDeque<>();
-    for (AbstractInsnNode instruction : method.node().instructions) {
-      if (instruction instanceof MethodInsnNode call
-          && (call.owner + "." + call.name).startsWith("io/pinlog/sdk/Context.log")) {
-        pending.add(call);
-      }
+  /** Returns the values of each element of the varargs array of {@code call}. */
+  private Stream<Set<AbstractValue>> listFormatArguments(
+      MethodBody method, MethodFlow flow, AbstractInsnNode call) {
+    if (!(call instanceof MethodInsnNode)) {
+      return Stream.empty();
     }
-    Set<AbstractInsnNode> parts = new HashSet<>();
-    while (!pending.isEmpty()) {
-      AbstractInsnNode part = pending.remove();
-      if (parts.add(part)) {
-        for (int index = 0; index < MethodFlow.countArguments(part); index++) {
-          pending.addAll(flow.getArgumentSources(part, index));
-        }
-      }
-    }
-    return parts.contains(text);
+    Set<AbstractInsnNode> arrays = flow.getOperandSources(call, 0);
+    return Stream.of(method.node().instructions.toArray())
+        .filter(
+            store ->
+                store.getOpcode() == Opcodes.AASTORE
+                    && !Collections.disjoint(flow.getOperandSources(store, 2), arrays))
+        .map(store -> valueFlow.getOperandValues(method, store, 0));
   }
 
   private static boolean hasLiteralArgument(

@@ -170,6 +170,8 @@ final class MethodFlow {
     } else if (source.getOpcode() == Opcodes.NEWARRAY || source.getOpcode() == Opcodes.ANEWARRAY) {
       return Type.getType(Object[].class);
     }
-    return source instanceof TypeInsnNode type ? Type.getObjectType(type.desc) : Type.VOID_TYPE;
+    return source instanceof TypeInsnNode type && source.getOpcode() != Opcodes.INSTANCEOF
+        ? Type.getObjectType(type.desc)
+        : Type.VOID_TYPE;
   }
 }

@@ -1,13 +1,16 @@
 package io.pinlog.engine.check;
 
 import io.pinlog.engine.check.ClassHierarchy.MethodBody;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 
@@ -23,6 +26,9 @@ final class ReferenceComparisons {
   private final ValueFlow valueFlow;
   private final Map<MethodBody, MethodFlow> flows;
 
+  /** For each lambda or method reference that is a {@code Comparator}. */
+  private final Map<MethodBody, Integer> captureCountsByComparator = new HashMap<>();
+
   ReferenceComparisons(
       ClassHierarchy hierarchy,
       DataClassCheck dataClasses,
@@ -32,6 +38,26 @@ final class ReferenceComparisons {
     this.dataClasses = dataClasses;
     this.valueFlow = valueFlow;
     this.flows = flows;
+    flows.keySet().forEach(method -> method.node().instructions.forEach(this::addComparator));
+  }
+
+  private void addComparator(AbstractInsnNode instruction) {
+    if (instruction instanceof InvokeDynamicInsnNode creation
+        && creation.name.equals("compare")
+        && creation.bsmArgs.length > 2
+        && creation.bsmArgs[1] instanceof Handle body) {
+      MethodBody method = hierarchy.resolveMethod(body.getOwner(), body.getName(), body.getDesc());
+      if (method != null) {
+        captureCountsByComparator.put(method, MethodFlow.countArguments(creation));
+      }
+    }
+  }
+
+  private boolean isComparedParameter(MethodBody method, AbstractInsnNode source) {
+    return source instanceof MethodFlow.ParameterSource parameter
+        && (method.node().name.matches("compare(To)?")
+            || parameter.parameterIndex
+                >= captureCountsByComparator.getOrDefault(method, Integer.MAX_VALUE));
   }
 
   boolean dependsOnSharing(MethodBody method, MethodFlow flow, AbstractInsnNode instruction) {
@@ -46,8 +72,7 @@ final class ReferenceComparisons {
       return true;
     }
     // As in equals, this test is a shortcut that cannot change the result.
-    if (method.node().name.matches("compare(To)?")
-        && sources.stream().allMatch(MethodFlow.ParameterSource.class::isInstance)) {
+    if (sources.stream().allMatch(source -> isComparedParameter(method, source))) {
       return false;
     }
     boolean hasCopiedType = sources.stream().anyMatch(source -> hasCopiedType(flow, source));
@@ -60,23 +85,23 @@ final class ReferenceComparisons {
     return origins.size() > 1 || origins.stream().anyMatch(flow::isInLoop);
   }
 
-  /** A value of an erased type may be an enum, unless one of the operands has a copied type. */
+  /** An erased operand counts if the other has a copied type, or if only copied values reach it. */
   private boolean mayBeCopied(
       MethodBody method,
       MethodFlow flow,
       AbstractInsnNode instruction,
       int depth,
       boolean hasCopiedType) {
-    boolean mayBeEnum =
-        !hasCopiedType
-            && AbstractValue.hasProperty(
-                valueFlow.getOperandValues(method, instruction, depth),
-                AbstractValue.Property.IDENTITY_HASH);
+    Set<AbstractValue> values = valueFlow.getOperandValues(method, instruction, depth);
+    boolean isErasedValueCopied =
+        hasCopiedType
+            || (AbstractValue.hasProperty(values, AbstractValue.Property.COPIED)
+                && !AbstractValue.hasProperty(values, AbstractValue.Property.UNCOPIED));
     return flow.getOperandSources(instruction, depth).stream()
         .anyMatch(
             source ->
                 hasCopiedType(flow, source)
-                    || (!mayBeEnum
+                    || (isErasedValueCopied
                         && !isConstant(source)
                         && flow.getSourceType(source).equals(OBJECT_TYPE)));
   }

@@ -7,6 +7,7 @@ import static java.util.Objects.requireNonNull;
 import io.pinlog.engine.check.AbstractValue.Property;
 import io.pinlog.engine.check.ClassHierarchy.MethodBody;
 import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,9 +19,11 @@ import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 
@@ -36,8 +39,10 @@ final class ValueFlow {
   private final IdentityHashes identityHashes;
   private final Map<MethodBody, MethodFlow> flows;
   private final ContainerModel model = new ContainerModel();
-  private final AbstractValue identityValue = new AbstractValue();
-  private final AbstractValue identityStringValue = new AbstractValue();
+  private final DataClassCheck dataClasses;
+
+  /** For each property that a static type implies, one value that stands for all such values. */
+  private final Map<Property, AbstractValue> markersByProperty = new EnumMap<>(Property.class);
 
   /** By holder: an instruction's result, a field, a parameter or a method's result. */
   private final Map<Object, Set<AbstractValue>> valuesByHolder = new HashMap<>();
@@ -54,13 +59,13 @@ final class ValueFlow {
       ClassHierarchy hierarchy,
       Reachability reachability,
       IdentityHashes identityHashes,
+      DataClassCheck dataClasses,
       Map<MethodBody, MethodFlow> flows) {
     this.hierarchy = hierarchy;
     this.reachability = reachability;
     this.identityHashes = identityHashes;
     this.flows = flows;
-    identityValue.properties.add(Property.IDENTITY_HASH);
-    identityStringValue.properties.add(Property.IDENTITY_STRING);
+    this.dataClasses = dataClasses;
     long previousChangeCount;
     do {
       changed = false;
@@ -148,13 +153,13 @@ final class ValueFlow {
           collectValues(getOperandValues(method, instruction, 1), array -> array.elements));
     } else if (opcode == Opcodes.AASTORE) {
       Set<AbstractValue> stored = getOperandValues(method, instruction, 0);
-      removeIdentityValue(getOperandValues(method, instruction, 2))
+      removeMarkers(getOperandValues(method, instruction, 2))
           .forEach(array -> model.addValues(array.elements, stored));
     } else if (instruction instanceof TypeInsnNode type) {
       if (opcode == Opcodes.CHECKCAST
           && (!type.desc.startsWith("java/lang/") || type.desc.equals("java/lang/Iterable"))) {
         // After a cast, the static type decides whether the value has an identity hash.
-        addValues(type, removeIdentityValue(getOperandValues(method, type, 0)));
+        addValues(type, removeMarkers(getOperandValues(method, type, 0)));
       } else if (opcode == Opcodes.ANEWARRAY
           || (opcode == Opcodes.NEW && type.desc.startsWith("java/util/"))) {
         addValues(type, Set.of(getCreatedValue(type)));
@@ -173,7 +178,7 @@ final class ValueFlow {
     }
     Type[] parameterTypes = signature.getArgumentTypes();
     for (int index = 0; index < parameterTypes.length; index++) {
-      Set<AbstractValue> argument = removeIdentityValue(lambda.getParameter(index));
+      Set<AbstractValue> argument = removeMarkers(lambda.getParameter(index));
       argument.addAll(getValuesOfType(parameterTypes[index]));
       arguments.add(argument);
     }
@@ -260,13 +265,16 @@ final class ValueFlow {
                 source instanceof MethodFlow.ParameterSource parameter
                     ? new Parameter(method, parameter.parameterIndex)
                     : source));
-    Type type = getFlow(method).getSourceType(source);
+    Type type =
+        source instanceof LdcInsnNode literal && literal.cst instanceof String
+            ? Type.getType(String.class)
+            : getFlow(method).getSourceType(source);
     values.addAll(getValuesOfType(type));
     if (type.getSort() == Type.ARRAY
         ? identityHashes.hasIdentityHash(type.getElementType())
         : type.equals(Type.getType(EnumSet.class))) {
       AbstractValue container = getCreatedValue(source);
-      model.addValues(container.elements, Set.of(identityValue));
+      model.addValues(container.elements, Set.of(getMarker(Property.IDENTITY_HASH)));
       values.add(container);
     }
     return values;
@@ -276,18 +284,52 @@ final class ValueFlow {
    * An array counts as a container, because the JDK's hash functions for arrays read its elements.
    */
   private Set<AbstractValue> getValuesOfType(Type type) {
-    if (type.getSort() != Type.OBJECT || !identityHashes.hasIdentityHash(type)) {
+    if (type.getSort() != Type.OBJECT) {
       return Set.of();
     }
-    return identityHashes.containsIdentityString(type)
-        ? Set.of(identityValue, identityStringValue)
-        : Set.of(identityValue);
+    Set<AbstractValue> markers = new HashSet<>();
+    String name = type.getInternalName();
+    boolean hasIdentityHash = identityHashes.hasIdentityHash(type);
+    if (hasIdentityHash) {
+      markers.add(getMarker(Property.IDENTITY_HASH));
+    }
+    boolean hasIdentityString = hasIdentityHash && identityHashes.containsIdentityString(type);
+    if (hasIdentityString) {
+      markers.add(getMarker(Property.IDENTITY_STRING));
+    }
+    // All containers with the same marker would share its elements.
+    if (mayBeContainer(name)) {
+      return markers;
+    }
+    if (!hasIdentityString) {
+      markers.add(getMarker(Property.STABLE_STRING));
+    }
+    ClassNode node = hierarchy.findClass(name);
+    boolean isRecord = node != null && "java/lang/Record".equals(node.superName);
+    boolean isCopied = dataClasses.isCopiedOnRestore(name) && (isRecord || !hasIdentityHash);
+    markers.add(getMarker(isCopied ? Property.COPIED : Property.UNCOPIED));
+    return markers;
   }
 
-  private Set<AbstractValue> removeIdentityValue(Set<AbstractValue> values) {
+  private boolean mayBeContainer(String className) {
+    return className.equals("java/lang/Object")
+        || hierarchy.getSupertypes(className).stream()
+            .anyMatch(
+                supertype ->
+                    supertype.equals("java/lang/Iterable")
+                        || (supertype.startsWith("java/util/")
+                            && !supertype.equals("java/util/UUID")));
+  }
+
+  private AbstractValue getMarker(Property property) {
+    AbstractValue marker = markersByProperty.computeIfAbsent(property, key -> new AbstractValue());
+    marker.properties.add(property);
+    return marker;
+  }
+
+  private Set<AbstractValue> removeMarkers(Set<AbstractValue> values) {
     Set<AbstractValue> remaining = new HashSet<>(values);
-    remaining.remove(identityValue);
-    remaining.remove(identityStringValue);
+    markersByProperty.values().forEach(remaining::remove);
     return remaining;
   }
 

@@ -38,6 +38,24 @@ class DeterminismScanTest {
       }
       """;
 
+  private static final String CART_MEMBERS =
+      """
+      static class Item {}
+      record Line(String name, Color color) {}
+      record Note(String text) {}
+      static class Cart {
+        List<Item> items = new ArrayList<>();
+        List<String> tags = new ArrayList<>();
+        List<Line> lines = new ArrayList<>();
+        Map<String, Boolean> flags = new TreeMap<>();
+        Map<String, List<Color>> colors = new TreeMap<>();
+      }
+      public Object createView(String state) { return new Cart(); }
+      static <T> List<T> appendElement(List<T> list, T element) { List<T> copy = new ArrayList<>(list); copy.add(element); return copy; }
+      static String prefixText(String text) { return "cart: " + text; }
+      static void logMessage(Context context, String message) { context.logInfo(message); }
+      """;
+
   static Stream<Arguments> listViolations() {
     return Stream.of(
         arguments(
@@ -103,6 +121,38 @@ class DeterminismScanTest {
             Hazard.IDENTITY_HASH,
             "return \"\" + new Attachment(new byte[1]);",
             "record Attachment(byte[] data) {}"),
+        arguments(
+            Hazard.IDENTITY_HASH,
+            "Cart cart = new Cart(); String text = \"Submitted \" + cart.items; context.logInfo(text); context.emitEvent(new Note(text)); return null;",
+            CART_MEMBERS),
+        arguments(
+            Hazard.IDENTITY_HASH,
+            "Cart cart = new Cart(); String text = prefixText(\"\" + cart.items); logMessage(context, text); cart.tags.add(text); return null;",
+            CART_MEMBERS),
+        arguments(
+            Hazard.IDENTITY_HASH,
+            "Cart cart = new Cart(); StringBuilder text = new StringBuilder(); text.append(cart.items); context.logInfo(text.toString()); context.emitEvent(new Note(text.toString())); return null;",
+            CART_MEMBERS),
+        arguments(
+            Hazard.IDENTITY_HASH,
+            "Cart cart = new Cart(); return \"%s %s\".formatted(\"items\", cart.items);",
+            CART_MEMBERS),
+        arguments(
+            Hazard.IDENTITY_HASH,
+            "Cart cart = new Cart(); return \"\" + appendElement(cart.items, new Item());",
+            CART_MEMBERS),
+        arguments(
+            Hazard.REFERENCE_COMPARISON,
+            "Cart cart = new Cart(); return cart.lines.getFirst() == cart.lines.getLast();",
+            CART_MEMBERS),
+        arguments(
+            Hazard.REFERENCE_COMPARISON,
+            "Cart cart = new Cart(); return cart.tags.getFirst() == cart.tags.getLast();",
+            CART_MEMBERS),
+        arguments(
+            Hazard.REFERENCE_COMPARISON,
+            "Cart cart = new Cart(); String first = context.getKey(); cart.tags.sort((left, right) -> left == first ? 0 : 1); return null;",
+            CART_MEMBERS),
         arguments(Hazard.CLOCK, "return System.nanoTime();", ""),
         arguments(Hazard.CLOCK, "return LocalDate.now();", ""),
         arguments(Hazard.CLOCK, "return new Date();", ""),
@@ -309,6 +359,36 @@ class DeterminismScanTest {
 
   static Stream<Arguments> listDeterministicCode() {
     return Stream.of(
+        arguments(
+            "Cart cart = new Cart(); cart.items = appendElement(cart.items, new Item()); cart.tags = appendElement(cart.tags, \"a\"); return \"Tags: \" + cart.tags + \"%s\".formatted(appendElement(cart.tags, \"b\").getLast());",
+            CART_MEMBERS),
+        arguments(
+            "Cart cart = new Cart(); logMessage(context, \"Items: \" + cart.items); context.logInfo(prefixText(\"%s\".formatted(cart.items))); return prefixText(\"a\");",
+            CART_MEMBERS),
+        arguments(
+            "Cart cart = new Cart(); context.logInfo(formatItems(cart)); return null;",
+            CART_MEMBERS + "String formatItems(Cart cart) { return \"\" + cart.items; }"),
+        arguments(
+            "Cart cart = new Cart(); String text = \"Items: \" + cart.items; if (!text.isEmpty()) context.logInfo(text); if (add.amount() < 0) throw context.rejectSignal(text); return null;",
+            CART_MEMBERS),
+        arguments(
+            "Cart cart = new Cart(); StringBuilder text = new StringBuilder(); text.append(cart.items); context.logInfo(text.toString()); return null;",
+            CART_MEMBERS),
+        arguments(
+            "context.logInfo(\"\" + new Box()); return null;",
+            "static class Item {} static class Box { List<Item> items = List.of(); public String toString() { return \"Box \" + items; } }"),
+        arguments(
+            "Cart cart = new Cart(); return cart.flags.get(\"paid\") != cart.flags.get(\"shipped\") || cart.colors.get(\"a\").getFirst() == cart.colors.get(\"b\").getFirst();",
+            CART_MEMBERS),
+        arguments(
+            "Cart cart = new Cart(); appendElement(cart.tags, \"a\"); List<Boolean> flags = appendElement(List.of(true), false); return flags.getFirst() == flags.getLast();",
+            CART_MEMBERS),
+        arguments(
+            "Cart cart = new Cart(); cart.tags.sort((left, right) -> left == right ? 0 : left.compareTo(right)); return null;",
+            CART_MEMBERS),
+        arguments(
+            "Object value = add; return \"text\" + (value instanceof Item);",
+            "static class Item {}"),
         arguments(
             "return Color.values()[add.amount()] == Color.RED && context.getTime().atOffset(ZoneOffset.UTC).getMonth() == Month.MAY;",
             ""),
