@@ -55,7 +55,7 @@ final class ReferenceComparisons {
 
   private boolean isComparedParameter(MethodBody method, AbstractInsnNode source) {
     return source instanceof MethodFlow.ParameterSource parameter
-        && (method.node().name.matches("compare(To)?")
+        && ((method.node().name.startsWith("compare") && method.node().desc.endsWith(")I"))
             || parameter.parameterIndex
                 >= captureCountsByComparator.getOrDefault(method, Integer.MAX_VALUE));
   }

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -64,11 +65,9 @@ final class TextUsage {
     boolean hasCaller = false;
     for (MethodBody caller : flows.keySet()) {
       for (AbstractInsnNode candidate : caller.node().instructions) {
-        if (candidate instanceof MethodInsnNode call
-            && call.name.equals(method.node().name)
-            && listCallees(call).contains(method)) {
+        if (isCallOrLambda(candidate, method)) {
           hasCaller = true;
-          uses.addAll(findUsesWithCallers(caller, call, visited));
+          uses.addAll(findUsesWithCallers(caller, candidate, visited));
         }
       }
     }
@@ -77,6 +76,17 @@ final class TextUsage {
       uses.add(method.node().name.equals("toString") ? Use.DIAGNOSTIC : Use.STORED);
     }
     return uses;
+  }
+
+  /** A lambda counts as a value that contains its results. */
+  private boolean isCallOrLambda(AbstractInsnNode instruction, MethodBody method) {
+    if (instruction instanceof MethodInsnNode call) {
+      return call.name.equals(method.node().name) && listCallees(call).contains(method);
+    }
+    return instruction instanceof InvokeDynamicInsnNode creation
+        && creation.bsmArgs.length > 2
+        && creation.bsmArgs[1] instanceof Handle body
+        && method.equals(hierarchy.resolveMethod(body.getOwner(), body.getName(), body.getDesc()));
   }
 
   private Set<Use> findUses(Source source) {

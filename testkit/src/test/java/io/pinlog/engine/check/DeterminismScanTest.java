@@ -153,6 +153,10 @@ class DeterminismScanTest {
             Hazard.REFERENCE_COMPARISON,
             "Cart cart = new Cart(); String first = context.getKey(); cart.tags.sort((left, right) -> left == first ? 0 : 1); return null;",
             CART_MEMBERS),
+        arguments(
+            Hazard.IDENTITY_HASH,
+            "Cart cart = new Cart(); cart.tags = cart.items.stream().map(item -> \"%s\".formatted(item)).toList(); context.logInfo(\"\" + cart.tags); return null;",
+            CART_MEMBERS),
         arguments(Hazard.CLOCK, "return System.nanoTime();", ""),
         arguments(Hazard.CLOCK, "return LocalDate.now();", ""),
         arguments(Hazard.CLOCK, "return new Date();", ""),
@@ -359,6 +363,12 @@ class DeterminismScanTest {
 
   static Stream<Arguments> listDeterministicCode() {
     return Stream.of(
+        arguments(
+            "context.logInfo(new Cart().items.stream().map(item -> \"%s\".formatted(item)).collect(Collectors.joining())); return null;",
+            CART_MEMBERS),
+        arguments(
+            "return compareNames(context.getKey(), \"a\");",
+            "int compareNames(String left, String right) { return left == right ? 0 : left.compareTo(right); }"),
         arguments(
             "Cart cart = new Cart(); cart.items = appendElement(cart.items, new Item()); cart.tags = appendElement(cart.tags, \"a\"); return \"Tags: \" + cart.tags + \"%s\".formatted(appendElement(cart.tags, \"b\").getLast());",
             CART_MEMBERS),
