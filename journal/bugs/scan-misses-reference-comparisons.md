@@ -8,6 +8,6 @@ Found by a model tester of deploys.
 
 **Fix.** `ReferenceComparisons` refuses `==` and `!=` on every value that a state can hold, unless the operands have one origin or are new objects. For a JAR that already has a version, the scan only warns: otherwise a new rule would block the second deploy that ends its ramp or resumes its streams.
 
-**Cost and limits.** Some deterministic comparisons are refused too; `equals` replaces each. The scan still skips libraries, and two operands of an erased type that may be enums, which it cannot tell from classes without `hashCode`.
+**Cost and limits.** Some deterministic comparisons are refused too; `equals` replaces each. The scan still skips libraries, and [some operands of an erased type](scan-refuses-ordinary-code.md).
 
 **Test.** `DeterminismScanTest` and `ManifestCatalogTest`.
