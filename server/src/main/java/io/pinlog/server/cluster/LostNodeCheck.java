@@ -36,10 +36,12 @@ record LostNodeCheck(
               .filter(report -> report.getGroupId() == group.getGroupId())
               .filter(report -> hostIds.containsAll(report.getVoterNodeIdsList()))
               .toList();
-      checkVoters(group, group.getReplicaNodeIdsList(), group.getReplicaNodeIdsCount());
+      List<Long> statelessIds = listStatelessNodeIds(group);
+      // The target of a move has no state until the current voters have copied it.
+      checkVoters(group, group.getReplicaNodeIdsList(), group.getReplicaNodeIdsCount(), List.of());
       if (groupReports.isEmpty()) {
         // Any of the hosts may be the voters.
-        checkVoters(group, hostIds, group.getReplicaNodeIdsCount());
+        checkVoters(group, hostIds, group.getReplicaNodeIdsCount(), statelessIds);
       }
       for (ReplicaReport report : groupReports) {
         // A joint configuration needs a majority of its old voters and one of its new voters.
@@ -48,18 +50,32 @@ record LostNodeCheck(
           List<Long> voterIds =
               report.getVoterNodeIdsList().stream().filter(id -> id != omittedId).toList();
           if (voterIds.contains(lostNodeId)) {
-            checkVoters(group, voterIds, voterIds.size());
+            checkVoters(group, voterIds, voterIds.size(), statelessIds);
           }
         }
       }
     }
   }
 
+  /** A replica without a configuration cannot vote until a leader has sent it the state. */
+  private List<Long> listStatelessNodeIds(GroupInfo group) {
+    return streamIncludedStatuses()
+        .filter(
+            status ->
+                status.getReplicasList().stream()
+                    .filter(report -> report.getGroupId() == group.getGroupId())
+                    .anyMatch(report -> report.getVoterNodeIdsCount() == 0))
+        .map(status -> status.getNode().getNodeId())
+        .toList();
+  }
+
   /** Checks every choice of {@code voterCount} voters from {@code candidateIds}. */
-  private void checkVoters(GroupInfo group, List<Long> candidateIds, int voterCount) {
+  private void checkVoters(
+      GroupInfo group, List<Long> candidateIds, int voterCount, List<Long> statelessIds) {
     List<Long> otherAbsentIds =
         candidateIds.stream()
-            .filter(id -> id != lostNodeId && (isDeclared(id) || isReplaced(id)))
+            .filter(id -> id != lostNodeId)
+            .filter(id -> isDeclared(id) || isReplaced(id) || statelessIds.contains(id))
             .toList();
     int remainingCount =
         voterCount - otherAbsentIds.size() - (candidateIds.contains(lostNodeId) ? 1 : 0);
@@ -82,7 +98,9 @@ record LostNodeCheck(
     return ". Node %s %s"
         .formatted(
             ClusterMaps.formatNodeId(nodeId),
-            isDeclared(nodeId) ? "was declared lost, or is being declared" : "has been replaced");
+            isDeclared(nodeId)
+                ? "was declared lost, or is being declared"
+                : isReplaced(nodeId) ? "has been replaced" : "has no data of this group");
   }
 
   /** Another node may know a declaration that has not reached this one, or is still pending. */

@@ -70,6 +70,32 @@ final class LostNodeCheckTest {
         .doesNotThrowAnyException();
   }
 
+  @Test
+  void aVoterWithoutStateDoesNotCountTowardsTheMajority() {
+    NodeStatus status = NodeStatus.newBuilder().addReplicas(createReport(1L, 2L, 4L)).build();
+
+    assertThatThrownBy(() -> checkLoss(1, status, createStatusWithoutState(4)))
+        .hasMessageContainingAll(REFUSAL, "has no data");
+    assertThatThrownBy(() -> checkLoss(1, createStatusWithoutState(4)))
+        .hasMessageContainingAll("to remain", "has no data");
+  }
+
+  @Test
+  void aLearnerWithoutStateDoesNotPreventADeclaration() {
+    NodeStatus status =
+        NodeStatus.newBuilder()
+            .setNode(createNode(3))
+            .addReplicas(createReport(1L, 2L, 3L))
+            .build();
+
+    assertThatCode(() -> checkLoss(1, status, createStatusWithoutState(4)))
+        .doesNotThrowAnyException();
+  }
+
+  private static NodeStatus createStatusWithoutState(long nodeId) {
+    return NodeStatus.newBuilder().setNode(createNode(nodeId)).addReplicas(createReport()).build();
+  }
+
   private static NodeInfo createNode(long nodeId) {
     return NodeInfo.newBuilder().setNodeId(nodeId).setAddress("node" + nodeId + ":7400").build();
   }
