@@ -68,6 +68,9 @@ public final class BackupRestorer {
   }
 
   public void restoreBackup(Consumer<String> progress) throws IOException {
+    if (resumeAfterActivation(progress)) {
+      return;
+    }
     checkTarget();
     progress.accept("Verifying the files of backup " + manifest.getNumber());
     directory.verifyFiles(manifest);
@@ -105,7 +108,24 @@ public final class BackupRestorer {
     restoreMetadata(featureLevel);
     progress.accept("Activating partitions");
     Parallel.runAll(partitions, this::activatePartition);
-    restoreCallerToken(callerEntries);
+    restoreCallerToken(callerEntries, progress);
+  }
+
+  /** Returns whether it completed a restore of this backup that lacked only its caller's token. */
+  private boolean resumeAfterActivation(Consumer<String> progress) {
+    if (!hasTokenEntries(FeatureLevels.getActiveLevel(await(client.getClusterMap())))) {
+      return false;
+    }
+    boolean activated =
+        reader.readCatalogs(await(new ClusterClient(client).listPartitions())).stream()
+            .map(BackupResponse::getCatalog)
+            .allMatch(
+                catalog ->
+                    !catalog.getRestoring()
+                        && catalog.getBackupId().equals(manifest.getBackupId()));
+    List<MetadataEntry> entries = activated ? listMissingTokenEntries() : List.of();
+    restoreCallerToken(entries, progress);
+    return !entries.isEmpty();
   }
 
   private void activatePartition(PartitionBackup partition) throws IOException {
@@ -207,24 +227,32 @@ public final class BackupRestorer {
    */
   private List<MetadataEntry> restoreTokens(int featureLevel, Consumer<String> progress)
       throws IOException {
-    if (featureLevel < FeatureLevels.THIRD_LEVEL || manifest.getTokenEntriesCount() == 0) {
+    if (!hasTokenEntries(featureLevel)) {
       TokenRevocations.revokeNames(client, manifest, progress);
       return List.of();
     }
-    Set<String> restoredKeys = readMetadataKeys();
-    List<MetadataEntry> entries =
-        manifest.getTokenEntriesList().stream()
-            .filter(entry -> !restoredKeys.contains(entry.getKey()))
-            .toList();
+    List<MetadataEntry> entries = listMissingTokenEntries();
     String callerSuffix = "/" + TokenRevocations.findCallerName(client).orElse("");
     Predicate<MetadataEntry> isCaller = entry -> entry.getKey().endsWith(callerSuffix);
     Parallel.runAll(entries.stream().filter(isCaller.negate()).toList(), this::writeMetadataEntry);
     return entries.stream().filter(isCaller).toList();
   }
 
+  private boolean hasTokenEntries(int featureLevel) {
+    return featureLevel >= FeatureLevels.THIRD_LEVEL && manifest.getTokenEntriesCount() > 0;
+  }
+
+  private List<MetadataEntry> listMissingTokenEntries() {
+    Set<String> restoredKeys = readMetadataKeys();
+    return manifest.getTokenEntriesList().stream()
+        .filter(entry -> !restoredKeys.contains(entry.getKey()))
+        .toList();
+  }
+
   /** Uses one command, because the caller may be unable to send a second. */
-  private void restoreCallerToken(List<MetadataEntry> entries) {
+  private void restoreCallerToken(List<MetadataEntry> entries, Consumer<String> progress) {
     if (!entries.isEmpty()) {
+      progress.accept("Restoring the remaining token");
       writeMetadata(
           entries.stream().map(entry -> entry.toBuilder().clearRevision().build()).toList());
     }

@@ -1,6 +1,7 @@
 package io.pinlog.systemtests.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
@@ -18,6 +19,7 @@ import io.pinlog.systemtests.ClusterExtension;
 import io.pinlog.systemtests.worker.AccountClient;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -105,6 +107,38 @@ class RestoredTokenTest {
 
     assertThat(listTokens(probeToken)).isEqualTo("UNAUTHENTICATED");
     AccountClient.waitUntil(() -> listTokens(token).equals("UNAUTHENTICATED"));
+  }
+
+  @Test
+  void repeatedRestoreRevokesItsOwnTokenAfterTheActivation(@TempDir Path directory)
+      throws Exception {
+    String token = cluster.createToken("restorer", TokenRole.ROLE_ADMIN);
+    runCommand("token", "revoke", "restorer");
+    runCommand("backup", "create", directory.toString());
+    replaceDataDirectory();
+
+    BackupDirectory backup = new BackupDirectory(directory);
+    try (PinlogClient client = cluster.connectClient(token)) {
+      BackupRestorer restorer = new BackupRestorer(client, backup, backup.readManifest(0));
+      Consumer<String> interruption =
+          message -> {
+            if (message.equals("Restoring the remaining token")) {
+              throw new CancellationException();
+            }
+          };
+      assertThatThrownBy(() -> restorer.restoreBackup(interruption))
+          .isInstanceOf(CancellationException.class);
+      assertThat(listTokens(token)).isEqualTo("OK");
+
+      restorer.restoreBackup(_ -> {});
+    }
+
+    AccountClient.waitUntil(() -> listTokens(token).equals("UNAUTHENTICATED"));
+    assertThatThrownBy(
+            () ->
+                new BackupRestorer(extension.getClient(), backup, backup.readManifest(0))
+                    .restoreBackup(_ -> {}))
+        .hasMessageContaining("Expected an empty cluster");
   }
 
   private static void editManifest(Path directory, Consumer<BackupManifest.Builder> editor)
