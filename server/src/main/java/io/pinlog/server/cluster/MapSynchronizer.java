@@ -67,7 +67,10 @@ final class MapSynchronizer {
     registerLocalNode();
   }
 
-  /** Includes the seeds, which are all that a new node or one with a very old map can reach. */
+  /**
+   * Includes the seeds, which are all that a new node or one with a very old map can reach. A
+   * connected peer is no substitute: its map may be as old, or this node's map may not list it.
+   */
   private List<NodeInfo> listUnconnectedNodes(Set<Long> connectedIds) {
     List<NodeInfo> nodes = membership.getMap().getNodesList();
     return Stream.concat(
@@ -76,7 +79,7 @@ final class MapSynchronizer {
                     node ->
                         node.getNodeId() != membership.getNodeId()
                             && !connectedIds.contains(node.getNodeId())),
-            membership.getSeedNodes().stream().filter(_ -> connectedIds.isEmpty()))
+            membership.getSeedNodes().stream())
         .toList();
   }
 

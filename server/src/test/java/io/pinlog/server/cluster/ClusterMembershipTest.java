@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.io.MoreFiles;
 import io.pinlog.api.v1.ClusterRequest;
 import io.pinlog.api.v1.ClusterStatus;
+import io.pinlog.api.v1.GroupStatus;
 import io.pinlog.api.v1.Response;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
@@ -48,6 +49,56 @@ final class ClusterMembershipTest {
         .during(Duration.ofSeconds(2))
         .until(() -> joining.node.getNodeStatus().getProblem().contains("cannot grow"));
     assertThat(cluster.getStatus().getNodesCount()).isEqualTo(1);
+  }
+
+  @Test
+  void connectedNodesWhoseMapsListNoOtherRunningNodeAskTheSeeds() throws IOException {
+    cluster.startCluster(3);
+    List<TestNode> originalNodes = List.copyOf(cluster.nodes);
+    List<TestNode> staleNodes = List.of(cluster.addNode(), cluster.addNode());
+    cluster.waitUntilHealthy(5);
+    drainNodes(staleNodes);
+    staleNodes.forEach(TestNode::stop);
+    for (int i = 0; i < 3; i++) {
+      cluster.addNode();
+    }
+    TestNode seed = cluster.nodes.getLast();
+    awaitCondition().until(() -> seed.node.getClusterMap().getNodesCount() == 8);
+    drainNodes(originalNodes);
+    for (TestNode node : originalNodes) {
+      long nodeId = node.node.getNodeId();
+      callWithRetries(() -> seed.createClient().removeNode(nodeId));
+      node.stop();
+    }
+    long mapVersion = seed.node.getClusterMap().getVersion();
+
+    // The stale nodes connect to each other while their seed is down.
+    seed.stop();
+    staleNodes.forEach(node -> node.seedAddresses = List.of(seed.address));
+    for (TestNode node : staleNodes) {
+      node.start();
+    }
+    awaitCondition()
+        .during(Duration.ofSeconds(3))
+        .until(() -> staleNodes.getFirst().node.getClusterMap().getVersion() < mapVersion);
+    seed.start();
+
+    awaitCondition()
+        .until(
+            () ->
+                staleNodes.stream()
+                    .allMatch(node -> node.node.getClusterMap().getVersion() >= mapVersion));
+  }
+
+  private void drainNodes(List<TestNode> nodes) {
+    for (TestNode node : nodes) {
+      callWithRetries(() -> node.createClient().setDraining(node.node.getNodeId(), true));
+    }
+    awaitCondition()
+        .until(
+            () ->
+                cluster.getStatus().getGroupsList().stream().allMatch(GroupStatus::getHealthy)
+                    && nodes.stream().allMatch(node -> node.node.getHostedGroupIds().isEmpty()));
   }
 
   @Test
