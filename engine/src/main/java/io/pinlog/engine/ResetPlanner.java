@@ -29,6 +29,7 @@ import io.pinlog.sdk.JsonValue;
 import io.pinlog.sdk.StateReset;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -91,6 +92,9 @@ public final class ResetPlanner {
   /** The effects and signals after the target that no restored step has adopted, by task ID. */
   private final Map<String, UnpairedTask> unpairedTasks = new LinkedHashMap<>();
 
+  /** The positions of the outcomes, not reapplied, of tasks that an undone record has caused. */
+  private final Set<Long> discardedOutcomePositions = new HashSet<>();
+
   private WorkflowInstance instance;
   private boolean completed;
   private StreamRecord lastRecord = StreamRecord.getDefaultInstance();
@@ -138,6 +142,11 @@ public final class ResetPlanner {
     Tasks.deriveChanges(request.getStreamId(), record, storedTasks);
     if (record.getPosition() > target.position() && !request.getExact()) {
       updateUnpairedTasks(record);
+      if (finished != null
+          && (target.undonePositions().contains(finished.getPosition())
+              || discardedOutcomePositions.contains(finished.getPosition()))) {
+        discardedOutcomePositions.add(record.getPosition());
+      }
     }
     if (record.getPosition() <= target.position()) {
       Tasks.deriveChanges(request.getStreamId(), record, restoredTasks);
@@ -316,6 +325,7 @@ public final class ResetPlanner {
     if (request.getExact() || target.undonePositions().contains(record.getPosition())) {
       return;
     }
+    discardedOutcomePositions.remove(record.getPosition());
     boolean isSignal = record.getKind() == RecordKind.SIGNAL;
     if (!completed) {
       boolean isReadable =
@@ -417,22 +427,29 @@ public final class ResetPlanner {
 
   /**
    * Refuses a request that may have moved to another step. The operator has discarded the tasks of
-   * undone records, so only an equal request repeats one of those.
+   * undone records, so only an equal request repeats one of those. The same holds for the tasks of
+   * a discarded outcome, unless an earlier step now makes a request that it may have deferred.
    */
   private void checkNewDecisions() {
     Set<ByteString> requestHashes = new HashSet<>();
-    Set<Decision> recipients = new HashSet<>();
-    for (Decision decision : newDecisions.values()) {
-      requestHashes.add(hashRequest(decision));
-      recipients.add(getRecipient(decision));
-    }
+    Map<Decision, Long> firstPositionsByRecipient = new HashMap<>();
+    newDecisions.forEach(
+        (id, decision) -> {
+          requestHashes.add(hashRequest(decision));
+          firstPositionsByRecipient.merge(getRecipient(decision), id.getPosition(), Math::min);
+        });
     for (UnpairedTask unpaired : unpairedTasks.values()) {
       Task task = unpaired.task();
+      Long firstPosition = firstPositionsByRecipient.get(getRecipient(task.getDecision()));
+      if (firstPosition == null) {
+        continue;
+      }
       boolean isUndone =
-          request.hasToPosition() || target.undonePositions().contains(task.getPosition());
-      if (isUndone
-          ? requestHashes.contains(unpaired.requestHash())
-          : recipients.contains(getRecipient(task.getDecision()))) {
+          request.hasToPosition()
+              || target.undonePositions().contains(task.getPosition())
+              || (discardedOutcomePositions.contains(task.getPosition())
+                  && task.getPosition() < firstPosition);
+      if (!isUndone || requestHashes.contains(unpaired.requestHash())) {
         throw createChangedRequestException(task);
       }
     }

@@ -9,6 +9,7 @@ import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.Task;
 import io.pinlog.engine.Inputs;
 import io.pinlog.engine.ResetPlanner;
 import io.pinlog.engine.ResetTarget;
@@ -79,6 +80,47 @@ class ResetPlannerTest {
       }
       """;
 
+  /** Hold starts a timer, whose effect's result decides a second effect. */
+  private static final String REMINDER_SOURCE =
+      """
+      import io.pinlog.sdk.*;
+      sealed interface Event {}
+      record Open() implements Event {}
+      record Hold() implements Event {}
+      record Ship() implements Event {}
+      record Remind() implements Event {}
+      record Sent() implements Event {}
+      record Email(String text) {}
+      class State { boolean held; }
+      @Workflow(type = "invoice", version = 1, startsOn = Open.class)
+      class ReminderLogic implements Logic<State, Event> {
+        public State createInitialState() { return new State(); }
+        public State applyEvent(State state, Event event, Context context) {
+          state.held |= event instanceof Hold;
+          if (event instanceof Hold) context.startTimer("remind", java.time.Duration.ZERO, new Remind());
+          if (event instanceof Remind) context.scheduleEffect("email", new Email("on hold"));
+          if (event instanceof Sent) context.scheduleEffect("email", new Email("still on hold"));
+          if (event instanceof Ship && !state.held) context.scheduleEffect("email", new Email("shipped"));
+          return state;
+        }
+      }
+      """;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Open Hold fired Ship", "Open Hold fired finished Ship"})
+  void differentRequestFollowsThatOfADiscardedOutcome(String inputs) {
+    assertThat(planUndo(REMINDER_SOURCE, inputs).getDecisionsList())
+        .extracting(Decision::getKind)
+        .containsExactly(DecisionKind.CANCEL_TASK, DecisionKind.SCHEDULE_EFFECT);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"on hold, Open Hold fired Ship", "shipped, Open Hold Ship fired"})
+  void requestThatADiscardedOutcomeMayHaveMadeFailsTheReset(String text, String inputs) {
+    assertThatThrownBy(() -> planUndo(REMINDER_SOURCE.replace("shipped", text), inputs))
+        .hasMessageContainingAll("may have run", "email");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"", " delivered"})
   void signalThatWouldArriveAfterItsSuccessorFailsTheReset(String outcome) {
@@ -122,22 +164,26 @@ class ResetPlannerTest {
     return planUndo(SOURCE.replace("REFERENCE", reference), signals);
   }
 
-  /** Undoes the second input. "delivered" and "refused" end the signal of the preceding step. */
+  /** Undoes the second input. A lowercase input ends the last task that a step has decided. */
   private static StreamRecord planUndo(String source, String inputs) {
     WorkflowDefinition definition = EngineTest.compileRelease(source).getWorkflow("invoice", 1);
     WorkflowInstance instance = definition.createInstance(STREAM);
     List<StepResult.Accepted> steps = new ArrayList<>();
     for (String type : inputs.split(" ", -1)) {
       StreamRecord input =
-          Inputs.createSignal("request-" + steps.size(), Ledgers.createPayload(type, 1, "{}"), 0);
-      if (type.equals("delivered") || type.equals("refused")) {
-        StreamRecord last = steps.get(steps.size() - 1).record();
-        input =
-            Inputs.createSignalSent(
-                Tasks.createTask(STREAM, last.getPosition(), 0, last.getDecisions(0)),
-                type.equals("refused") ? Deliveries.createOperatorRefusal("") : null,
-                0);
-      }
+          switch (type) {
+            case "delivered" -> Inputs.createSignalSent(getLastTask(steps), null, 0);
+            case "refused" ->
+                Inputs.createSignalSent(
+                    getLastTask(steps), Deliveries.createOperatorRefusal(""), 0);
+            case "fired" -> Inputs.createTimerFired(getLastTask(steps), 0);
+            case "finished" ->
+                Inputs.createEffectFinished(
+                    getLastTask(steps), Ledgers.createPayload("Sent", 1, "{}"), 0);
+            default ->
+                Inputs.createSignal(
+                    "request-" + steps.size(), Ledgers.createPayload(type, 1, "{}"), 0);
+          };
       steps.add((StepResult.Accepted) instance.executeInput(input));
       instance = steps.get(steps.size() - 1).instance();
     }
@@ -152,5 +198,15 @@ class ResetPlannerTest {
             WorkflowInstance::reapplyInput);
     steps.forEach(step -> planner.addRecord(step.record()));
     return planner.createRecord(instance, 0);
+  }
+
+  private static Task getLastTask(List<StepResult.Accepted> steps) {
+    StreamRecord last =
+        steps.stream()
+            .map(StepResult.Accepted::record)
+            .filter(record -> record.getDecisionsCount() > 0)
+            .reduce((earlier, later) -> later)
+            .orElseThrow();
+    return Tasks.createTask(STREAM, last.getPosition(), 0, last.getDecisions(0));
   }
 }
