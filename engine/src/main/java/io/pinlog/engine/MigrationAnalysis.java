@@ -15,6 +15,8 @@ import io.pinlog.engine.loading.InterruptChecks;
 import io.pinlog.sdk.JsonValue;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -54,6 +56,9 @@ final class MigrationAnalysis {
     THROWN
   }
 
+  /** A variant without fields at {@code path}, as the {@code value} of the sealed {@code field}. */
+  private record EmptyVariant(String path, JsonField field, JsonValue value) {}
+
   private final WorkflowDefinition target;
   private final int sourceVersion;
   private final JsonField root;
@@ -84,6 +89,17 @@ final class MigrationAnalysis {
         drops.put(
             candidate.getPath(),
             candidate.toBuilder().setKind(FieldChangeKind.FIELD_DROPPED).build());
+      }
+    }
+    for (EmptyVariant variant : listEmptyVariants(resets)) {
+      if (ignoresVariant(variant)) {
+        drops.put(
+            variant.path(),
+            FieldChange.newBuilder()
+                .setPath(variant.path())
+                .setKind(FieldChangeKind.FIELD_DROPPED)
+                .setOldValue("{}")
+                .build());
       }
     }
     return Stream.concat(
@@ -145,6 +161,57 @@ final class MigrationAnalysis {
     return scalars;
   }
 
+  /** Returns the variants in {@code resets} whose only information is their name. */
+  private List<EmptyVariant> listEmptyVariants(List<FieldChange> resets) {
+    Map<String, EmptyVariant> variantsByPath = new TreeMap<>();
+    root.replaceValues(
+        oldState,
+        (field, value) -> {
+          if (value.isObject() && value.asMap().size() == 1) {
+            value
+                .asMap()
+                .forEach(
+                    (name, content) -> {
+                      if (content.isObject()
+                          && content.asMap().isEmpty()
+                          && field.listSampleVariants().size() > 1) {
+                        String path = field.getChild(name).path();
+                        variantsByPath.put(path, new EmptyVariant(path, field, value));
+                      }
+                    });
+          }
+          return value;
+        });
+    return variantsByPath.values().stream()
+        .filter(
+            variant ->
+                resets.stream()
+                    .anyMatch(reset -> FieldChanges.coversPath(reset.getPath(), variant.path())))
+        .limit(MAX_PROBED_FIELD_COUNT)
+        .toList();
+  }
+
+  /** Returns whether the migration gives the same result for every variant of the sealed type. */
+  private boolean ignoresVariant(EmptyVariant variant) throws ReflectiveOperationException {
+    for (JsonValue replacement : variant.field().listSampleVariants()) {
+      if (probeVariant(variant, replacement) != ProbeResult.UNCHANGED) {
+        return false;
+      }
+    }
+    return probeVariant(variant, JsonValue.NULL) != ProbeResult.CHANGED;
+  }
+
+  private ProbeResult probeVariant(EmptyVariant variant, JsonValue replacement)
+      throws ReflectiveOperationException {
+    return probeState(
+        root.replaceValues(
+            oldState,
+            (field, value) ->
+                field.equals(variant.field()) && value.equals(variant.value())
+                    ? replacement
+                    : value));
+  }
+
   /** Returns whether the field can be altered, and no alteration changes the migration's result. */
   private boolean isIgnored(String path) throws ReflectiveOperationException {
     boolean altered = false;
@@ -166,18 +233,52 @@ final class MigrationAnalysis {
   /** Probes a field whose type admits none of {@link #ALTERATIONS}, such as an enum or a date. */
   private boolean ignoresOtherValues(String path) throws ReflectiveOperationException {
     boolean altered = false;
+    boolean hasOtherValues = false;
     for (int count = 0; ; count++) {
       int index = count;
-      JsonValue state = alterField(path, (field, value) -> field.getOtherValue(value, index));
-      if (state.equals(oldState)) {
-        return altered;
+      JsonValue allAltered = alterField(path, (field, value) -> field.getOtherValue(value, index));
+      if (allAltered.equals(oldState)) {
+        return altered || (hasOtherValues && ignoresElements(path));
       }
-      ProbeResult result = probeState(state);
-      if (result == ProbeResult.CHANGED) {
-        return false;
+      hasOtherValues = true;
+      // Altering all the elements of a set mostly gives duplicates.
+      Set<String> alteredPaths = new HashSet<>();
+      JsonValue firstAltered =
+          alterField(
+              path,
+              (field, value) ->
+                  alteredPaths.add(field.path()) ? field.getOtherValue(value, index) : value);
+      for (JsonValue state : Stream.of(allAltered, firstAltered).distinct().toList()) {
+        ProbeResult result = probeState(state);
+        if (result == ProbeResult.CHANGED) {
+          return false;
+        }
+        // A permutation of a set's elements is the same set.
+        if (!altered && result == ProbeResult.UNCHANGED) {
+          altered = !sortArrays(state).equals(sortArrays(oldState));
+        }
       }
-      altered |= result == ProbeResult.UNCHANGED;
     }
+  }
+
+  /** Probes a set that contains every constant, by emptying the arrays at {@code path}. */
+  private boolean ignoresElements(String path) throws ReflectiveOperationException {
+    JsonValue state =
+        root.replaceValues(
+            oldState,
+            (field, value) ->
+                value.isArray() && field.path().equals(path) ? JsonValue.of(List.of()) : value);
+    return !state.equals(oldState) && probeState(state) == ProbeResult.UNCHANGED;
+  }
+
+  private JsonValue sortArrays(JsonValue state) {
+    Comparator<JsonValue> order =
+        Comparator.comparing(
+            JsonValueCodec.INSTANCE::encodeJson, ByteString.unsignedLexicographicalComparator());
+    return root.replaceValues(
+        state,
+        (field, value) ->
+            value.isArray() ? JsonValue.of(value.asList().stream().sorted(order).toList()) : value);
   }
 
   private JsonValue alterField(

@@ -5,7 +5,6 @@ import static io.pinlog.engine.json.JsonValueCodec.parseJson;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.FieldChange;
-import io.pinlog.api.v1.FieldChangeKind;
 import io.pinlog.engine.json.JsonField;
 import io.pinlog.engine.loading.InterruptChecks;
 import io.pinlog.engine.loading.UserCode;
@@ -53,19 +52,10 @@ public final class StateComparison {
       return false;
     }
     return JsonField.createRoot(baseline.getDefinition().getStateCodec())
-        .compareValues(parseJson(baselineJson), parseJson(other.encodeState().getData()))
-        .stream()
-        .anyMatch(change -> change.getKind() == FieldChangeKind.FIELD_CHANGED && keepsType(change));
-  }
-
-  /** The first character tells an object, an array and a string from a number or a boolean. */
-  private static boolean keepsType(FieldChange change) {
-    String oldValue = change.getOldValue();
-    String newValue = change.getNewValue();
-    return !oldValue.isEmpty()
-        && (oldValue.equals("null")
-            || newValue.equals("null")
-            || "{[\"".indexOf(oldValue.charAt(0)) == "{[\"".indexOf(newValue.charAt(0)));
+        .differInCommonField(
+            parseJson(baselineJson),
+            JsonField.createRoot(other.getDefinition().getStateCodec()),
+            parseJson(other.encodeState().getData()));
   }
 
   /** Compares the states before and after a migration, and finds the fields that it drops. */

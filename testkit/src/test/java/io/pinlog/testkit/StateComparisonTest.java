@@ -90,11 +90,54 @@ class StateComparisonTest {
           Long code = 1L; | Long code;          | true
           long code = 1;  | long renamed = 2;   | false
           long code = 1;  | String code = "a";  | false
+          Optional<Long> code = Optional.of(1L);  | Optional<Long> code = Optional.empty();   | true
+          Optional<Long> code = Optional.empty(); | Optional<Long> code = Optional.of(1L);    | true
+          Optional<Long> code = Optional.of(1L);  | Optional<Long> renamed = Optional.of(1L); | false
+          Optional<Long> code = Optional.empty(); | Long code;                                | false
+          Stage code = new Draft();               | Stage code = new Frozen();                | true
+          Stage code = new Draft();               | Stage code = new Draft();                 | false
+          Stage code = new Draft();               | Item code = new Item("a", 1);             | false
+          List<Long> code = List.of(1L);          | List<Long> code = List.of(1L, 2L);        | true
+          List<Long> code = List.of(1L);          | List<Long> code = List.of(2L);            | true
+          Map<Long, Long> code = Map.of(1L, 1L);  | Map<Long, Long> code = Map.of(2L, 1L);    | true
           """)
   void statesAreComparedOnlyInTheirCommonFields(String oldField, String newField, boolean differ) {
     assertThat(
             StateComparison.differInCommonField(startOrder(oldField, ""), startOrder(newField, "")))
         .isEqualTo(differ);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Set<Status>  | EnumSet.of(Status.HELD, Status.NEW)  | Set<Status> | order.code                       | false
+          Set<Status>  | EnumSet.of(Status.HELD, Status.NEW)  | boolean     | order.code.contains(Status.PAID) | false
+          Set<Status>  | EnumSet.of(Status.HELD, Status.NEW)  | long        | 1                                | true
+          Set<Status>  | EnumSet.allOf(Status.class)          | Set<Status> | order.code                       | false
+          Set<Status>  | EnumSet.allOf(Status.class)          | long        | 1                                | true
+          Set<Side>    | EnumSet.allOf(Side.class)            | Set<Side>   | order.code                       | false
+          Set<Side>    | EnumSet.allOf(Side.class)            | long        | 1                                | true
+          Stage        | new Frozen()                         | Stage       | order.code                       | false
+          Stage        | new Frozen()                         | boolean     | order.code instanceof Rejected   | false
+          Stage        | new Frozen()                         | boolean     | order.code != null               | false
+          Stage        | new Frozen()                         | long        | order.code instanceof Rejected r ? r.cents() : 0 | false
+          Stage        | new Frozen()                         | Stage       | new Draft()                      | true
+          """)
+  void migrationDropsASetOrVariantOnlyIfItsResultIsIndependent(
+      String oldType, String oldValue, String newType, String newValue, boolean isDropped) {
+    String field = "%s code = %s;".formatted(oldType, oldValue);
+    String methods =
+        """
+        record Target(%s renamed) {}
+        public Target applyEvent(Target state, Start start, Context context) { return state; }
+        @Migration(from = 1) static Target migrateState(Order order) { return new Target(%s); }
+        """
+            .formatted(newType, newValue);
+    String changes =
+        migrateOrder(startOrder(field, ""), compileLogic(field, 2, "OrderLogic.Target", methods));
+    assertThat(changes.contains("DROPPED code")).as(changes).isEqualTo(isDropped);
   }
 
   @Test
@@ -131,8 +174,12 @@ class StateComparisonTest {
   }
 
   private static String migrateOrder(WorkflowDefinition target) {
-    var migration = (StepResult.Accepted) ORIGINAL.migrateTo(target, "migration", 0);
-    return formatChanges(StateComparison.compareMigration(ORIGINAL, migration.instance()));
+    return migrateOrder(ORIGINAL, target);
+  }
+
+  private static String migrateOrder(WorkflowInstance source, WorkflowDefinition target) {
+    var migration = (StepResult.Accepted) source.migrateTo(target, "migration", 0);
+    return formatChanges(StateComparison.compareMigration(source, migration.instance()));
   }
 
   private static WorkflowInstance startOrder(String field, String statement) {
@@ -154,6 +201,11 @@ class StateComparisonTest {
       record Start() {}
       enum Status { NEW, PAID, HELD }
       record Item(String name, long price) {}
+      enum Side { LEFT, RIGHT }
+      sealed interface Stage {}
+      record Draft() implements Stage {}
+      record Frozen() implements Stage {}
+      record Rejected(String reason, long cents, boolean isFinal) implements Stage {}
       record Line(long cost) {}
       record Invoice(long cents, Status stage, long dueMs, List<Line> lines, Map<String, Long> fees) {}
       record Wrapper(Order order) {}

@@ -1,6 +1,7 @@
 package io.pinlog.engine.json;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.sdk.JsonValue;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -121,6 +122,11 @@ public abstract class Codec {
    * text}, most of which it admits.
    */
   List<String> listOtherTexts(String text) {
+    return List.of();
+  }
+
+  /** For a sealed type: returns a value of each variant, which is null if it has no sample. */
+  List<JsonValue> listSampleVariants() {
     return List.of();
   }
 

@@ -31,20 +31,76 @@ public record JsonField(String path, @Nullable Codec codec) {
     return List.copyOf(changes.values());
   }
 
+  /**
+   * Returns whether {@code value} and {@code otherValue}, which has the type of {@code other},
+   * differ in a field or variant that both types declare. An absent one counts as null. Values of
+   * different JSON types are not compared.
+   */
+  public boolean differInCommonField(JsonValue value, JsonField other, JsonValue otherValue) {
+    if (codec == null || other.codec() == null) {
+      return false;
+    }
+    if (!matchesShallowly(value, otherValue)) {
+      return value.isNull()
+          || otherValue.isNull()
+          || (value.isObject() == otherValue.isObject()
+              && value.isArray() == otherValue.isArray()
+              && value.isString() == otherValue.isString());
+    }
+    if (value.isObject()) {
+      for (String name : Sets.union(value.asMap().keySet(), otherValue.asMap().keySet())) {
+        if (getChild(name)
+            .differInCommonField(
+                value.asMap().getOrDefault(name, JsonValue.NULL),
+                other.getChild(name),
+                otherValue.asMap().getOrDefault(name, JsonValue.NULL))) {
+          return true;
+        }
+      }
+    } else if (value.isArray()) {
+      for (int index = 0; index < value.asList().size(); index++) {
+        if (getElement()
+            .differInCommonField(
+                value.asList().get(index), other.getElement(), otherValue.asList().get(index))) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   /** Replaces each string, number and boolean by a function of its field and value. */
   public JsonValue replaceScalars(
       JsonValue value, BiFunction<JsonField, JsonValue, JsonValue> replacer) {
+    return replaceValues(
+        value,
+        (field, part) ->
+            part.isArray() || part.isObject() || part.isNull()
+                ? part
+                : replacer.apply(field, part));
+  }
+
+  /** Replaces each value by a function of its field and value, a container after its parts. */
+  public JsonValue replaceValues(
+      JsonValue value, BiFunction<JsonField, JsonValue, JsonValue> replacer) {
     if (value.isArray()) {
       JsonField element = getElement();
-      return JsonValue.of(
-          value.asList().stream().map(item -> element.replaceScalars(item, replacer)).toList());
+      return replacer.apply(
+          this,
+          JsonValue.of(
+              value.asList().stream().map(item -> element.replaceValues(item, replacer)).toList()));
     }
     if (value.isObject()) {
       Map<String, JsonValue> fields = new TreeMap<>(value.asMap());
-      fields.replaceAll((name, field) -> getChild(name).replaceScalars(field, replacer));
-      return JsonValue.of(fields);
+      fields.replaceAll((name, field) -> getChild(name).replaceValues(field, replacer));
+      return replacer.apply(this, JsonValue.of(fields));
     }
-    return value.isNull() ? value : replacer.apply(this, value);
+    return replacer.apply(this, value);
+  }
+
+  /** Returns one value for each variant if this is a sealed type. Not every value is valid. */
+  public List<JsonValue> listSampleVariants() {
+    return codec == null ? List.of() : codec.listSampleVariants();
   }
 
   /**
@@ -120,7 +176,7 @@ public record JsonField(String path, @Nullable Codec codec) {
     return new JsonField(path, codec == null ? null : codec.findChild(""));
   }
 
-  private JsonField getChild(String name) {
+  public JsonField getChild(String name) {
     return isMap()
         ? getElement()
         : new JsonField(

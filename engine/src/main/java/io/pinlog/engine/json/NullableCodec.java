@@ -1,6 +1,7 @@
 package io.pinlog.engine.json;
 
 import com.fasterxml.jackson.core.JsonToken;
+import io.pinlog.sdk.JsonValue;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,11 @@ final class NullableCodec extends Codec {
   @Override
   List<String> listOtherTexts(String text) {
     return delegate.listOtherTexts(text);
+  }
+
+  @Override
+  List<JsonValue> listSampleVariants() {
+    return delegate.listSampleVariants();
   }
 
   @Override

@@ -3,6 +3,7 @@ package io.pinlog.engine.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonToken;
+import io.pinlog.sdk.JsonValue;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -255,6 +256,22 @@ final class ObjectCodec extends Codec {
   @Nullable Codec findChild(String name) {
     Property property = propertiesByName.get(name);
     return property == null ? null : property.codec();
+  }
+
+  /** Returns an object with 1, true or "1" in each field, or null if a field admits none. */
+  JsonValue createSampleJson() {
+    Map<String, JsonValue> values = new HashMap<>();
+    for (Property property : properties) {
+      for (JsonValue sample : List.of(JsonValue.of(1), JsonValue.of(true), JsonValue.of("1"))) {
+        try {
+          property.codec().decodeJson(JsonValueCodec.INSTANCE.encodeJson(sample));
+          values.put(property.name(), sample);
+        } catch (JsonException e) {
+          // The field's type has no such value.
+        }
+      }
+    }
+    return values.size() == properties.size() ? JsonValue.of(values) : JsonValue.NULL;
   }
 
   @Override

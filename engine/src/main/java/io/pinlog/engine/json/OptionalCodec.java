@@ -1,5 +1,6 @@
 package io.pinlog.engine.json;
 
+import io.pinlog.sdk.JsonValue;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -48,6 +49,11 @@ final class OptionalCodec extends Codec {
   @Override
   List<String> listOtherTexts(String text) {
     return content.listOtherTexts(text);
+  }
+
+  @Override
+  List<JsonValue> listSampleVariants() {
+    return content.listSampleVariants();
   }
 
   @Override

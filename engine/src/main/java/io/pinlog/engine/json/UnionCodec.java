@@ -3,6 +3,7 @@ package io.pinlog.engine.json;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonToken;
+import io.pinlog.sdk.JsonValue;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +90,20 @@ final class UnionCodec extends Codec {
   @Override
   @Nullable Codec findChild(String name) {
     return codecsByName.get(name);
+  }
+
+  @Override
+  List<JsonValue> listSampleVariants() {
+    return codecsByName.entrySet().stream()
+        .map(
+            entry ->
+                JsonValue.of(
+                    Map.of(
+                        entry.getKey(),
+                        entry.getValue() instanceof ObjectCodec object
+                            ? object.createSampleJson()
+                            : JsonValue.NULL)))
+        .toList();
   }
 
   @Override
