@@ -151,6 +151,7 @@ final class DebeziumLogTest extends ChangeLogTestBase {
   private static List<String> exemptColumnsWithoutChecksums(List<String> lines) throws IOException {
     JsonNode marker = parseJson(lines.removeLast());
     for (JsonNode table : marker.get("tables")) {
+      table.withObjectProperty("outOfRange").removeAll();
       table
           .withObjectProperty("values")
           .retain(

@@ -117,6 +117,19 @@ final class FenceMarkerTest extends ChangeLogTestBase {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void valueThatIsOutOfRangeLeavesTheCutoverUnverified(boolean outOfRange) throws Exception {
+    appendText(
+        formatChange("c", 1, "null", "{\"id\":1,\"due\":%s}".formatted(outOfRange ? 1.7e12 : 1.5))
+            + formatMarker(
+                "\"checksums\":{\"due:float\":\"%d\"},\"values\":{\"due\":1},\"outOfRange\":{\"due\":%d}"
+                    .formatted(
+                        outOfRange ? 0 : computeChecksum("1|1|1500000"), outOfRange ? 1 : 0)));
+    completeImport();
+    assertThat(readProgress().getMarkerVerified()).isEqualTo(!outOfRange);
+  }
+
   @Test
   void nullThatWasLoggedAsADefaultStopsTheCutover() throws Exception {
     cluster.setFeatureLevel(FeatureLevels.THIRD_LEVEL);

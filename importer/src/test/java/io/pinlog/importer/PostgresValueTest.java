@@ -176,6 +176,34 @@ final class PostgresValueTest extends PostgresTestBase {
         .isEqualTo("ABC");
   }
 
+  @Test
+  void markerComparesEachKeyColumnUnderItsOwnCollation() throws Exception {
+    executeSql(
+        """
+        CREATE COLLATION "Tenant Collation" (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+        CREATE TABLE scans (tenant text COLLATE "Tenant Collation", code text, page int);
+        INSERT INTO scans VALUES ('acme', 'aB', 1), ('acme', 'Ab', 1), ('ACME', 'aB', 2)
+        """);
+    String tables = "[{name: scans, streamKey: [tenant, code, page]}]";
+    assertThat(computeMarker(tables).get("ambiguousKey").isNull()).isTrue();
+
+    executeSql("INSERT INTO scans VALUES ('ACME', 'aB', 1)");
+
+    assertThat(computeMarker(tables).get("ambiguousKey").asText()).isEqualTo("ACME:aB:1");
+  }
+
+  @Test
+  void markerCountsTheValuesThatAreOutOfRange() throws Exception {
+    executeSql(
+        """
+        CREATE TABLE visits (id int PRIMARY KEY, due date, distance float8, paid timestamp);
+        INSERT INTO visits VALUES
+          (1, 'infinity', 1.8e12, '2020-01-01'), (2, '2020-01-01', 'NaN', NULL), (3, NULL, 0, NULL)
+        """);
+    assertThat(computeMarker("[{name: visits, streamKey: id}]").at("/tables/visits/outOfRange"))
+        .isEqualTo(parseJson("{\"due\":\"1\",\"distance\":\"2\",\"paid\":\"0\"}"));
+  }
+
   private JsonNode computeMarker(String tables) throws Exception {
     Path file =
         Files.writeString(

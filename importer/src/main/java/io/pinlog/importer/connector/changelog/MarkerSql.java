@@ -89,8 +89,9 @@ public final class MarkerSql {
     for (String column : table.streamKey()) {
       String isText = "CHARSET(%s) <> 'binary'".formatted(quoteMysqlName(column));
       conditions.add(isText);
+      // Without CONCAT, the weight of an ENUM is its index.
       weights.add(
-          "IF(%s, WEIGHT_STRING(%s), CAST(%s AS BINARY))"
+          "IF(%s, WEIGHT_STRING(CONCAT(%s)), CAST(%s AS BINARY))"
               .formatted(isText, quoteMysqlName(column), formatMysqlKey(column)));
     }
     return "SELECT CAST(CONCAT_WS(':', %s) AS BINARY) AS spelling, SHA2(CONCAT_WS(':', %s), 256) AS weight FROM %s WHERE %s"

@@ -175,7 +175,7 @@ final class TableTotals {
                         || Stream.of(Encoding.values())
                             .allMatch(
                                 encoding -> imported.applyAsLong(column + encoding.suffix) == 0);
-                if (comparable) {
+                if (comparable && !hasValuesOutOfRange(table.name(), expected, column)) {
                   uncheckedColumns.remove(column);
                 } else {
                   uncheckedColumns.add(column);
@@ -197,6 +197,12 @@ final class TableTotals {
       }
     }
     return comparison;
+  }
+
+  /** Both sides omit such values from the checksum, so it cannot reveal a change between them. */
+  private static boolean hasValuesOutOfRange(String table, JsonNode expected, String column) {
+    JsonNode count = expected.path("outOfRange").path(column);
+    return !count.isMissingNode() && parseTotal(count, table + ".outOfRange." + column) > 0;
   }
 
   private static Set<String> listColumnsWithValues(String table, JsonNode expected) {

@@ -9,7 +9,12 @@ FROM information_schema.columns
 WHERE table_schema = ${database} AND table_name = ${table} AND extra NOT LIKE '%VIRTUAL%';
 
 SELECT CONCAT(
-  'SELECT JSON_OBJECT(''rows'', COUNT(*), ''values'', JSON_OBJECT(', @pinlog_value_counts, '), ''checksums'', JSON_OBJECT(',
+  'SELECT JSON_OBJECT(''rows'', COUNT(*), ''values'', JSON_OBJECT(', @pinlog_value_counts, '), ''outOfRange'', JSON_OBJECT(',
+  COALESCE(GROUP_CONCAT(IF(suffix IN (':float', ':time'), CONCAT(
+    '''', REPLACE(CONVERT(column_name USING utf8mb4), '''', ''''''), ''', ',
+    REPLACE(CONCAT('COUNT(?) - COUNT(', expression, ')'), '?', CONCAT('`', REPLACE(CONVERT(column_name USING utf8mb4), '`', '``'), '`'))),
+    NULL)), ''),
+  '), ''checksums'', JSON_OBJECT(',
   COALESCE(GROUP_CONCAT(CONCAT(
     '''', REPLACE(CONVERT(column_name USING utf8mb4), '''', ''''''), suffix,
     ''', CAST(COALESCE(SUM(CAST(CONV(LEFT(SHA2(CONCAT(CONCAT_WS(''|'', ', @pinlog_row_id, '), ''|'', CONVERT(',

@@ -50,11 +50,14 @@ BEGIN
   )
   SELECT format(
     $$SELECT jsonb_build_object('rows', count(*), 'checksums', jsonb_object(ARRAY[%s]),
+      'outOfRange', jsonb_object(ARRAY[%s]::text[]),
       'values', jsonb_object(ARRAY[%s]::text[])) FROM %s %s$$,
     string_agg(format(
       $$%L, coalesce(sum(('x' || left(encode(sha256(
         convert_to(concat_ws('|', %s) || '|' || %s, 'UTF8')), 'hex'), 15))
         ::bit(60)::bigint), 0)::text$$, name || suffix, parts, expression), ', '),
+    string_agg(format('%L, (count(%I) - count(%s))::text', name, name, expression), ', ')
+      FILTER (WHERE suffix IN (':float', ':time')),
     (SELECT string_agg(format('%L, count(%I)::text', attname, attname), ', ') FROM pg_attribute
       WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
     (SELECT 'ONLY' FROM pg_class WHERE oid = relation AND relkind <> 'p'), relation)
@@ -78,17 +81,23 @@ BEGIN
     WHERE attrelid = name::regclass AND lower(attname) = lower(key_column)
     ORDER BY attrelid, ordinal, attname <> key_column
   ), scans AS (
-    SELECT format($$SELECT concat_ws(':', %s) COLLATE "C" AS spelling FROM %s$$,
-      string_agg(quote_ident(attname), ', ' ORDER BY ordinal), attrelid::regclass) AS scan
+    SELECT format('SELECT ARRAY[%s] AS parts FROM %s',
+      string_agg(format('concat(%I) COLLATE "C"', attname), ', ' ORDER BY ordinal), attrelid::regclass) AS scan
     FROM key_columns GROUP BY attrelid
+  ), comparisons AS (
+    -- Each part of the key has its own equality: that of a case-insensitive column, if any table has one.
+    SELECT ordinal, min(format('::%s COLLATE %s.%I',
+        CASE WHEN typname = 'citext' THEN atttypid::regtype ELSE 'text' END, collnamespace::regnamespace, coalesce(collname, '')))
+      FILTER (WHERE typname = 'citext' OR NOT collisdeterministic) AS conversion
+    FROM key_columns JOIN pg_type ON pg_type.oid = atttypid LEFT JOIN pg_collation ON pg_collation.oid = attcollation
+    GROUP BY ordinal
   )
   SELECT format(
-    'SELECT min(spelling) FROM (%s) AS spellings GROUP BY spelling::%s COLLATE %s HAVING count(DISTINCT spelling) > 1 LIMIT 1',
+    $$SELECT min(array_to_string(parts, ':')) FROM (%s) AS spellings
+      GROUP BY %s HAVING count(DISTINCT array_to_string(parts, ':')) > 1 LIMIT 1$$,
     (SELECT string_agg(scan, ' UNION ALL ') FROM scans),
-    CASE WHEN typname = 'citext' THEN atttypid::regtype ELSE 'text' END, attcollation::regcollation)
-  INTO query
-  FROM key_columns JOIN pg_type ON pg_type.oid = atttypid JOIN pg_collation ON pg_collation.oid = attcollation
-  WHERE typname = 'citext' OR NOT collisdeterministic;
+    string_agg(format('parts[%s]%s', ordinal, conversion), ', '))
+  INTO query FROM comparisons HAVING count(conversion) > 0;
   IF query IS NOT NULL THEN
     EXECUTE query INTO ambiguous_key;
   END IF;
