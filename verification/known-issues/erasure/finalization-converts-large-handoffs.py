@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """The entry that raises the feature level to 3 converts all stored handoffs of a partition in one transaction.
 
-PREVIOUS_INSTALLATION is release 0.2.0. Each stream's key has KEY_LENGTH times CHARACTER. HEAP is the store's heap.
+Needs PREVIOUS_RELEASE set to an unpacked release 0.2.0; scripts/test-known-issues supplies only 0.1.0.
+Each stream's key has KEY_LENGTH times CHARACTER. HEAP is the store's heap.
 CONTROL=1 omits the finalization.
 """
 import os, sys

@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """At feature level 3, `cluster purge` of release 0.2.0 succeeds while a rollout's report quotes a deleted workflow.
 
-PREVIOUS_INSTALLATION is release 0.2.0. CONTROL=1 purges with the cluster's own build. A refused purge is accepted.
+Needs PREVIOUS_RELEASE set to an unpacked release 0.2.0; scripts/test-known-issues supplies only 0.1.0.
+CONTROL=1 purges with the cluster's own build. A refused purge is accepted.
 """
 import os, sys
 

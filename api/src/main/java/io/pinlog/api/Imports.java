@@ -87,4 +87,15 @@ public final class Imports {
     return progress.getPhase() == ImportPhase.IMPORT_PHASE_COMPLETED
         || progress.getPhase() == ImportPhase.IMPORT_PHASE_ABANDONED;
   }
+
+  /** A failure can quote a row, and the streams of an abandoned import can be deleted. */
+  public static ImportProgress.Builder clearFailuresIfAbandoned(ImportProgress.Builder progress) {
+    if (progress.getPhase() == ImportPhase.IMPORT_PHASE_ABANDONED) {
+      progress.clearFailure();
+      if (progress.hasVerification()) {
+        progress.getVerificationBuilder().clearMappingFailure();
+      }
+    }
+    return progress;
+  }
 }

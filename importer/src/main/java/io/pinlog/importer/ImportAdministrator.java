@@ -261,6 +261,8 @@ public final class ImportAdministrator {
                 .clearRetainedSourceBytes();
           });
     }
+    // Also on a repeated call, because an earlier release's abandonment kept the failures.
+    registry.updateProgress(name, Imports::clearFailuresIfAbandoned);
     BucketClient.awaitAll(
         buckets.listBuckets().stream()
             .map(

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Streams;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ImportProgress;
+import io.pinlog.importer.state.ImportRegistry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.stream.Stream;
@@ -130,7 +132,22 @@ final class ChangeLogIdentityTest extends ChangeLogTestBase {
         .asString()
         .contains("line 2", original, replacement);
 
-    administrator.abandonImport();
+    ImportProgress failed = readProgress();
+    assertThat(failed.hasFailure()).isTrue();
+    // The second iteration repeats the abandonment of an import that still has its failures.
+    for (int iteration = 0; iteration < 2; iteration++) {
+      new ImportRegistry(cluster)
+          .updateProgress(
+              "test",
+              progress ->
+                  progress
+                      .setFailure(failed.getFailure())
+                      .getVerificationBuilder()
+                      .setMappingFailure(failed.getFailure()));
+      administrator.abandonImport();
+      assertThat(readProgress().hasFailure()).isFalse();
+      assertThat(readProgress().getVerification().hasMappingFailure()).isFalse();
+    }
     editConfiguration("name: " + name, "name: 'freight.public.\"claims\"'");
     resynchronizeImport();
     appendText(MARKER);

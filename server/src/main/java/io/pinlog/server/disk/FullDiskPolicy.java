@@ -5,9 +5,11 @@ import io.pinlog.api.Failures;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.DiskStatus;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.KeyValue;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.StoreCommand;
+import io.pinlog.api.v1.WriteValuesRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -25,10 +27,25 @@ public final class FullDiskPolicy {
     StoreCommand store = command.getStoreCommand();
     return store.hasAppend()
         || store.hasPutSnapshots()
-        || store.hasWriteValues()
+        || (store.hasWriteValues() && addsValues(store.getWriteValues()))
         || command.getRestoreCommand().hasLoad()
         || command.getImportCommand().hasAppendFeed()
         || command.getImportCommand().hasLoadSlice();
+  }
+
+  /** A purge waits for deletions of rows, and each of those also replaces a checkpoint. */
+  private static boolean addsValues(WriteValuesRequest request) {
+    return request.getEntriesList().stream()
+        .anyMatch(entry -> entry.hasValue() && !replacesExpectedValue(request, entry));
+  }
+
+  private static boolean replacesExpectedValue(WriteValuesRequest request, KeyValue entry) {
+    return request.getExpectedEntriesList().stream()
+        .anyMatch(
+            expected ->
+                expected.hasValue()
+                    && expected.getSlot() == entry.getSlot()
+                    && expected.getKey().equals(entry.getKey()));
   }
 
   /**

@@ -4,6 +4,7 @@ import static io.pinlog.client.Futures.await;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
 import io.pinlog.api.Tasks;
@@ -137,6 +138,26 @@ record RetentionStore(RequestExecutor executor, SlotRange slots) {
           .executeCommand(
               RetentionCommand.newBuilder().setEraseQuarantine(stream.getHead().getStreamId()));
     }
+  }
+
+  /**
+   * A partition stores the cluster's feature level only with its next command, so this sends an
+   * empty one if the stored level is below 3. Returns whether the partition then has level 3.
+   */
+  boolean raiseToThirdLevel() {
+    if (hasThirdLevel()) {
+      return true;
+    }
+    deleteStreams(DeleteStreamsCommand.newBuilder(), List.of(), Map.of());
+    return hasThirdLevel();
+  }
+
+  private boolean hasThirdLevel() {
+    var query = StoreQuery.newBuilder().setGetPartitionState(Empty.getDefaultInstance());
+    return executeRequest(Request.newBuilder().setStoreQuery(query))
+            .getPartitionState()
+            .getFeatureLevel()
+        >= FeatureLevels.THIRD_LEVEL;
   }
 
   StoreResponse executeCommand(RetentionCommand.Builder command) {

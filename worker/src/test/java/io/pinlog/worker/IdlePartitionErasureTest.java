@@ -1,0 +1,73 @@
+package io.pinlog.worker;
+
+import static io.pinlog.client.Futures.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.Assignment;
+import io.pinlog.api.v1.Delivery;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.PurgeReport;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.StoreCommand;
+import io.pinlog.worker.retention.RetentionExtension;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Erasure in a partition that has applied no command since the cluster reached feature level 3. */
+class IdlePartitionErasureTest extends WorkerTestBase {
+  private RetentionExtension retention;
+
+  @BeforeEach
+  void createExtension() {
+    retention = new RetentionExtension(worker.runtime.getContext());
+    String owner = worker.runtime.getContext().getOwner();
+    waitUntil(
+        () -> await(partition.store.loadHead(STREAM)).getOwnership().getOwner().equals(owner));
+  }
+
+  @AfterEach
+  void closeExtension() {
+    retention.close();
+  }
+
+  @Test
+  void purgeWaitsForTheStoredFeatureLevelAndRaisesIt() {
+    assertThat(preparePurge().getPendingWorkList()).singleElement().asString().contains("level 3");
+
+    partition.featureLevel = FeatureLevels.THIRD_LEVEL;
+    assertThat(preparePurge().getPendingWorkList()).isEmpty();
+    assertThat(partition.getState().getFeatureLevel()).isEqualTo(FeatureLevels.THIRD_LEVEL);
+  }
+
+  @Test
+  void receiverThatHasOnlyRefusalsCanBeDeleted() {
+    Delivery.Builder delivery = Delivery.newBuilder().setReceiverId(STREAM);
+    delivery.getIdBuilder().setSenderId(OTHER_STREAM);
+    delivery.getFailureBuilder().setCode(ErrorCode.NOT_FOUND).setMessage("Not started");
+    await(
+        partition.execute(
+            Request.newBuilder()
+                .setSlot(Slots.computeSlot(STREAM))
+                .setStoreCommand(StoreCommand.newBuilder().setRefuseDelivery(delivery))
+                .build()));
+    partition.featureLevel = FeatureLevels.THIRD_LEVEL;
+    Assignment.Builder assignment = worker.runtime.getContext().getAssignment().toBuilder();
+    assignment.getGroupsBuilder(0).setSlots(Slots.ALL).setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    retention.onAssignmentChanged(assignment.build());
+
+    Request.Builder request = Request.newBuilder().setSlot(Slots.computeSlot(STREAM));
+    request.getRetentionBuilder().getDeleteWorkflowBuilder().setStreamId(STREAM);
+    retention.handleRequest(request.build());
+    assertFailure(partition.store.loadHead(STREAM), ErrorCode.STREAM_DELETED);
+  }
+
+  private PurgeReport preparePurge() {
+    Request.Builder request =
+        Request.newBuilder().setGroupId(TestPartition.GROUP_ID).setPartitionSlots(Slots.ALL);
+    request.getRetentionBuilder().getPreparePurgeBuilder();
+    return retention.handleRequest(request.build()).getRetention().getPurge();
+  }
+}
