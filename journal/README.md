@@ -106,75 +106,221 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 
 ## Bugs
 
+- [An abandoned import's streams could not be erased](bugs/abandoned-import-not-erasable.md)
+- [A deploy was reported as aborted, but was in effect](bugs/aborted-deploy-stays-deployed.md)
 - [`fail-delivery` reported an applied signal as refused](bugs/applied-signal-reported-as-refused.md)
 - [`retention set` recreated the marker of an unmounted archive](bugs/archive-marker-recreated.md)
 - [A workflow was deleted although its archive could not replay it](bugs/archive-that-does-not-replay.md)
+- [A power failure lost an archive's JAR](bugs/archived-release-not-synced.md)
 - [A backup by the command of 0.1.0 lost workflows and tombstones](bugs/backup-by-old-command.md)
+- [A newer backup failed halfway in an older cluster](bugs/backup-newer-than-cluster.md)
+- [A backup succeeded on a damaged chain](bugs/backup-on-damaged-chain.md)
 - [A failed backup truncated the JAR of an earlier one](bugs/backup-truncates-earlier-jar.md)
 - [A slow backup had neither a stream nor its tombstone](bugs/backup-without-stream-and-tombstone.md)
 - [`cancel-task` refused its own retry, and an unserved version](bugs/cancel-task-false-refusals.md)
 - [A burst of stream type declarations made replicas diverge](bugs/catalog-overflow-diverges-replicas.md)
 - [A burst of stream type declarations stopped every replica](bugs/catalog-writes-stop-replicas.md)
+- [`/v1/changes` refused its own cursor](bugs/changes-cursor-exceeds-request-line.md)
 - [`/v1/changes` starved later partitions, and hid errors](bugs/changes-starves-partitions-and-hides-errors.md)
+- [The audit and the transfer model excused any `CONFLICT`](bugs/checks-excuse-conflicts.md)
+- [A node at its client limit refused other nodes](bugs/client-limit-refused-nodes.md)
 - [One node's clock deleted workflows early and delayed timers](bugs/clock-of-one-node.md)
 - [A completed workflow that no release replays never ran its effect](bugs/completed-workflow-holds-effect.md)
+- [Two concurrent `cluster remove --lost` took a majority](bugs/concurrent-lost-declarations.md)
+- [Concurrent downloads exhausted a restarted worker](bugs/concurrent-release-downloads.md)
+- [Idle connections stopped every node](bugs/connections-exhaust-descriptors.md)
+- [The console showed wrong states and remedies](bugs/console-wrong-states-and-remedies.md)
 - [A copy of a local cluster ran on the original directory](bugs/copied-local-cluster.md)
+- [A deleted stream's ID stayed in its handoffs](bugs/deleted-id-in-handoffs.md)
 - [Streams were deleted before a projection had applied them](bugs/deletion-overtakes-projection.md)
+- [Deletions scanned every pending signal of the cluster](bugs/deletion-scans-all-pending-signals.md)
+- [A pending build blocked deletions of a type that no build read](bugs/deletion-waits-for-unrelated-build.md)
+- [A deploy brought back a faulty effect handler](bugs/deploy-reverts-handler-fix.md)
 - [Deterministic logic stored histories that did not replay](bugs/deterministic-logic-does-not-replay.md)
+- [A divergent replica serves until the daily scrub](bugs/divergent-replica-serves.md)
+- [An effect ran on the handler of another stream type](bugs/effect-runs-on-handler-of-other-type.md)
+- [An empty filter selected every workflow](bugs/empty-filter-selects-every-workflow.md)
+- [Commands exited with 0 after a failed write of their output](bugs/exit-0-after-failed-output.md)
+- [A failover waited for the releases of older logic versions](bugs/failover-loads-older-releases.md)
+- [Exports, keys and deletions did not survive a power failure](bugs/files-never-synced.md)
+- [The first write after the finalization waits for the conversion of all handoffs](bugs/finalization-converts-all-handoffs.md)
+- [A signal that was applied at feature level 1 was also refunded](bugs/first-level-signal-refused-after-deletion.md)
+- [New code did at level 1 what 0.1.0 cannot handle](bugs/first-level-unchecked-requests.md)
+- [A former S3 archive prevented setting a directory archive](bugs/former-s3-archive-needed-variables.md)
+- [One full disk blocked drains, joins and deploys](bugs/full-disk-keeps-leading.md)
+- [A restart of all nodes skips the replay check](bugs/full-restart-skips-replay-check.md)
+- [A group whose members had all lost their data started empty](bugs/group-without-logs-starts-empty.md)
 - [`DELETE` with `{"dryRun": true}` deleted](bugs/http-delete-ignores-body.md)
 - [An ID selected another workflow](bugs/id-selects-another-workflow.md)
+- [An idle partition deleted and purged at level 2 after the finalization](bugs/idle-partition-erased-at-second-level.md)
+- [A resynchronization after `ADD COLUMN` reported a false gap](bugs/import-altered-columns.md)
 - [Cancelling a workflow ended an import's quarantine](bugs/import-cancel-ends-quarantine.md)
 - [A case-insensitive key split an entity over two streams](bugs/import-case-insensitive-key.md)
+- [A change log's case-insensitive key split an entity](bugs/import-change-log-key-spellings.md)
+- [A chunk exhausted the importer's heap](bugs/import-chunk-exhausts-heap.md)
+- [A marker in flight made the buckets live after a rollback](bugs/import-delayed-marker.md)
 - [Harmless events were reported as gaps](bugs/import-false-gaps.md)
 - [`abort --abandon` removed another cluster's fence](bugs/import-foreign-fence.md)
+- [One log entry published an entity of any size](bugs/import-large-entity.md)
+- [A quarantined first row parked nothing](bugs/import-late-insert.md)
+- [Three more ways to cut over at an old marker](bugs/import-late-marker.md)
+- [The marker's SQL failed on PostgreSQL 12](bugs/import-marker-fails-on-postgres-12.md)
+- [A marker named distinct keys as ambiguous](bugs/import-marker-false-ambiguous-key.md)
+- [MySQL's marker SQL locked every row](bugs/import-marker-locks-mysql-rows.md)
+- [A cutover was verified although large doubles were not compared](bugs/import-marker-values-out-of-range.md)
 - [An import stopped after a notice period, or waited silently](bugs/import-never-finishes.md)
 - [A NULL that Debezium logged as a default was verified](bugs/import-null-replaced-by-default.md)
 - [One row of NULLs disabled a table's checksums](bugs/import-null-row.md)
+- [Overlapping transactions stalled a cutover](bugs/import-overlapping-transactions.md)
 - [A resynchronization retracted every past version of a row](bugs/import-phantom-retraction.md)
+- [A quarantine outlived the resynchronization that repaired it](bugs/import-quarantine-after-resync.md)
+- [A quarantined stream that did not replay could not be closed](bugs/import-quarantine-without-replay.md)
+- [An import could be pinned to a retired version](bugs/import-races-retirement.md)
+- [An unfinished attempt could reopen another cluster's fence](bugs/import-reopens-foreign-fence.md)
 - [Writes to a restored source were lost, and the import was verified](bugs/import-restored-source.md)
+- [An older importer resumed a newer import](bugs/import-resumed-by-older-importer.md)
+- [The import simulation was not deterministic](bugs/import-simulation-random-ids.md)
 - [A cutover went live at the marker of an earlier one](bugs/import-stale-marker.md)
 - [A cutover during a standby's outage blocked both systems](bugs/import-standby-outage.md)
 - [A cutover starved its own feed](bugs/import-starved-feed.md)
+- [A cutover was `verified` although columns were not compared](bugs/import-unchecked-columns.md)
+- [A cutover was `verified` under an unchecked release](bugs/import-unchecked-release.md)
+- [Three harmful sources passed the preconditions](bugs/import-unchecked-sources.md)
+- [A rollback voided a later marker, and a resynchronization revived a void one](bugs/import-void-markers.md)
+- [The in-flight limit counted finished requests](bugs/in-flight-limit-counts-finished-requests.md)
+- [An increment continued a history with another deletion](bugs/increment-of-another-deletion.md)
 - [An incremental backup merged two histories](bugs/increment-of-another-history.md)
+- [`cluster init` started a second cluster on a wiped seed without replicas](bugs/init-on-seed-without-replicas.md)
+- [`cluster init` on a wiped seed started a second cluster](bugs/init-starts-second-cluster.md)
 - [`@Internal` on an interface was ignored](bugs/internal-interface-is-ignored.md)
+- [An interrupted reset left signals finally refused](bugs/interrupted-reset-refuses-signals.md)
+- [An interrupted restore left its own revoked token valid](bugs/interrupted-restore-revived-token.md)
+- [A node with a JVM cache exited at every start](bugs/jvm-cache-initializes-native-class.md)
+- [An effect ran again although its result should have been kept](bugs/kept-effect-result-is-discarded.md)
+- [Large reads delayed another application's large signal](bugs/large-reads-fill-the-queue.md)
+- [Queries of a recursive view took gigabytes of native memory](bugs/large-stacks-exhaust-memory.md)
 - [One large state refused a rollback and every takeover](bugs/large-state-blocks-rollback.md)
 - [A large state could not be reset](bugs/large-state-cannot-be-reset.md)
 - [A node's locale changed replicated state](bugs/locale-diverges-metadata.md)
+- [The log grew without limit while one group had no quorum](bugs/log-grows-without-quorum.md)
+- [An oversized output refused a valid signal](bugs/logic-failure-refuses-delivery.md)
 - [The longest stream ID stopped a projection](bugs/longest-stream-id-stops-projection.md)
+- [`cluster remove --lost` counted a replaced disk as a voter](bugs/lost-node-beside-replaced-disk.md)
+- [`cluster remove --lost` counted a voter without state](bugs/lost-node-beside-voter-without-state.md)
+- [`cluster remove --lost` took a moving group's majority](bugs/lost-node-during-move.md)
+- [Malformed bytes in a command looked like disk damage](bugs/malformed-values-look-like-corruption.md)
 - [One step with many timers stopped every replica](bugs/many-timers-stop-replicas.md)
+- [A migration that dropped a set of enum constants or a variant passed](bugs/migration-drops-enum-set-or-variant.md)
 - [A migration that read a field and discarded it passed](bugs/migration-drops-field-it-reads.md)
+- [A migration that dropped a date or an enum passed](bugs/migration-drops-typed-field.md)
+- [A migration stored a faulty takeover's `Optional` or variant](bugs/migration-keeps-takeover-optional.md)
+- [A migration stored the wrong state of an unfinalized takeover](bugs/migration-keeps-takeover-state.md)
+- [The step after a migration or reset read the whole history](bugs/migration-reads-whole-history.md)
+- [A migration that renamed a set of enum constants was refused](bugs/migration-refuses-renamed-enum-set.md)
 - [A migration under a shadow was not compared](bugs/migration-skips-shadow.md)
+- [A moved secure local cluster used the original's keys](bugs/moved-secure-cluster.md)
 - [A node of 0.1.0 skipped the checks of migrations and takeovers](bugs/old-node-skips-checks.md)
+- [An older supplier replaced a stream's fixed handler](bugs/older-supplier-replaces-fixed-handler.md)
+- [One refusal made a backlog commit one signal per append](bugs/one-append-per-signal.md)
 - [After `rollback --park`, a projection skipped records](bugs/parked-rollback-skips-events.md)
+- [The effect result that parked a stream was discarded](bugs/parking-discards-effect-result.md)
+- [Unrelated deploys used up a parked effect's attempts](bugs/parking-uses-up-effect-attempts.md)
+- [A reversal left the faulty release current](bugs/partial-reversal.md)
 - [`Map<Period, V>` failed each step](bugs/period-key-fails-steps.md)
+- [A plus sign in a filter was read as a space](bugs/plus-in-filter.md)
+- [A purge by a client of 0.2.0 skips the preparation](bugs/previous-client-skips-purge-preparation.md)
 - [A JDBC projection trusted its memory after its database went back in time](bugs/projection-database-goes-back-in-time.md)
 - [Projection pages were bounded by count, not bytes](bugs/projection-pages-unbounded-in-bytes.md)
 - [A change of type mixed two builds, and a move to PostgreSQL went live empty](bugs/projection-type-or-storage-change.md)
+- [`projection wait` succeeded for an unapplied record during a change of type](bugs/projection-wait-uses-previous-type.md)
+- [A purge hung on a full disk after the removal of a projection](bugs/purge-hung-on-full-disk.md)
+- [A purge hung on a flipped bit or a nearly full disk](bugs/purge-hung.md)
+- [A purge kept payloads in rollout reports and in a removed projection's rows](bugs/purge-kept-reports-and-removed-rows.md)
+- [A purge kept a deleted row in the status of its abandoned import](bugs/purge-kept-row-in-import-status.md)
+- [A purge missed the runs of a failed copy](bugs/purge-missed-orphan-run.md)
+- [A handler's fix that was deployed during a ramp never ran](bugs/ramp-ignores-handler-fix.md)
 - [A read-only backup could be neither verified nor restored](bugs/read-only-backup.md)
 - [A rebuild after deletions changed totals silently](bugs/rebuild-omits-deleted-streams.md)
+- [A keyed rebuild stalled while clients appended](bugs/rebuild-stalls-under-appends.md)
+- [A refused build blocked deletions and purges](bugs/refused-build-blocks-erasure.md)
 - [A deletion that was finally refused deleted the workflow later](bugs/refused-deletion-executes-later.md)
+- [A deploy that full disks refused stopped every transfer of leadership](bugs/refused-deploy-stopped-transfers.md)
+- [A refused expiry erased a quarantined change](bugs/refused-expiry-erased-quarantine.md)
+- [A delayed attempt was stored after its retry had been rejected](bugs/rejected-signal-is-stored-later.md)
+- [`cluster remove` of a dead node waited for a JAR that no node had](bugs/removal-waited-for-lost-jar.md)
 - [A reopened workflow never got the refusal of its signal](bugs/reopened-workflow-loses-refusal.md)
 - [A repair under a used request ID reported success](bugs/repair-request-id-reuse.md)
 - [A repeated bulk reset did too much, or too little](bugs/repeated-bulk-reset.md)
+- [A repeated `cluster remove ADDRESS` failed](bugs/repeated-remove-by-address.md)
+- [One machine's wrong clock outvoted two correct ones](bugs/replaced-node-outvotes-clocks.md)
 - [A replaced projector kept running](bugs/replaced-projector-keeps-running.md)
 - [A timer that its own step replaced fired](bugs/replaced-timer-fires.md)
+- [Replacing the nodes lost the JARs that only a rollback needs](bugs/replacement-loses-rollback-release.md)
+- [The replay after a failover was quadratic in the state](bugs/replay-copies-large-state.md)
+- [`projection wait` accepted the watermark of other tables during an outage](bugs/reported-watermark-of-other-tables.md)
 - [A reset dropped a timer that a discarded step had replaced](bugs/reset-drops-replaced-timer.md)
 - [A reset paid one invoice twice and another never](bugs/reset-pairs-different-effects.md)
+- [A reset was refused for an effect of the undone signal's timer](bugs/reset-refused-for-discarded-outcome.md)
+- [A reset reversed two signals to one receiver](bugs/reset-reorders-signals.md)
+- [A reset repeated an effect that moved to another step](bugs/reset-repeats-moved-effect.md)
 - [The summary of a reset was incomplete](bugs/reset-summary-is-incomplete.md)
+- [A cutover hung after a restore, and a divided bucket blocked deletions](bugs/restore-from-cutover.md)
+- [A JDBC projection refused its own tables after an upgrade](bugs/restore-id-at-first-level.md)
+- [A restore into more partitions lost `ImportCompleted`](bugs/restore-loses-import-completion.md)
+- [A restore lost effect attempts and level 1 refusals](bugs/restore-loses-worker-state.md)
+- [A restored cluster kept contacting the source of an import](bugs/restore-probes-import-source.md)
+- [After a restore, the newest rollout outcomes could be deleted](bugs/restore-reorders-rollout-outcomes.md)
 - [A restore revived revoked tokens](bugs/restore-revives-tokens.md)
+- [A restore revoked tokens of another key](bugs/restore-revoked-tokens-of-another-key.md)
+- [A restore revoked its own token](bugs/restore-revokes-own-token.md)
+- [A JDBC projection that returned lacked the streams deleted meanwhile](bugs/returning-tables-omit-deleted-streams.md)
 - [A fix under a withdrawn version number kept the faulty rows](bugs/reused-projection-version-keeps-withdrawn-rows.md)
+- [A reversal gave every new stream to a release that had a ramp](bugs/reversal-ends-ramp.md)
 - [A reversal put a withdrawn release back in service](bugs/reversal-resumes-withdrawn-release.md)
+- [A reversal started streams on a version that was rolled back](bugs/reversal-starts-rolled-back-version.md)
+- [A reverted takeover's handler kept running](bugs/reverted-handler-keeps-running.md)
+- [A node without revocations served revoked tokens](bugs/revoked-token-without-revocations.md)
+- [Aborting a retirement undid a deploy](bugs/rollback-during-retirement.md)
 - [`rollback --to` kept the withdrawn release as a shadow](bugs/rollback-keeps-withdrawn-shadow.md)
 - [A rollback named a retired release as a supplier](bugs/rollback-names-retired-supplier.md)
+- [`rollback --to` resumed a release that `--park` had withdrawn](bugs/rollback-resumes-parked-release.md)
+- [A deletion left versions in an S3 archive](bugs/s3-deletion-stops-at-delete-markers.md)
+- [The scan accepted a stored text if it was logged, and `==` on records with an enum](bugs/scan-accepts-logged-text.md)
 - [The scan missed two documented cases](bugs/scan-misses-accessors-and-reductions.md)
+- [The scan missed the default `toString` of elements and components](bugs/scan-misses-printed-elements.md)
+- [The scan missed `==` between parts of a state](bugs/scan-misses-reference-comparisons.md)
+- [New rules of the scan refused deterministic code](bugs/scan-refuses-ordinary-code.md)
+- [A scrub missed damage under cached blocks](bugs/scrub-reads-page-cache.md)
+- [A second database user could not run a projection](bugs/second-database-user.md)
 - [A second patch skipped the releases that the first had patched](bugs/second-patch-skips-releases.md)
 - [A second ramp made a projection skip emitted events](bugs/second-ramp-skips-emitted-events.md)
 - [A hung database hid the watermarks, and slow statements never committed](bugs/slow-projection-database.md)
+- [The Java client took a slow transfer for silence](bugs/slow-transfer-counts-as-silence.md)
+- [A split during a refused change of version discards the live rows](bugs/split-during-refused-version-change.md)
 - [A split lowered a JDBC projection's watermark to 0](bugs/split-lowers-jdbc-watermark.md)
+- [Connected nodes with old maps never asked their seeds](bugs/stale-nodes-never-asked-seeds.md)
 - [A prepared statement outlived its build, and rounded values](bugs/stale-prepared-statement-rounds-values.md)
+- [A client waited for a connection attempt from an outage](bugs/stale-probe-connection.md)
+- [A leader that stalled in a split kept its leadership](bugs/stalled-split-keeps-leadership.md)
+- [A stalled upload stopped all expiry in a partition](bugs/stalled-upload-stopped-expiry.md)
 - [Requests got another client's mismatch](bugs/start-mismatch-fails-other-requests.md)
 - [The starter packed other libraries than its POM listed](bugs/starter-packs-wrong-libraries.md)
+- [An accepted state could not be queried](bugs/state-exceeds-response.md)
+- [Stuck projectors stopped every application](bugs/stuck-projectors-take-all-threads.md)
+- [A supplied upcaster refuses batches](bugs/supplied-upcaster-refuses-batches.md)
+- [A map key with an unpaired surrogate made a state read as null](bugs/surrogate-map-key.md)
 - [Takeovers mishandled failing views and states without a round trip](bugs/takeover-and-failing-views.md)
+- [A takeover could not fix a rejected timer or an oversized event](bugs/takeover-cannot-fix-parked-workflow.md)
+- [A takeover got the result of a dry run](bugs/takeover-reuses-dry-run.md)
 - [The test kit lost tasks and accepted lossy migrations](bugs/test-kit-differs-from-cluster.md)
+- [A token could append a delivery ID or snapshots to a plain stream](bugs/token-appends-worker-fields.md)
+- [A deleted sender's ID stayed in a refusal that nothing could delete](bugs/undeletable-refusals.md)
+- [A host name with an underscore hung the client](bugs/underscore-host-hangs-client.md)
 - [Undoing a reset dropped effects and signals](bugs/undone-reset-drops-tasks.md)
+- [One unreadable sector kept a node from starting](bugs/unreadable-sector-stops-node.md)
 - [A retry skipped the sync of a new group's directory](bugs/unsynced-group-directory.md)
+- [An upgrade refused signals between workflows](bugs/upgrade-refuses-internal-deliveries.md)
+- [An archived copy outlived its deletion](bugs/upload-outlived-deletion.md)
+- [A version without a handler of its own got that of another stream type](bugs/version-without-handler-gets-other-type.md)
+- [Text files from Windows failed without a cause](bugs/windows-text-files.md)
+- [Reads merged withdrawn rows with those of the fix](bugs/withdrawn-rows-mixed-with-fix.md)
