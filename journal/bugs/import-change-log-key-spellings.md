@@ -16,7 +16,7 @@ The marker's SQL groups the keys of all mapped tables as the source compares the
 
 ## Cost
 
-One more scan of the keys while the writers are stopped, and a sort of MySQL's text keys or PostgreSQL's case-insensitive ones. MySQL's keys in different collations or with trailing spaces, and PostgreSQL's domains over `citext`, are not matched.
+One more scan of the keys while the writers are stopped, and a sort of MySQL's text keys or PostgreSQL's case-insensitive ones. MySQL's keys in different collations, and keys that differ in trailing spaces, are not matched.
 
 ## Test
 

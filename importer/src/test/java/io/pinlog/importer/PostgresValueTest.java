@@ -174,6 +174,20 @@ final class PostgresValueTest extends PostgresTestBase {
         "CREATE EXTENSION citext; CREATE TABLE scans (code citext); INSERT INTO scans VALUES ('abc'), ('ABC')");
     assertThat(computeMarker("[{name: scans, streamKey: code}]").get("ambiguousKey").asText())
         .isEqualTo("ABC");
+
+    executeSql(
+        """
+        CREATE DOMAIN short_name AS citext CHECK (length(VALUE) < 4);
+        CREATE DOMAIN user_name AS short_name;
+        CREATE TABLE users (name user_name);
+        CREATE TABLE logins (name text);
+        INSERT INTO users VALUES ('abc');
+        INSERT INTO logins VALUES ('abc'), ('outside the domain')
+        """);
+    String tables = "[{name: users, streamKey: name}, {name: logins, streamKey: name}]";
+    assertThat(computeMarker(tables).get("ambiguousKey").isNull()).isTrue();
+    executeSql("INSERT INTO users VALUES ('ABC')");
+    assertThat(computeMarker(tables).get("ambiguousKey").asText()).isEqualTo("ABC");
   }
 
   @Test

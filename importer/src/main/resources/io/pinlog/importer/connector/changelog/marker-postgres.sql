@@ -74,12 +74,18 @@ DECLARE
   query text;
   ambiguous_key text;
 BEGIN
-  WITH key_columns AS (
+  WITH RECURSIVE key_columns AS (
     SELECT DISTINCT ON (attrelid, ordinal) attrelid, ordinal, attname, atttypid, attcollation
     FROM jsonb_each(keys_by_table) AS mapped_tables (name, stream_key),
       jsonb_array_elements_text(stream_key) WITH ORDINALITY AS names (key_column, ordinal), pg_attribute
     WHERE attrelid = name::regclass AND lower(attname) = lower(key_column)
     ORDER BY attrelid, ordinal, attname <> key_column
+  ), key_types AS (
+    -- A domain has the equality of its base type.
+    SELECT ordinal, atttypid, attcollation FROM key_columns
+    UNION ALL
+    SELECT ordinal, typbasetype, attcollation
+    FROM key_types JOIN pg_type ON oid = atttypid AND typtype = 'd'
   ), scans AS (
     SELECT format('SELECT ARRAY[%s] AS parts FROM %s',
       string_agg(format('concat(%I) COLLATE "C"', attname), ', ' ORDER BY ordinal), attrelid::regclass) AS scan
@@ -89,7 +95,8 @@ BEGIN
     SELECT ordinal, min(format('::%s COLLATE %s.%I',
         CASE WHEN typname = 'citext' THEN atttypid::regtype ELSE 'text' END, collnamespace::regnamespace, coalesce(collname, '')))
       FILTER (WHERE typname = 'citext' OR NOT collisdeterministic) AS conversion
-    FROM key_columns JOIN pg_type ON pg_type.oid = atttypid LEFT JOIN pg_collation ON pg_collation.oid = attcollation
+    FROM key_types JOIN pg_type ON pg_type.oid = atttypid AND typtype <> 'd'
+      LEFT JOIN pg_collation ON pg_collation.oid = attcollation
     GROUP BY ordinal
   )
   SELECT format(
