@@ -13,7 +13,7 @@ bucket as proof that the marker had been accepted.
 restored log continues the cutover in the same write. A void marker is never accepted, and only a bucket that has reached or passed a
 marker proves its acceptance. For that, a superseded marker is now stored as void.
 
-**Cost.** After any abort, a resynchronization needs a new marker. A marker that reaches the log after the last abort still counts
-as new, because nothing in it names its cutover. Comparing its optional `ts_ms` with the abort's time would depend on two hosts' clocks.
+**Cost.** After any abort, a resynchronization needs a new marker. A marker that reaches the log after the last abort
+has [its own fix](import-marker-after-last-abort.md).
 
-**Test.** `DelayedMarkerTest`. The case `sources/marker-after-last-abort-loses-updates.py` shows what remains.
+**Test.** `DelayedMarkerTest`.

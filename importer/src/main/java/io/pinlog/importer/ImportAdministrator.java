@@ -157,23 +157,24 @@ public final class ImportAdministrator {
             "Import %s reads a change log, whose fence marker covers all buckets: expected %d buckets, found %d"
                 .formatted(name, namespace.getBucketCount(), bucketCount));
       }
+      if (bucketCount < 1 || bucketCount > namespace.getBucketCount()) {
+        throw new PinlogException(
+            ErrorCode.INVALID_ARGUMENT,
+            "Import %s: expected 1 to %d buckets, found %d"
+                .formatted(name, namespace.getBucketCount(), bucketCount));
+      }
+      registry.updateProgress(
+          name,
+          progress -> {
+            if (progress.getPhase() != ImportPhase.IMPORT_PHASE_COMPLETED) {
+              requireInProgress(progress.getPhase());
+              VoidMarkers.withdrawLateMarkers(progress, source);
+              recordAction(progress, "cutover", environment)
+                  .setPhase(ImportPhase.IMPORT_PHASE_CUTTING_OVER)
+                  .setCutoverBucketCount(Math.max(bucketCount, progress.getCutoverBucketCount()));
+            }
+          });
     }
-    if (bucketCount < 1 || bucketCount > namespace.getBucketCount()) {
-      throw new PinlogException(
-          ErrorCode.INVALID_ARGUMENT,
-          "Import %s: expected 1 to %d buckets, found %d"
-              .formatted(name, namespace.getBucketCount(), bucketCount));
-    }
-    registry.updateProgress(
-        name,
-        progress -> {
-          if (progress.getPhase() != ImportPhase.IMPORT_PHASE_COMPLETED) {
-            requireInProgress(progress.getPhase());
-            recordAction(progress, "cutover", environment)
-                .setPhase(ImportPhase.IMPORT_PHASE_CUTTING_OVER)
-                .setCutoverBucketCount(Math.max(bucketCount, progress.getCutoverBucketCount()));
-          }
-        });
   }
 
   /** Stops the cutover and reopens its fences. Live buckets stay live, and the feed continues. */

@@ -1,6 +1,7 @@
 package io.pinlog.importer;
 
 import io.pinlog.api.v1.ChangeLogEnd;
+import io.pinlog.api.v1.ImportPhase;
 import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.api.v1.ImportProgressOrBuilder;
 import io.pinlog.importer.source.ChangeSource;
@@ -20,6 +21,19 @@ final class VoidMarkers {
     if (source.getFence() instanceof Fence.Manual fence) {
       progress.setMarkerWithdrawn(true).clearWithdrawalLogEnd();
       fence.findLogEnd().ifPresent(progress::setWithdrawalLogEnd);
+    }
+  }
+
+  /**
+   * Must precede a request for a cutover, in the same write. The marker that an ended cutover asked
+   * for may have reached the log since, and nothing distinguishes it from a new one.
+   */
+  static void withdrawLateMarkers(ImportProgress.Builder progress, ChangeSource source) {
+    if (progress.getMarkerPending()
+        && progress.getPhase() != ImportPhase.IMPORT_PHASE_CUTTING_OVER) {
+      withdrawMarkers(progress, source);
+      // Until it has raised the offset, the running session would also skip later markers.
+      ImporterEpochs.renewEpoch(progress);
     }
   }
 

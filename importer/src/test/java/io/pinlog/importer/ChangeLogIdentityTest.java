@@ -150,6 +150,7 @@ final class ChangeLogIdentityTest extends ChangeLogTestBase {
     }
     editConfiguration("name: " + name, "name: 'freight.public.\"claims\"'");
     resynchronizeImport();
+    administrator.requestCutover(256);
     appendText(MARKER);
     completeImport();
     assertThat(readNotes()).isEqualTo("a-a");

@@ -188,7 +188,8 @@ final class ChangeLogImportTest extends ChangeLogTestBase {
 
     Files.writeString(logFile, HISTORY + MARKER);
     resynchronizeImport();
-    // The resynchronization has ended the cutover, and voided its marker.
+    // The resynchronization has ended the cutover before it received its marker.
+    administrator.requestCutover(256);
     appendText(MARKER);
     startImporter();
     administrator.cutOverImport(_ -> {});

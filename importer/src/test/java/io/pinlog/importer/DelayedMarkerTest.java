@@ -111,6 +111,64 @@ final class DelayedMarkerTest extends ChangeLogTestBase {
     assertNewMarkerIsNeeded(0);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"abort", "rollback", "resync"})
+  void requestedMarkerThatArrivesAfterItsCutoverIsVoid(String action) throws Exception {
+    awaitMarkerRequest().stopImporter();
+    runAction(action);
+    appendText(MARKER);
+    startImporter();
+    assertNewMarkerIsNeeded(0);
+  }
+
+  @Test
+  void runningImporterSkipsARequestedMarkerThatArrivesAfterAnAbort() throws Exception {
+    RunningImporter importer = awaitMarkerRequest();
+    deliverDelayedRequests();
+    administrator.abortCutover();
+    appendText(MARKER);
+    assertNewMarkerIsNeeded(0);
+    importer.awaitExit();
+  }
+
+  @Test
+  void requestedMarkerIsVoidAlthoughAnotherCutoverWasAbortedBeforeIt() throws Exception {
+    awaitMarkerRequest().stopImporter();
+    administrator.abortCutover();
+    administrator.requestCutover(256);
+    administrator.abortCutover();
+    appendText(MARKER);
+    administrator.requestCutover(256);
+    startImporter();
+    assertNewMarkerIsNeeded(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repeatedRequestAndRestartKeepTheCutoversMarker(boolean followsAbort) throws Exception {
+    awaitMarkerRequest().stopImporter();
+    if (followsAbort) {
+      administrator.abortCutover();
+      administrator.requestCutover(256);
+    }
+    appendText(MARKER);
+    administrator.requestCutover(256);
+    startImporter().awaitExit();
+  }
+
+  @Test
+  void markerThatFollowsTheRollbackOfAReceivedMarkerServesTheNextCutover() throws Exception {
+    RunningImporter importer = awaitMarkerRequest();
+    appendText(MARKER);
+    await().forever().until(() -> !delayedRequests.isEmpty());
+    importer.stopImporter();
+    administrator.rollBackCutover();
+    appendText(UPDATE + MARKER);
+    administrator.requestCutover(256);
+    startImporter().awaitExit();
+    assertThat(readField("1", "/after/note")).containsExactly("a", "b");
+  }
+
   @Test
   void markerThatDirectlyFollowsAnAbortServesTheNextCutover() throws Exception {
     appendText(INSERT);
@@ -142,6 +200,15 @@ final class DelayedMarkerTest extends ChangeLogTestBase {
     administrator.requestCutover(256);
     await().forever().until(() -> delayedRequests.size() >= 256 - firstBucket);
     administrator.awaitStatus(status -> status.liveBucketCount() == firstBucket);
+    return importer;
+  }
+
+  private RunningImporter awaitMarkerRequest() throws Exception {
+    appendText(INSERT);
+    RunningImporter importer = startImporter(this::executeOrDelay);
+    administrator.requestCutover(256);
+    administrator.awaitStatus(
+        status -> String.valueOf(status.waitingFor()).contains("fence marker:"));
     return importer;
   }
 

@@ -253,6 +253,7 @@ public final class CutoverCoordinator {
       throws InterruptedException {
     if (catchUpBuckets(pending).size() == pending.size() && !gate.isHoldingManualMarker()) {
       verifier.checkBeforeMarker(pending);
+      context.setMarkerPending(true);
       manualFence.setMarkerRequested(true);
       waitDescription =
           "the fence marker: stop the legacy writers, then append the line that the SQL of pinlog import marker-sql prints to the change log"
@@ -260,6 +261,7 @@ public final class CutoverCoordinator {
       waitUntil(gate::isHoldingManualMarker, IDLE_INTERVAL);
     }
     if (gate.isHoldingManualMarker() && awaitAppliedChanges(pending, GATE_TIMEOUT)) {
+      context.setMarkerPending(false);
       verifier.checkAtMarker(pending);
       // The check can fold whole buckets, during which the operator may have aborted.
       if (readRequestedBucketCount() > 0) {

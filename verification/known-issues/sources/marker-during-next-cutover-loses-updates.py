@@ -1,8 +1,9 @@
 #!/usr/bin/env python3
 """The SQL of a marker is slow, so the operator runs `import abort` and resumes the writers. The marker reaches the log
-afterwards. The next cutover goes live at that marker while the connector lags, without the updates since the abort.
+only after the next cutover has asked for one. That cutover goes live at it while the connector lags, without the updates
+since the abort.
 
-CONTROL=1 repeats the abort after the marker has reached the log.
+CONTROL=1 appends the marker before the next cutover.
 """
 import os, sys
 
@@ -16,12 +17,14 @@ def check_cutover():
     fixture.request_cutover()
     marker = fixture.compute_marker()
     fixture.cluster.run_checked("import", "abort")
-    fixture.append_line(marker)
     if IS_CONTROL:
-        fixture.cluster.run_checked("import", "abort")
+        fixture.append_line(marker)
     # The connector has not logged this change yet.
     fixture.postgres.execute_sql("UPDATE claims SET status = 'PAID'")
     cutover = fixture.cluster.start_command("import", "cutover")
+    if not IS_CONTROL:
+        wait_until(fixture.is_waiting_for_marker, 90, "the marker request")
+        fixture.append_line(marker)
     time.sleep(15)
     wait_until(lambda: cutover.poll() is not None or fixture.is_waiting_for_marker(), 90, "an exit or a marker request")
     if cutover.poll() is None:
