@@ -1,4 +1,4 @@
-# A split during a refused change of version discards the live rows
+# A split during a refused change of version discarded the live rows
 
 Found by a model tester of clients and connectors.
 
@@ -8,16 +8,20 @@ One partition had deleted a stream, so version 2 waited there. Another split, an
 
 ## Cause
 
-Both halves compute only the deployed version, and then discard the rows from before the split.
+Both halves computed only the deployed version, and then discarded the rows from before the split.
 
 ## Fix
 
-None yet, and none was implemented. The state machine that cancels a split cannot see another partition's deletions. Keeping the inherited rows would freeze them. The remaining design gives each half a live build of the inherited version, which the new half must first learn from its parent.
+Each half starts a live build of the earlier version and a pending build of the deployed one. The old half reads that version from its checkpoint. The new half has none, and asks the first partition, which switches before all others.
 
 ## Cost
 
-None.
+Both halves compute two builds. If the projection has ever changed, a new half starts only once the first partition has answered.
+
+## Rejected, or still open
+
+The state machine that cancels a split cannot see another partition's deletions. Keeping the inherited rows would freeze them. A change of `type` is not covered: deletions of the earlier type do not cancel a split, so a new build of that type could omit streams.
 
 ## Test
 
-`sources/split-during-refused-version-change-destroys-rows.py`, which is expected to fail.
+`DeletionSplitTest.bothHalvesKeepTheLiveVersionWhileAnotherPartitionRefusesTheNewOne`

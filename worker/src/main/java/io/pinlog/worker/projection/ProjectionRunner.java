@@ -179,10 +179,14 @@ abstract class ProjectionRunner implements AutoCloseable {
 
   /** Throws if a build that starts now could not replace the live one. */
   void checkRebuild() {
-    ProjectionBuild.Builder build = createBuild(ownership.slots());
-    ReadChangesResponse page =
-        readChanges(build.getStreamType(), build.getCursor(), Long.MAX_VALUE, 1);
-    checkPendingBuild(build.setOmitsDeletedStreams(page.getCursor().getDeletionIndex() > 0));
+    checkPendingBuild(createBuild(ownership.slots()).setOmitsDeletedStreams(hasDeletedStreams()));
+  }
+
+  /** Returns whether the partition has deleted a stream of the deployed type. */
+  boolean hasDeletedStreams() {
+    SubscriptionCursor start = SubscriptionCursor.newBuilder().setSlots(ownership.slots()).build();
+    ReadChangesResponse page = readChanges(manifest.getStreamType(), start, Long.MAX_VALUE, 1);
+    return page.getCursor().getDeletionIndex() > 0;
   }
 
   /** Checks {@code pending}, which has read {@code page} since it was stored in {@code builds}. */
@@ -267,6 +271,7 @@ abstract class ProjectionRunner implements AutoCloseable {
         .setVersion(build.getVersion())
         .setWatermark(build.getCursor().getLowIndex())
         .setRelease(build.getRelease())
+        .setGeneration(build.getGeneration())
         .setStreamType(build.getStreamType())
         .setIsWithdrawn(isWithdrawn(build))
         .setPendingStreamType(build.getStreamType().equals(deployedType) ? "" : deployedType);

@@ -1,11 +1,13 @@
 package io.pinlog.worker.projection;
 
+import static io.pinlog.client.Futures.await;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.ProjectionBuild;
 import io.pinlog.api.v1.ProjectionCheckpoint;
 import io.pinlog.api.v1.ProjectionManifest;
@@ -15,6 +17,7 @@ import io.pinlog.api.v1.ProjectionRow;
 import io.pinlog.api.v1.ProjectionView;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StreamChange;
+import io.pinlog.client.ClusterClient;
 import io.pinlog.client.ProjectionClient;
 import io.pinlog.engine.ProjectionDefinition;
 import io.pinlog.worker.deploy.job.Waits;
@@ -353,6 +356,9 @@ final class RowProjectionRunner extends ProjectionRunner {
     }
     ProjectionCheckpoint stored = tables.readOwnedCheckpoint();
     ProjectionCheckpoint next = planBuilds(stored);
+    if (!stored.hasLive() && getChangeGeneration() > 0) {
+      next = planFirstBuilds(next);
+    }
     if (next.getLive().getBuildId() != stored.getLive().getBuildId()) {
       tables.registerName();
     }
@@ -385,6 +391,9 @@ final class RowProjectionRunner extends ProjectionRunner {
       }
       Checkpoints.discardPendingBuild(next);
       Checkpoints.replaceLiveBuild(next, createNextBuild(stored));
+      if (mustRecomputeLiveVersion(stored.getLive())) {
+        addLiveBuild(next, stored.getLive());
+      }
     } else if (matchesManifest(stored.getPending())) {
       next.setPending(adoptRelease(stored.getPending()));
     } else {
@@ -394,6 +403,58 @@ final class RowProjectionRunner extends ProjectionRunner {
       }
     }
     return next.setLive(adoptRelease(next.getLive())).build();
+  }
+
+  /**
+   * The new half of a split has no checkpoint that names the live version. It asks the first
+   * partition, which switches before all others.
+   */
+  private ProjectionCheckpoint planFirstBuilds(ProjectionCheckpoint planned) {
+    List<GroupInfo> partitions = await(new ClusterClient(context.getExecutor()).listPartitions());
+    if (partitions.stream()
+        .anyMatch(group -> group.getGroupId() == ownership.groupId() && !group.hasOrigin())) {
+      return planned;
+    }
+    ProjectionResponse first =
+        await(
+            new ProjectionClient(context.getExecutor())
+                .getPartitionStatus(manifest.getName(), partitions.getFirst().getGroupId()));
+    ProjectionBuild live =
+        ProjectionBuild.newBuilder()
+            .setVersion(first.getVersion())
+            .setStreamType(first.getStreamType())
+            .setRelease(first.getRelease())
+            .setGeneration(first.getGeneration())
+            .build();
+    // A projection that was added after the split may find deletions.
+    if (!mustRecomputeLiveVersion(live) || hasDeletedStreams()) {
+      return planned;
+    }
+    ProjectionCheckpoint.Builder next = planned.toBuilder();
+    addLiveBuild(next, live);
+    return next.build();
+  }
+
+  /**
+   * Another partition may refuse the deployed version, and then reads need that of {@code live}.
+   * Recomputing it omits nothing: under these conditions, a deletion cancels the split.
+   */
+  private boolean mustRecomputeLiveVersion(ProjectionBuild live) {
+    return !live.getRelease().isEmpty()
+        && getChangeGeneration() > 0
+        && !matchesManifest(live)
+        && live.getStreamType().equals(manifest.getStreamType())
+        && !manifest.getForgetsDeletedStreams();
+  }
+
+  /** Makes the new live build of {@code next} pending, behind one with the code of {@code live}. */
+  private void addLiveBuild(ProjectionCheckpoint.Builder next, ProjectionBuild live) {
+    next.setPending(next.getLive());
+    next.setLive(
+        createNextBuild(next.build()).toBuilder()
+            .setVersion(live.getVersion())
+            .setRelease(live.getRelease())
+            .setGeneration(live.getGeneration()));
   }
 
   private void commitRows(

@@ -6,12 +6,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pinlog.api.Slots;
 import io.pinlog.api.Splits;
 import io.pinlog.api.v1.DeleteStreamResponse;
+import io.pinlog.api.v1.ProjectionResponse;
+import io.pinlog.client.DeployClient;
 import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.RetentionClient;
 import io.pinlog.systemtests.ClusterExtension;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
@@ -54,5 +59,49 @@ class DeletionSplitTest {
     deletions.forEach(deletion -> assertThat(await(deletion).getRecordCount()).isEqualTo(2));
     TicketApplication.waitUntilEqual(
         tickets::readRows, keys.stream().map(key -> "expired note of " + key).toList());
+  }
+
+  @Test
+  void bothHalvesKeepTheLiveVersionWhileAnotherPartitionRefusesTheNewOne() throws Exception {
+    cluster.splitPartition(1);
+    var tickets = new TicketApplication(cluster, "ticket");
+    tickets.deployVersion(1, PROJECTION);
+    List<String> keys = IntStream.range(10, 26).mapToObj(String::valueOf).toList();
+    Map<Integer, String> streamIdsByQuarter = new HashMap<>();
+    keys.stream()
+        .map(tickets::closeTicket)
+        .forEach(id -> streamIdsByQuarter.put(4 * Slots.computeSlot(id) / Slots.COUNT, id));
+    assertThat(streamIdsByQuarter).containsKeys(0, 2, 3);
+    var retention = new RetentionClient(cluster.getClient());
+    await(retention.deleteWorkflow(streamIdsByQuarter.get(0)));
+    tickets.deployVersion(
+        2,
+        PROJECTION
+            .replace("forgetsDeletedStreams", "version = 2, forgetsDeletedStreams")
+            .replace("note.text()", "\"second version\""));
+
+    cluster.splitPartition(2);
+
+    waitForPartitions(status -> !status.hasInherited() && !status.getHasStaleRows());
+    assertThat(tickets.readRows()).hasSameSizeAs(keys).allMatch(row -> row.contains("note of"));
+    await(retention.deleteWorkflow(streamIdsByQuarter.get(2)));
+    await(retention.deleteWorkflow(streamIdsByQuarter.get(3)));
+    await(new DeployClient(cluster.getClient()).rollBackApplication("ticket"));
+    waitForPartitions(status -> !status.getRebuilding() && status.getLagMs() == 0);
+    assertThat(tickets.readRows())
+        .hasSameSizeAs(keys)
+        .filteredOn(row -> row.startsWith("expired note of"))
+        .hasSize(3);
+  }
+
+  private void waitForPartitions(Predicate<ProjectionResponse> condition) {
+    var projections = new ProjectionClient(cluster.getClient());
+    Awaitility.await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () ->
+                assertThat(await(projections.getStatus("ticket")).getPartitionsList())
+                    .hasSize(3)
+                    .allMatch(condition));
   }
 }
