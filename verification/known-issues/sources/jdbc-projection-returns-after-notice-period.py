@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A rollback removes a JDBC projection. A stream is deleted, its notice period ends, and the projection is deployed
-again. It applies no further record, and its error blames a restore.
+again. It applies no further record until its tables are replaced.
 
 CONTROL=1 keeps the default notice period.
 """

@@ -375,15 +375,8 @@ final class JdbcCatalog {
             .getFirst();
     String buildSchema = isFirst ? quoteLiveSchema() : schema.getBuildSchema(buildId);
     // Fails if the schema exists, so a schema that Pinlog did not create is never dropped.
-    schema.executeSql(
-        """
-        CREATE SCHEMA %1$s;
-        CREATE VIEW %1$s.pinlog_watermarks AS
-        SELECT group_id, slots, watermark, watermark_time,
-          (extract(epoch FROM clock_timestamp() - watermark_time) * 1000)::bigint AS lag_ms
-        FROM pinlog_projections.checkpoints WHERE build_id = %2$d
-        """
-            .formatted(buildSchema, buildId));
+    schema.executeSql("CREATE SCHEMA " + buildSchema);
+    schema.createWatermarkView(buildSchema, buildId);
     session.executeStatements(buildId, buildSchema, plan.statements());
     for (Map.Entry<Integer, ProjectionBuild> entry : plan.checkpoints().entrySet()) {
       SlotRange slots = entry.getValue().getCursor().getSlots();

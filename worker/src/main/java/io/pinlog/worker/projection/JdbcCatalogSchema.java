@@ -12,6 +12,7 @@ import java.util.List;
  */
 final class JdbcCatalogSchema {
   private static final String SHARED_NAME = "pinlog_projections";
+  private static final String BUILD_PREFIX = "pinlog_build_";
 
   /** A user keeps its own schema even if it is later granted the shared one. */
   private static final String SUFFIX_SQL =
@@ -83,7 +84,36 @@ final class JdbcCatalogSchema {
 
   /** Build IDs are unique only within one catalog. */
   String getBuildSchema(long buildId) {
-    return "pinlog_build_" + buildId + suffix;
+    return BUILD_PREFIX + buildId + suffix;
+  }
+
+  /**
+   * A switch can fall between a statement's lookups of a table and of this view. The statement then
+   * holds a lock in the replaced schema, and gets no higher watermark than that build's. CASE
+   * avoids reading pg_locks unless such a build exists.
+   */
+  void createWatermarkView(String buildSchema, long buildId) throws SQLException {
+    executeSql(
+        """
+        CREATE VIEW %1$s.pinlog_watermarks AS
+        WITH replaced AS (
+          SELECT slots, watermark, watermark_time FROM pinlog_projections.checkpoints
+          WHERE build_id = ANY (ARRAY(
+            SELECT build_id FROM pinlog_projections.builds
+            WHERE CASE WHEN build_id < %2$d
+              AND name = (SELECT name FROM pinlog_projections.builds WHERE build_id = %2$d)
+            THEN to_regnamespace('%3$s' || build_id || '%4$s')::oid = ANY (ARRAY(
+              SELECT relnamespace FROM pg_catalog.pg_class WHERE oid = ANY (ARRAY(
+                SELECT relation FROM pg_catalog.pg_locks WHERE pid = pg_backend_pid())))) END)))
+        SELECT own.group_id, own.slots, lowest.watermark, lowest.watermark_time,
+          (extract(epoch FROM clock_timestamp() - lowest.watermark_time) * 1000)::bigint AS lag_ms
+        FROM pinlog_projections.checkpoints own, LATERAL (
+          SELECT own.watermark, own.watermark_time
+          UNION ALL SELECT watermark, watermark_time FROM replaced WHERE replaced.slots && own.slots
+          ORDER BY 1, 2 LIMIT 1) lowest
+        WHERE own.build_id = %2$d
+        """
+            .formatted(buildSchema, buildId, BUILD_PREFIX, suffix));
   }
 
   int executeSql(String sql, Object... parameters) throws SQLException {

@@ -5,6 +5,7 @@ import static io.pinlog.client.Futures.await;
 import com.google.common.base.Suppliers;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.RetentionPolicies;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
@@ -221,7 +222,14 @@ final class JdbcProjectionRunner extends ProjectionRunner {
           1);
       return false;
     } catch (PinlogException e) {
-      if (e.getCode() != ErrorCode.INVALID_ARGUMENT) {
+      if (e.getFailure().getReason().equals(RetentionPolicies.DELETIONS_MISSED)) {
+        // To continue would keep the rows of those streams, because applyDeletion never runs.
+        throw new PinlogException(
+            ErrorCode.CONFLICT,
+            "The tables of projection %1$s have missed deletions whose notice period has ended. To compute them from the remaining streams, run `pinlog projection rebuild %1$s --replace-tables`"
+                .formatted(manifest.getName()),
+            e);
+      } else if (e.getCode() != ErrorCode.INVALID_ARGUMENT) {
         throw e;
       }
       return true;
