@@ -10,6 +10,6 @@ Found by a model tester of clients.
 
 **Cost.** The runner loads the suspended releases.
 
-**Rejected, or still open.** Stopping at every unknown event of a suspended version would stall projections that never read it. The suspended projector is that of the version's own release, so an event that only a later, projector-only release read is still skipped.
+**Rejected, or still open.** Stopping at every unknown event of a suspended version would stall projections that never read it. A later, projector-only release [needed another fix](parked-rollback-skips-event-of-later-projector.md).
 
 **Test.** `ProjectionExactnessTest.recordThatNeedsASuspendedProjectorWaits`

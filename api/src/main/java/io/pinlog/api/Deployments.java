@@ -80,6 +80,9 @@ public final class Deployments {
     Set<ByteString> releases = new LinkedHashSet<>();
     releases.add(deployment.getCurrentRelease());
     deployment.getSuppliersList().forEach(supplier -> releases.add(supplier.getRelease()));
+    deployment
+        .getSuspendedProjectorsList()
+        .forEach(supplier -> releases.add(supplier.getRelease()));
     for (StreamTypeDeployment type : deployment.getStreamTypesList()) {
       for (VersionAssignment assignment : listAssignments(type)) {
         releases.add(assignment.getRelease());

@@ -98,12 +98,19 @@ public final class Suppliers {
   /** Returns the releases whose projectors {@code rollback --park} has suspended. */
   public static List<ByteString> listSuspendedReleases(Deployment deployment, String streamType) {
     StreamTypeDeployment type = Deployments.findStreamType(deployment, streamType);
-    return type == null
-        ? List.of()
-        : type.getSuspendedVersionsList().stream()
-            .filter(assignment -> assignment.getLogicVersion() > type.getStartVersion())
-            .map(VersionAssignment::getRelease)
-            .toList();
+    if (type == null) {
+      return List.of();
+    }
+    Set<ByteString> releases = new LinkedHashSet<>();
+    type.getSuspendedVersionsList().stream()
+        .filter(assignment -> assignment.getLogicVersion() > type.getStartVersion())
+        .forEach(assignment -> releases.add(assignment.getRelease()));
+    if (!releases.isEmpty()) {
+      deployment.getSuspendedProjectorsList().stream()
+          .filter(supplier -> supplier.getStreamType().equals(streamType))
+          .forEach(supplier -> releases.add(supplier.getRelease()));
+    }
+    return List.copyOf(releases);
   }
 
   /** Returns the last change of a projection, which has generation 0 if none is recorded. */

@@ -130,15 +130,20 @@ final class RolloutStarter {
         request,
         plan,
         generations,
-        readFeatureLevel(state),
+        // Only a parking rollback starts to store anything of level 3.
+        request.getRollback().getPark()
+            ? Math.max(readFeatureLevel(state), readActiveLevel())
+            : readFeatureLevel(state),
         new CheckEnvironment(request.getApplication(), executor, repository, catalog));
   }
 
   /** The cached map may lag, but a state has a registry only once the level has been raised. */
   int readFeatureLevel(ApplicationState state) {
-    return state.getSchemasCount() > 0
-        ? FeatureLevels.SECOND_LEVEL
-        : FeatureLevels.getActiveLevel(await(new ClusterClient(executor).getClusterMap()));
+    return state.getSchemasCount() > 0 ? FeatureLevels.SECOND_LEVEL : readActiveLevel();
+  }
+
+  private int readActiveLevel() {
+    return FeatureLevels.getActiveLevel(await(new ClusterClient(executor).getClusterMap()));
   }
 
   private Plan createPlan(

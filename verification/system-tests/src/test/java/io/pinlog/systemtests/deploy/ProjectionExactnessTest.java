@@ -7,15 +7,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.ProjectionResponse;
+import io.pinlog.api.v1.ReadChangesRequest;
 import io.pinlog.api.v1.RetentionPolicy;
 import io.pinlog.api.v1.RollbackOptions;
 import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.api.v1.SubscriptionCursor;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.RetentionClient;
+import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.local.cluster.Polling;
 import io.pinlog.local.postgres.LocalPostgres;
@@ -27,6 +31,10 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -36,6 +44,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -138,6 +147,64 @@ class ProjectionExactnessTest {
     waitForStatus(status -> status.getError().contains("suspended"));
     await(deploys.deployRelease(second));
     assertThat(readTotal()).isEqualTo(101);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void recordThatNeedsTheProjectorOfALaterReleaseWaits(boolean parksBoth) throws IOException {
+    name = "later" + parksBoth;
+    String projector = formatProjector(1, "", "Pay", ADD_AMOUNT);
+    String logic = formatLogic(2, FEE_CLASS, EMIT_FEE);
+    deployRelease(formatLogic(1, "", "") + projector);
+    deployRelease(logic + projector);
+    Path third = buildRelease(logic + formatProjector(1, "", "Revenue", ADD_AMOUNT));
+    await(deploys.deployRelease(third));
+    sendPayment("a", 100);
+    assertThat(readTotal()).isEqualTo(101);
+
+    RollbackOptions.Builder options = RollbackOptions.newBuilder();
+    await(deploys.rollBackApplication(name, options.setPark(parksBoth).build(), false, _ -> {}));
+    await(deploys.rollBackApplication(name, options.setPark(true).build(), false, _ -> {}));
+    await(projections.startRebuild(name));
+    ProjectionResponse stopped =
+        waitForStatus(status -> !status.getRebuilding() || status.getError().contains("suspended"));
+    assertThat(stopped.getError()).contains("suspended");
+    await(deploys.deployRelease(third));
+    assertThat(readTotal()).isEqualTo(101);
+  }
+
+  @Test
+  void readerOfAReplacedTableGetsTheWatermarkOfThatTable() throws IOException, SQLException {
+    name = "switched";
+    deployRelease(formatScalingRelease(false, 1, "1"));
+    sendPayment("a", 1);
+    assertThat(readTotal()).isEqualTo(1);
+    long firstWatermark = waitForStatus(_ -> true).getWatermark();
+    String watermarkSql = "SELECT watermark FROM switched.pinlog_watermarks";
+
+    try (Connection connection = POSTGRES.openConnection();
+        Statement reader = connection.createStatement()) {
+      connection.setAutoCommit(false);
+      // Like a statement that has resolved the table's name, but not yet the view's.
+      reader.execute("SELECT FROM switched.payments");
+      await(projections.startRebuild(name));
+      waitForStatus(status -> !status.getRebuilding());
+      sendPayment("b", 1);
+      assertThat(readTotal()).isEqualTo(2);
+      long logIndex =
+          new StoreClient(CLUSTER.getClient())
+              .scanRecords("switched/b", 0)
+              .findFirst()
+              .orElseThrow()
+              .getLogIndex();
+
+      try (ResultSet rows = reader.executeQuery(watermarkSql)) {
+        assertThat(rows.next()).isTrue();
+        assertThat(rows.getLong(1)).isBetween(firstWatermark, logIndex - 1);
+      }
+      String otherWatermark = new SqlLedger(POSTGRES, name).queryColumn(watermarkSql).getFirst();
+      assertThat(Long.parseLong(otherWatermark)).isGreaterThanOrEqualTo(logIndex);
+    }
   }
 
   @ParameterizedTest
@@ -423,6 +490,45 @@ class ProjectionExactnessTest {
     deployRelease(formatScalingRelease(false, 1, "1"));
 
     waitForStatus(status -> status.getError().contains("incomplete"));
+  }
+
+  @Test
+  void returningTablesThatMissedADeletionNameTheCauseAndItsRemedy() throws IOException {
+    name = "missed";
+    deployRelease(formatLogic(1, "", ""));
+    deployRelease(formatScalingRelease(false, 1, "1"));
+    sendPayment("open", 1);
+    assertThat(readTotal()).isEqualTo(1);
+    await(deploys.rollBackApplication(name));
+    sendPayment("closed", LAST_AMOUNT);
+    await(retention.deleteWorkflow(name + "/closed"));
+    await(
+        retention.setPolicy(
+            RetentionPolicy.newBuilder()
+                .setStreamType(name)
+                .setClosedAfterMs(Duration.ofDays(1).toMillis())
+                .setNoticePeriodMs(1000)
+                .build()));
+    ReadChangesRequest request =
+        ReadChangesRequest.newBuilder()
+            .setCursor(SubscriptionCursor.newBuilder().setSlots(Slots.ALL).setLowIndex(1))
+            .addStreamTypes(name)
+            .build();
+    StoreClient store = new StoreClient(CLUSTER.getClient());
+    Awaitility.await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThatThrownBy(() -> await(store.readChanges(request)))
+                    .hasMessageContaining("missed deletions"));
+
+    deployRelease(formatScalingRelease(false, 1, "1"));
+
+    assertThat(waitForStatus(status -> status.getError().contains("--replace-tables")).getError())
+        .contains("missed deletions");
+    await(projections.replaceTables(name));
+    sendPayment("open", 1);
+    assertThat(readTotal()).isEqualTo(2);
   }
 
   @Test

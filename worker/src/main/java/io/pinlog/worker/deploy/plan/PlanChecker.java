@@ -214,9 +214,15 @@ public final class PlanChecker {
   private Deployment assignSuppliers(
       Deployment previous, Deployment base, Deployment planned, RolloutRequest cause) {
     // A coordinator of feature level 1 would copy suppliers into generations that they do not fit.
-    return featureLevel < FeatureLevels.SECOND_LEVEL
-        ? planned
-        : SupplierPlanner.assignSuppliers(previous, base, planned, cause, environment::getManifest);
+    if (featureLevel < FeatureLevels.SECOND_LEVEL) {
+      return planned;
+    }
+    Deployment next =
+        SupplierPlanner.assignSuppliers(previous, base, planned, cause, environment::getManifest);
+    // A node of feature level 2 would not keep their JARs. Existing entries imply level 3.
+    return featureLevel < FeatureLevels.THIRD_LEVEL && previous.getSuspendedProjectorsCount() == 0
+        ? next.toBuilder().clearSuspendedProjectors().build()
+        : next;
   }
 
   /** Histories and pending timers may hold any input that the deployed logic reads. */

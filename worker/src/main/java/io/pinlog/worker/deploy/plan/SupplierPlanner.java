@@ -66,7 +66,12 @@ final class SupplierPlanner {
     this.planned = planned;
     this.request = request;
     this.manifests = manifests;
-    next = planned.toBuilder().clearSuppliers().clearProjections().clearProjectionChanges();
+    next =
+        planned.toBuilder()
+            .clearSuppliers()
+            .clearProjections()
+            .clearProjectionChanges()
+            .clearSuspendedProjectors();
     versions =
         DeployedLogic.listVersions(planned, manifests).reversed().stream()
             .filter(version -> version.isServed() && !version.assignment().getRetiring())
@@ -300,6 +305,7 @@ final class SupplierPlanner {
     }
     next.addProjections(projector.getProjection());
     recordChange(projector.getProjection());
+    recordSuspendedProjectors(projector);
     events.removeAll(SchemaKey.collectKeys(projector.getEventsList()));
     List<ByteString> newerLogicReleases = listServingReleases(DeployedLogic::isAboveStartVersion);
     for (Map.Entry<ReleaseManifest, ProjectorManifest> candidate : candidates.entrySet()) {
@@ -312,6 +318,33 @@ final class SupplierPlanner {
         next.addSuppliers(
             createSupplier(
                 SupplierKind.SUPPLIER_FALLBACK_PROJECTOR, streamType, name, candidate.getKey()));
+      }
+    }
+  }
+
+  /** A release that changed only the projector has no version that could name it as suspended. */
+  private void recordSuspendedProjectors(ProjectorManifest projector) {
+    String name = projector.getProjection().getName();
+    String streamType = projector.getProjection().getStreamType();
+    if (isNewCurrentRelease() && Suppliers.listSuspendedReleases(planned, streamType).isEmpty()) {
+      return;
+    }
+    List<ByteString> releases = new ArrayList<>();
+    if (request.getRollback().getPark()) {
+      releases.add(previous.getCurrentRelease());
+      releases.addAll(listProjectorSuppliers(previous, name));
+    }
+    previous.getSuspendedProjectorsList().stream()
+        .filter(supplier -> supplier.getName().equals(name))
+        .forEach(supplier -> releases.add(supplier.getRelease()));
+    releases.removeIf(this::isBeingRetired);
+    Set<SchemaKey> events = SchemaKey.collectKeys(projector.getEventsList());
+    for (ReleaseManifest release : resolveCandidates(releases)) {
+      if (SchemaCheck.findProjector(release, name)
+          .filter(other -> !events.containsAll(SchemaKey.collectKeys(other.getEventsList())))
+          .isPresent()) {
+        next.addSuspendedProjectors(
+            createSupplier(SupplierKind.SUPPLIER_FALLBACK_PROJECTOR, streamType, name, release));
       }
     }
   }

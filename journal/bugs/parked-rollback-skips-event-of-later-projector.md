@@ -1,0 +1,15 @@
+# After `rollback --park`, an event of a later projector was skipped
+
+Found by a model tester of clients.
+
+**How it showed.** One release added an event, and the next added it to the projector. After `rollback --park` of both, a rebuild gave 100 instead of 70, and deploying again did not repair it.
+
+**Cause.** Only the release of a suspended logic version counted as a suspended projector. A release that changes only the projector has no version.
+
+**Fix.** From feature level 3, `rollback --park` records in `Deployment.suspended_projectors` each withdrawn projector that reads more events than the remaining one. While the type has a suspended version, a record that selects one waits. The list ends with a new current release that leaves no version suspended.
+
+**Cost.** Nodes keep and load those JARs. Retiring such a release removes it from the list.
+
+**Rejected.** Waiting when no version is suspended would stop a projection whose logic still runs, at an event that its own release chose to ignore.
+
+**Test.** `ProjectionExactnessTest.recordThatNeedsTheProjectorOfALaterReleaseWaits`
