@@ -2,13 +2,18 @@ package io.pinlog.engine;
 
 import static io.pinlog.engine.json.JsonValueCodec.parseJson;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.FieldChange;
 import io.pinlog.engine.json.JsonField;
 import io.pinlog.engine.loading.InterruptChecks;
 import io.pinlog.engine.loading.UserCode;
+import io.pinlog.sdk.JsonValue;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Compares two instances of one stream field by field. Every method calls user code. */
 public final class StateComparison {
@@ -44,18 +49,51 @@ public final class StateComparison {
    * name and its JSON type. Returns false if the baseline has no JSON form.
    */
   public static boolean differInCommonField(WorkflowInstance baseline, WorkflowInstance other) {
-    ByteString baselineJson;
-    try {
-      baselineJson = baseline.encodeState().getData();
-    } catch (PinlogException e) {
-      rethrowIfTransient(e);
+    JsonValue state = tryEncodeJson(() -> baseline.encodeState().getData());
+    return state != null
+        && createStateRoot(baseline)
+            .differInCommonField(
+                state, createStateRoot(other), parseJson(other.encodeState().getData()));
+  }
+
+  /**
+   * Returns whether {@code other} may have renamed or retyped a field and changed its value: each
+   * state has a value in a field that the other lacks, and those fields of the other do not contain
+   * it. A value in the baseline's view does not count, because {@link #compareViews} covers it.
+   */
+  public static boolean differInReplacedField(WorkflowInstance baseline, WorkflowInstance other) {
+    JsonValue state = tryEncodeJson(() -> baseline.encodeState().getData());
+    if (state == null) {
       return false;
     }
-    return JsonField.createRoot(baseline.getDefinition().getStateCodec())
-        .differInCommonField(
-            parseJson(baselineJson),
-            JsonField.createRoot(other.getDefinition().getStateCodec()),
-            parseJson(other.encodeState().getData()));
+    JsonValue otherState = parseJson(other.encodeState().getData());
+    JsonField root = createStateRoot(baseline);
+    JsonField otherRoot = createStateRoot(other);
+    Set<String> removedValues = root.listUnpairedScalars(state, otherRoot, otherState);
+    Set<String> addedValues = otherRoot.listUnpairedScalars(otherState, root, state);
+    if (removedValues.containsAll(addedValues) || addedValues.containsAll(removedValues)) {
+      return false;
+    }
+    JsonValue view = tryEncodeJson(baseline::getStateJson);
+    // With the state's type, the keys of maps count if the view is the state.
+    return view == null
+        || !root.listScalars(view).containsAll(Sets.difference(removedValues, addedValues));
+  }
+
+  private static JsonField createStateRoot(WorkflowInstance instance) {
+    return JsonField.createRoot(instance.getDefinition().getStateCodec());
+  }
+
+  /** Returns null if the baseline's code in {@code encoder} fails. */
+  private static @Nullable JsonValue tryEncodeJson(Supplier<ByteString> encoder) {
+    ByteString json;
+    try {
+      json = encoder.get();
+    } catch (PinlogException e) {
+      rethrowIfTransient(e);
+      return null;
+    }
+    return parseJson(json);
   }
 
   /** Compares the states before and after a migration, and finds the fields that it drops. */

@@ -140,6 +140,38 @@ class StateComparisonTest {
     assertThat(changes.contains("DROPPED code")).as(changes).isEqualTo(isDropped);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          long code = 7;                       | long renamed = -7;                         | true
+          long code = 7;                       | String code = "8";                         | true
+          long code = 7;                       | Item code = new Item("a", 8);              | true
+          List<Long> code = List.of(7L, 8L);   | List<Long> renamed = List.of(7L, 9L);      | true
+          long code = 7;                       | long renamed = 7; long added = 8;          | false
+          long code = 7; long removed = 8;     | long renamed = 7;                          | false
+          long code = 70;                      | double renamed = 70;                       | false
+          long code = 7;                       | String code = "7";                         | false
+          long code = 7;                       | Item code = new Item("a", 7);              | false
+          List<String> code = List.of("k");    | Map<String, Long> code = Map.of("k", 1L);  | false
+          long code = 7;                       | ''                                         | false
+          ''                                   | long added = 7;                            | false
+          """)
+  void replacedFieldDiffersOnlyIfItsValueIsLostAndOutsideTheView(
+      String oldField, String newField, boolean differ) {
+    String view =
+        "return order; } public Object createView(Order order) { if (true) return order.total;";
+    assertThat(
+            StateComparison.differInReplacedField(
+                startOrder(oldField, view), startOrder(newField, view)))
+        .isEqualTo(differ);
+    assertThat(
+            StateComparison.differInReplacedField(
+                startOrder(oldField, ""), startOrder(newField, "")))
+        .isFalse();
+  }
+
   @Test
   void migrationDropsNeitherRenamedNorConvertedNorEmptyFields() {
     String changes =

@@ -142,6 +142,64 @@ class ShadowTest extends WorkerTestBase {
   }
 
   @Test
+  void migrationCommitsOnlyIfARenamedFieldOutsideTheViewKeepsItsValue() {
+    ByteString original = compileWithHiddenField("cents", "100 * balance");
+    partition.deployVersions(assignVersion(1, original));
+    worker.sendDeposit(STREAM, 7);
+    ByteString target =
+        AccountReleases.compileRelease(
+            AccountReleases.SOURCE
+                .replace("version = 1", "version = 2")
+                .replace(
+                    "// MIGRATION",
+                    "@Migration(from = 1) static State migrateState(JsonValue old) { return new State(old.getField(\"renamed\").asLong()); }"));
+    partition.deployVersions(
+        assignVersion(1, compileWithHiddenField("renamed", "-100 * balance"))
+            .setShadowRelease(original),
+        assignVersion(2, target));
+    assertThatThrownBy(this::migrateStream).hasMessageContaining("finalize");
+    assertThat(partition.readRecords(STREAM)).hasSize(1);
+
+    partition.deployVersions(
+        assignVersion(1, compileWithHiddenField("renamed", "100 * balance"))
+            .setShadowRelease(original),
+        assignVersion(2, target));
+    migrateStream();
+    assertThat(worker.getBalance(STREAM)).isEqualTo(700);
+  }
+
+  @Test
+  void stateThatIsTooLargeOnlyInTheNewReleaseIsAMismatch() {
+    long amount = Runtime.getRuntime().maxMemory() / 40;
+    worker.sendDeposit(STREAM, 1);
+    deployTakeover(AccountReleases.WITH_PADDING);
+
+    assertFailure(worker.startDeposit(STREAM, "r", amount), ErrorCode.STREAM_PARKED);
+    assertThat(worker.mismatches).extracting(ShadowMismatch::streamId).containsOnly(STREAM);
+
+    partition.deployVersions(assignVersion(1, ORIGINAL));
+    assertThat(Futures.await(worker.startDeposit(STREAM, "r", amount)).getPosition()).isOne();
+  }
+
+  @Test
+  void stateThatIsTooLargeInBothReleasesIsNoMismatch() {
+    ByteString shadow =
+        AccountReleases.compileRelease(
+            AccountReleases.SOURCE.replace(
+                "State(long balance) {}",
+                "State(long balance, String text) { State(long balance) { this(balance, \"y\".repeat((int) balance)); } }"));
+    partition.deployVersions(
+        assignVersion(1, AccountReleases.WITH_PADDING).setShadowRelease(shadow));
+    worker.sendDeposit(STREAM, 1);
+
+    assertFailure(
+        worker.startDeposit(STREAM, "r", Runtime.getRuntime().maxMemory() / 40),
+        ErrorCode.LOGIC_FAILED);
+    assertThat(worker.mismatches).isEmpty();
+    assertThat(worker.sendDeposit(STREAM, 1).getPosition()).isOne();
+  }
+
+  @Test
   void viewThatThrowsOnlyInTheNewReleaseIsAMismatch() {
     ByteString release =
         AccountReleases.compileRelease(
@@ -248,6 +306,18 @@ class ShadowTest extends WorkerTestBase {
     partition.deployVersions(
         assignVersion(1, ORIGINAL),
         assignVersion(2, release).setShadowRelease(AccountReleases.SECOND_VERSION));
+  }
+
+  private static ByteString compileWithHiddenField(String name, String expression) {
+    return AccountReleases.compileRelease(
+        AccountReleases.SOURCE
+            .replace(
+                "State(long balance) {}",
+                "State(long balance, long %s) { State(long balance) { this(balance, %s); } }"
+                    .formatted(name, expression))
+            .replace(
+                "// MIGRATION",
+                "public Object createView(State state) { return java.util.Map.of(\"balance\", state.balance()); }"));
   }
 
   private void migrateStream() {

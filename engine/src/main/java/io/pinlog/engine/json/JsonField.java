@@ -6,10 +6,14 @@ import io.pinlog.api.FieldChanges;
 import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.FieldChangeKind;
 import io.pinlog.sdk.JsonValue;
+import java.math.BigDecimal;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  */
 public record JsonField(String path, @Nullable Codec codec) {
   private static final int MAX_VALUE_LENGTH = 100;
+  private static final Pattern DECIMAL_PATTERN =
+      Pattern.compile("-?\\d{1,40}(\\.\\d{1,40})?([eE][-+]?\\d{1,3})?");
 
   public static JsonField createRoot(Codec codec) {
     return new JsonField(FieldChanges.ROOT_PATH, codec);
@@ -41,11 +47,7 @@ public record JsonField(String path, @Nullable Codec codec) {
       return false;
     }
     if (!matchesShallowly(value, otherValue)) {
-      return value.isNull()
-          || otherValue.isNull()
-          || (value.isObject() == otherValue.isObject()
-              && value.isArray() == otherValue.isArray()
-              && value.isString() == otherValue.isString());
+      return value.isNull() || otherValue.isNull() || areComparable(value, otherValue);
     }
     if (value.isObject()) {
       for (String name : Sets.union(value.asMap().keySet(), otherValue.asMap().keySet())) {
@@ -67,6 +69,75 @@ public record JsonField(String path, @Nullable Codec codec) {
       }
     }
     return false;
+  }
+
+  /** Like {@link #listScalars}, but only of the fields that {@code other} lacks or has retyped. */
+  public Set<String> listUnpairedScalars(JsonValue value, JsonField other, JsonValue otherValue) {
+    Set<String> scalars = new HashSet<>();
+    collectUnpairedScalars(value, other, otherValue, scalars);
+    return scalars;
+  }
+
+  /** Returns the scalars and map keys as texts that are equal for 1, 1.0 and "1". */
+  public Set<String> listScalars(JsonValue value) {
+    Set<String> scalars = new HashSet<>();
+    collectScalars(value, scalars);
+    return scalars;
+  }
+
+  private void collectUnpairedScalars(
+      JsonValue value, JsonField other, JsonValue otherValue, Set<String> scalars) {
+    if (other.codec() == null || !areComparable(value, otherValue)) {
+      collectScalars(value, scalars);
+    } else if (value.isObject()) {
+      value
+          .asMap()
+          .forEach(
+              (name, field) ->
+                  getChild(name)
+                      .collectUnpairedScalars(
+                          field,
+                          other.getChild(name),
+                          otherValue.asMap().getOrDefault(name, JsonValue.NULL),
+                          scalars));
+    } else if (value.isArray()) {
+      int elementCount = Math.min(value.asList().size(), otherValue.asList().size());
+      for (int index = 0; index < elementCount; index++) {
+        getElement()
+            .collectUnpairedScalars(
+                value.asList().get(index),
+                other.getElement(),
+                otherValue.asList().get(index),
+                scalars);
+      }
+    }
+  }
+
+  private void collectScalars(JsonValue value, Set<String> scalars) {
+    if (value.isObject()) {
+      value.asMap().forEach((name, field) -> getChild(name).collectScalars(field, scalars));
+      if (isMap()) {
+        value.asMap().keySet().forEach(key -> scalars.add(normalizeScalar(key)));
+      }
+    } else if (value.isArray()) {
+      value.asList().forEach(element -> getElement().collectScalars(element, scalars));
+    } else if (!value.isNull()) {
+      scalars.add(
+          normalizeScalar(
+              value.isString() ? value.asString() : JsonValueCodec.INSTANCE.formatJson(value)));
+    }
+  }
+
+  private static String normalizeScalar(String text) {
+    return DECIMAL_PATTERN.matcher(text).matches()
+        ? new BigDecimal(text).stripTrailingZeros().toString()
+        : text;
+  }
+
+  private static boolean areComparable(JsonValue left, JsonValue right) {
+    return left.isObject() == right.isObject()
+        && left.isArray() == right.isArray()
+        && left.isString() == right.isString();
   }
 
   /** Replaces each string, number and boolean by a function of its field and value. */

@@ -213,16 +213,17 @@ final class StepExecution {
     long initialCallNanos = session.runner.getCallNanos();
     StepResult result = runStep(servingState.getRelease(), instance, input);
     long stepMicros = (session.runner.getCallNanos() - initialCallNanos) / 1000;
-    if (result instanceof StepResult.Accepted accepted && exceedsStateLimit(accepted.instance())) {
-      return new StepResult.Refused(
-          Failures.createFailure(
-              ErrorCode.LOGIC_FAILED,
-              "Stream %s at position %d: expected a state and pending tasks that need at most %d bytes, a 16th of --worker-heap, found more"
-                  .formatted(session.streamId, instance.getNextPosition(), getStateLimitBytes())));
+    boolean isTooLarge = exceedsStateLimit(result, servingState);
+    if (isTooLarge) {
+      result = createStateLimitRefusal();
     }
     WorkflowInstance shadow = shadowInstance;
     if (shadow != null) {
       StepResult shadowResult = runStep(requireNonNull(shadowState).getRelease(), shadow, input);
+      // A takeover may shrink a state, so the size of the shadow's state alone refuses nothing.
+      if (isTooLarge && exceedsStateLimit(shadowResult, shadowState)) {
+        return result;
+      }
       Failure refusal =
           ShadowComparison.compareResults(input.getKind(), instance, result, shadow, shadowResult);
       if (refusal != null) {
@@ -243,9 +244,21 @@ final class StepExecution {
   }
 
   /** A state that is already too large may still have the steps that do not enlarge it. */
-  private boolean exceedsStateLimit(WorkflowInstance next) {
+  private boolean exceedsStateLimit(StepResult result, HydratedState previous) {
+    if (!(result instanceof StepResult.Accepted accepted)) {
+      return false;
+    }
+    WorkflowInstance next = accepted.instance();
     long weight = CachedStream.estimateWeight(next, next.getMeasuredStateBytes());
-    return weight > getStateLimitBytes() && weight > CachedStream.estimateWeight(servingState);
+    return weight > getStateLimitBytes() && weight > CachedStream.estimateWeight(previous);
+  }
+
+  private StepResult createStateLimitRefusal() {
+    return new StepResult.Refused(
+        Failures.createFailure(
+            ErrorCode.LOGIC_FAILED,
+            "Stream %s at position %d: expected a state and pending tasks that need at most %d bytes, a 16th of --worker-heap, found more"
+                .formatted(session.streamId, instance.getNextPosition(), getStateLimitBytes())));
   }
 
   private long getStateLimitBytes() {

@@ -128,7 +128,7 @@ final class StreamMigration {
 
   /**
    * A view may omit a field that a takeover computes wrongly, and the migration would store it. A
-   * takeover may change the state's layout, so only the fields of both releases are evidence.
+   * takeover may change the state's layout, so only a changed or a lost value is evidence.
    */
   private void checkSourceShadow(
       StreamSession session, WorkflowInstance source, StepResult.Accepted migration) {
@@ -142,7 +142,10 @@ final class StreamMigration {
     }
     LogicWatchdog watchdog = session.services.watchdog();
     WorkflowInstance shadow = state.getInstance();
-    if (!watchdog.runLogic(() -> StateComparison.differInCommonField(shadow, source))) {
+    if (!watchdog.runLogic(
+        () ->
+            StateComparison.differInCommonField(shadow, source)
+                || StateComparison.differInReplacedField(shadow, source))) {
       return;
     }
     WorkflowInstance found = migration.instance();
