@@ -137,14 +137,14 @@ def reproduce():
         time.sleep(3)
         cluster.run_logged("rollback", "wallet")
 
-    partition_counts = itertools.count(3)
+    partition_counts = itertools.chain([4], itertools.repeat(8))
     operations = [
         restart_node,
         pause_node,
         replace_node,
         remove_projection,
         lambda index: restart_node(index, is_wiped=True),
-        lambda _: cluster.run_logged("cluster", "configure", "--partitions", min(8, next(partition_counts))),
+        lambda _: cluster.run_logged("cluster", "configure", "--partitions", next(partition_counts)),
     ]
     functions = [write_workflows] * 3 + [create_backups]
     threads = [threading.Thread(target=run_thread, args=[function], daemon=True) for function in functions]
