@@ -29,6 +29,25 @@ final class PostgresSetupTest extends PostgresTestBase {
             parseJson("{\"id\": 1, \"note\": \"initial\", \"amount\": 50, \"region\": \"eu\"}"));
   }
 
+  /** The server executes a message only once it has arrived, so it holds no lock meanwhile. */
+  @Test
+  void installationIsOneMessageFromItsLockToItsCommit() throws Exception {
+    executeSql(
+        """
+        CREATE TABLE ddl_messages (query text, message_level text);
+        CREATE FUNCTION record_message() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN
+          INSERT INTO public.ddl_messages VALUES (current_query(), current_setting('client_min_messages'));
+        END $$;
+        CREATE EVENT TRIGGER record_message ON ddl_command_end EXECUTE FUNCTION record_message()
+        """);
+    Importer.acquireImport(cluster, readConfiguration());
+    assertThat(queryLong("SELECT count(DISTINCT query) FROM ddl_messages")).isEqualTo(1);
+    assertThat(
+            queryLong(
+                "SELECT count(*) FROM ddl_messages WHERE query LIKE 'BEGIN;%ACCESS EXCLUSIVE%COMMIT;%' AND message_level = 'warning'"))
+        .isPositive();
+  }
+
   @Test
   void unpublishedGeneratedColumnIsRefused() throws Exception {
     assumeTrue(queryLong("SHOW server_version_num") >= 180000);

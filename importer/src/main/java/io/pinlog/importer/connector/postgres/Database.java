@@ -38,6 +38,8 @@ final class Database implements AutoCloseable {
           "row_security = off",
           "statement_timeout = 0",
           "lock_timeout = 0",
+          // Notices that a stalled client does not read would block a script that holds locks.
+          "client_min_messages = warning",
           // A commit keeps its locks while it waits for a standby, and no timeout ends that wait.
           "synchronous_commit = local",
           "default_transaction_isolation = 'read committed'");
@@ -121,6 +123,8 @@ final class Database implements AutoCloseable {
     PGProperty.APPLICATION_NAME.set(properties, "pinlog-import");
     PGProperty.TCP_KEEP_ALIVE.set(properties, true);
     PGProperty.LOGIN_TIMEOUT.set(properties, 10);
+    // A script is then one message, so the server never waits for the rest of it under a lock.
+    PGProperty.PREFER_QUERY_MODE.set(properties, "extendedForPrepared");
     String variable = settings.passwordVariable();
     if (variable != null) {
       String password = System.getenv(variable);
