@@ -13,6 +13,7 @@ import java.nio.file.StandardCopyOption;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Which markers of a change log start a cutover, and what their totals reveal. */
@@ -128,6 +129,42 @@ final class FenceMarkerTest extends ChangeLogTestBase {
                         outOfRange ? 0 : computeChecksum("1|1|1500000"), outOfRange ? 1 : 0)));
     completeImport();
     assertThat(readProgress().getMarkerVerified()).isEqualTo(!outOfRange);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void duplicateRowIdsLeaveTheCutoverUnverified(int duplicateCount) throws Exception {
+    appendText(
+        INSERT
+            + formatMarker(
+                "\"checksums\":{\"note\":\"%d\"},\"duplicateRowIds\":%d"
+                    .formatted(computeChecksum("1|1|a"), duplicateCount)));
+    completeImport();
+    assertThat(readProgress().getMarkerVerified()).isEqualTo(duplicateCount == 0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1.36, 1.3599999999999999, true",
+    "-1.0E-4, -9.999999999998899E-5, true",
+    "-0.123456789, -0.12345678900000001, true",
+    "1.36, 1.3600000000000003, false",
+    "1.0E-20, 2.0E-20, false"
+  })
+  void beforeImageMayHaveTheStoredValueOfAScaledDouble(
+      String snapshotValue, String binlogValue, boolean isSameValue) throws Exception {
+    cluster.setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    String row = "{\"id\":1,\"price\":%s}";
+    appendText(
+        (formatChange("r", 1, "null", row.formatted(snapshotValue))
+                    + formatChange("u", 2, row.formatted(binlogValue), row.formatted("2.5")))
+                .replace("\"lsn\"", "\"file\":\"binlog.000001\",\"row\":0,\"pos\"")
+            + MARKER);
+    if (isSameValue) {
+      completeImport();
+    } else {
+      assertCutoverFails("before-image");
+    }
   }
 
   @Test

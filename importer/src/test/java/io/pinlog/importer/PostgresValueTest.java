@@ -13,6 +13,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.ResultSet;
 import java.sql.Statement;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -216,6 +217,72 @@ final class PostgresValueTest extends PostgresTestBase {
         """);
     assertThat(computeMarker("[{name: visits, streamKey: id}]").at("/tables/visits/outOfRange"))
         .isEqualTo(parseJson("{\"due\":\"1\",\"distance\":\"2\",\"paid\":\"0\"}"));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "payee_id int PRIMARY KEY, claim_id int | claim_id | 1",
+        "id numeric PRIMARY KEY, claim_id int | claim_id | 1",
+        "number int, claim_id int, PRIMARY KEY (claim_id, number) | claim_id | 1",
+        "number int, claim_id int | claim_id | 1",
+        "number int, claim_id int | number | 0",
+        "id int PRIMARY KEY, claim_id int | claim_id | 0",
+        "id int, claim_id int | claim_id | 0",
+        "number int PRIMARY KEY, id int | id | 1",
+        "number int, claim_id int, PRIMARY KEY (claim_id, number) | [Claim_Id, number] | 0"
+      })
+  void markerCountsTheRowsThatItsChecksumsDoNotDistinguish(
+      String columns, String streamKey, int expectedCount) throws Exception {
+    executeSql(
+        "CREATE TABLE payees (%s); INSERT INTO payees VALUES (1, 1), (2, 1), (3, 2)"
+            .formatted(columns));
+    JsonNode marker = computeMarker("[{name: payees, streamKey: " + streamKey + "}]");
+    assertThat(marker.at("/tables/payees/duplicateRowIds").asInt(-1)).isEqualTo(expectedCount);
+  }
+
+  @Test
+  void markerComparesAKeyUnderTheCollationOfTheColumnThatItReferences() throws Exception {
+    assumeTrue(queryLong("SHOW server_version_num") < 180000, "18 refuses such a foreign key");
+    executeSql(
+        """
+        CREATE COLLATION case_insensitive (provider = icu, locale = 'und-u-ks-level2', deterministic = false);
+        CREATE TABLE codes (region text, code text COLLATE case_insensitive, PRIMARY KEY (region, code));
+        CREATE TABLE scans (code text, region text, FOREIGN KEY (region, code) REFERENCES codes);
+        INSERT INTO codes VALUES ('eu', 'abc'), ('EU', 'abc');
+        INSERT INTO scans VALUES ('abc', 'eu'), ('ABC', 'EU')
+        """);
+    assertThat(computeMarker("[{name: scans, streamKey: region}]").get("ambiguousKey").isNull())
+        .isTrue();
+    assertThat(computeMarker("[{name: scans, streamKey: code}]").get("ambiguousKey").asText())
+        .isEqualTo("ABC");
+  }
+
+  @Test
+  void markerResolvesTableNamesAsTheImporterDoes() throws Exception {
+    executeSql(
+        """
+        CREATE SCHEMA sales; CREATE SCHEMA archive;
+        CREATE TABLE sales."Visits" AS SELECT generate_series(1, 1) AS id;
+        CREATE TABLE sales.orders AS SELECT generate_series(1, 2) AS id;
+        CREATE TABLE archive.orders AS SELECT generate_series(1, 3) AS id;
+        CREATE TABLE "Claims" AS SELECT generate_series(1, 4) AS id;
+        CREATE TABLE archive.items AS SELECT generate_series(1, 5) AS id
+        """);
+    JsonNode tables =
+        computeMarker(
+                """
+                [{name: visits, streamKey: id}, {name: orders, streamKey: id},
+                 {name: legacy.Archive.orders, streamKey: id}, {name: Claims, streamKey: id},
+                 {name: claims, streamKey: id}, {name: items, streamKey: id}]
+                """)
+            .get("tables");
+    assertThat(Stream.of("visits", "orders", "legacy.Archive.orders", "Claims", "claims", "items"))
+        .extracting(name -> tables.get(name).get("rows").asInt())
+        .containsExactly(1, 2, 3, 4, 200, 200);
+    assertSqlState("42P09", () -> computeMarker("[{name: orders, streamKey: id}]"));
+    assertSqlState("42P01", () -> computeMarker("[{name: '\"visits\"', streamKey: id}]"));
   }
 
   private JsonNode computeMarker(String tables) throws Exception {

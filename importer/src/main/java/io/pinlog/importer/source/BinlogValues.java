@@ -23,6 +23,9 @@ public final class BinlogValues {
   /** A query rounds a FLOAT to this. */
   private static final MathContext FLOAT_PRECISION = new MathContext(6, RoundingMode.HALF_EVEN);
 
+  /** A double preserves this many decimal digits. */
+  private static final int DOUBLE_DIGIT_COUNT = 15;
+
   private static final Pattern FRACTIONAL_TIME =
       Pattern.compile(
           "((?:\\d{4}-\\d\\d-\\d\\d[T ])?-?\\d{2,3}:\\d\\d:\\d\\d)(?:\\.0{1,9}|(\\.\\d{0,8}[1-9])0{0,8})(Z?)");
@@ -33,6 +36,30 @@ public final class BinlogValues {
     ObjectNode normalized = JsonNodeFactory.instance.objectNode();
     row.forEachEntry((column, value) -> normalized.set(column, normalizeColumn(value)));
     return normalized;
+  }
+
+  /** Replaces each stored value of a DOUBLE(M,D) with the one that a query returns. */
+  public static JsonNode roundScaledDoubles(JsonNode row) {
+    ObjectNode rounded = JsonNodeFactory.instance.objectNode();
+    row.forEachEntry((column, value) -> rounded.set(column, roundScaledDouble(value)));
+    return rounded;
+  }
+
+  /** The server rounds the fraction and adds the floor, so it stores 1.36 as 1.3599999999999999. */
+  private static JsonNode roundScaledDouble(JsonNode value) {
+    double number = value.doubleValue();
+    if (!value.isFloatingPointNumber() || !Double.isFinite(number)) {
+      return value;
+    }
+    BigDecimal exact = new BigDecimal(number);
+    int integerDigitCount = Math.max(0, exact.precision() - exact.scale());
+    BigDecimal rounded =
+        exact.setScale(DOUBLE_DIGIT_COUNT - integerDigitCount, RoundingMode.HALF_EVEN);
+    BigDecimal floor = rounded.setScale(0, RoundingMode.FLOOR);
+    double stored = floor.doubleValue() + rounded.subtract(floor).doubleValue();
+    return stored == number && rounded.doubleValue() != number
+        ? DecimalNode.valueOf(rounded.stripTrailingZeros())
+        : value;
   }
 
   private static JsonNode normalizeColumn(JsonNode value) {

@@ -137,14 +137,18 @@ public final class RowSet {
   private boolean removeSnapshotRow(String table, JsonNode before) {
     for (TableRow row : unindexedSnapshotRows) {
       snapshotFingerprintsByNormalForm.put(
-          computeFingerprint(row.table(), BinlogValues.normalizeRow(row.image())),
+          computeNormalFingerprint(row.table(), row.image()),
           computeFingerprint(row.table(), row.image()));
     }
     unindexedSnapshotRows.clear();
     Long fingerprint =
-        snapshotFingerprintsByNormalForm.remove(
-            computeFingerprint(table, BinlogValues.normalizeRow(before)));
+        snapshotFingerprintsByNormalForm.remove(computeNormalFingerprint(table, before));
     return fingerprint != null && removeRow(fingerprint);
+  }
+
+  private static long computeNormalFingerprint(String table, JsonNode row) {
+    return computeFingerprint(
+        table, BinlogValues.normalizeRow(BinlogValues.roundScaledDoubles(row)));
   }
 
   private void addRow(String table, JsonNode row) {

@@ -55,10 +55,14 @@ final class GapChecks {
   }
 
   private long computeFingerprint(String table, LoggedRow row, boolean fromBinlog) {
+    if (!fromBinlog || format == LogFormat.VERSION_1) {
+      return RowSet.computeFingerprint(table, row.values());
+    }
     return RowSet.computeFingerprint(
         table,
-        fromBinlog && format != LogFormat.VERSION_1
-            ? BinlogValues.normalizeRow(row.values())
-            : row.values());
+        BinlogValues.normalizeRow(
+            format == LogFormat.VERSION_2
+                ? row.values()
+                : BinlogValues.roundScaledDoubles(row.values())));
   }
 }

@@ -11,7 +11,10 @@ enum LogFormat {
   /** Rows are stored as they are logged, and the partitions keep no totals. */
   VERSION_1,
   VERSION_2,
-  /** The totals also count the values of each column that are not NULL. */
+  /**
+   * The totals also count the values of each column that are not NULL, and fingerprints allow for
+   * the rounding of a DOUBLE(M,D).
+   */
   VERSION_3;
 
   static final String UPGRADE_ADVICE =

@@ -106,7 +106,7 @@ final class MarkerCheck {
     }
     if (!comparison.unchecked().isEmpty()) {
       LOG.warn(
-          "The cutover is not verified: {} have unchecked before-images, or no checksum in the fence marker that the log's encoding can match",
+          "The cutover is not verified: {} have unchecked before-images, several rows with one stream key and no distinct integer id (duplicateRowIds), or no checksum in the fence marker that the log's encoding can match",
           comparison.unchecked());
     }
     return comparison.unchecked().isEmpty();

@@ -55,11 +55,7 @@ public final class MarkerSql {
                   "tables",
                   mapping.tables().stream()
                       .map(MarkerSql::generateMysqlTable)
-                      .collect(joining("\n")),
-                  "keys",
-                  mapping.tables().stream()
-                      .map(MarkerSql::generateMysqlKeyScan)
-                      .collect(joining("\n  UNION ALL "))));
+                      .collect(joining("\n"))));
     };
   }
 
@@ -72,7 +68,16 @@ public final class MarkerSql {
             "name", quoteLiteral(table.name()),
             "database", parts.size() == 1 ? "DATABASE()" : quoteLiteral(parts.getFirst()),
             "table", quoteLiteral(parts.getLast()),
-            "sqlName", quoteLiteral(formatMysqlTable(table)),
+            "keySelect", quoteLiteral(generateMysqlKeySelect(table)),
+            "keyCondition",
+                quoteLiteral(
+                    table.streamKey().stream()
+                        .map(MarkerSql::formatMysqlTextCondition)
+                        .collect(joining(" OR ", " WHERE ", ""))),
+            "keyNames",
+                table.streamKey().stream()
+                    .map(column -> "LOWER(" + quoteLiteral(column) + ")")
+                    .collect(joining(", ")),
             "key",
                 quoteLiteral(
                     table.streamKey().stream()
@@ -83,31 +88,29 @@ public final class MarkerSql {
   /**
    * Selects each textual key's spelling, and a weight that equal keys share under their collation.
    */
-  private static String generateMysqlKeyScan(ImportMapping.Table table) {
+  private static String generateMysqlKeySelect(ImportMapping.Table table) {
     List<String> weights = new ArrayList<>();
-    List<String> conditions = new ArrayList<>();
     for (String column : table.streamKey()) {
-      String isText = "CHARSET(%s) <> 'binary'".formatted(quoteMysqlName(column));
-      conditions.add(isText);
       // Without CONCAT, the weight of an ENUM is its index.
       weights.add(
           "IF(%s, WEIGHT_STRING(CONCAT(%s)), CAST(%s AS BINARY))"
-              .formatted(isText, quoteMysqlName(column), formatMysqlKey(column)));
+              .formatted(
+                  formatMysqlTextCondition(column),
+                  quoteMysqlName(column),
+                  formatMysqlKey(column)));
     }
-    return "SELECT CAST(CONCAT_WS(':', %s) AS BINARY) AS spelling, SHA2(CONCAT_WS(':', %s), 256) AS weight FROM %s WHERE %s"
+    return "SELECT CAST(CONCAT_WS(':', %s) AS BINARY) AS spelling, SHA2(CONCAT_WS(':', %s), 256) AS weight FROM "
         .formatted(
             table.streamKey().stream().map(MarkerSql::formatMysqlKey).collect(joining(", ")),
-            String.join(", ", weights),
-            formatMysqlTable(table),
-            String.join(" OR ", conditions));
+            String.join(", ", weights));
   }
 
   private static List<String> splitMysqlName(ImportMapping.Table table) {
     return List.of(TableNames.removeQuotes(table.name()).split("\\.", 2));
   }
 
-  private static String formatMysqlTable(ImportMapping.Table table) {
-    return splitMysqlName(table).stream().map(MarkerSql::quoteMysqlName).collect(joining("."));
+  private static String formatMysqlTextCondition(String column) {
+    return "CHARSET(%s) <> 'binary'".formatted(quoteMysqlName(column));
   }
 
   /** A binary stream key is imported in hexadecimal. The collation of a number is binary too. */

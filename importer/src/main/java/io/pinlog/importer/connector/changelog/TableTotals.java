@@ -68,8 +68,8 @@ final class TableTotals {
   }
 
   /**
-   * {@code unchecked} names the tables with partial row images, and the columns whose values were
-   * not compared.
+   * {@code unchecked} names the tables with partial row images or duplicate row IDs, and the
+   * columns whose values were not compared.
    */
   record Comparison(List<String> mismatches, List<String> unchecked) {}
 
@@ -157,7 +157,9 @@ final class TableTotals {
       if (!unchecked) {
         comparison.mismatches().addAll(findReplacedNulls(table.name(), expected, imported));
       }
-      if (unchecked || expected.path("checksums").isEmpty()) {
+      if (unchecked
+          || expected.path("checksums").isEmpty()
+          || hasDuplicateRowIds(table.name(), expected)) {
         comparison.unchecked().add(table.name());
       }
       List<String> columns = new ArrayList<>();
@@ -197,6 +199,12 @@ final class TableTotals {
       }
     }
     return comparison;
+  }
+
+  /** No checksum reveals that rows with the same {@code KEY|ID} have exchanged their values. */
+  private static boolean hasDuplicateRowIds(String table, JsonNode expected) {
+    JsonNode count = expected.path("duplicateRowIds");
+    return !count.isMissingNode() && parseTotal(count, table + ".duplicateRowIds") > 0;
   }
 
   /** Both sides omit such values from the checksum, so it cannot reveal a change between them. */

@@ -2,6 +2,35 @@
 SET standard_conforming_strings = on;
 SET row_security = off;
 
+-- Matches names as the importer does. Of several tables, it prefers one in the search_path.
+CREATE OR REPLACE FUNCTION pg_temp.pinlog_find_table(table_name text, mapped_names text[])
+RETURNS regclass LANGUAGE plpgsql AS $function$
+DECLARE
+  relations regclass[];
+BEGIN
+  WITH matches AS (
+    SELECT DISTINCT ON (pg_class.oid) pg_class.oid, name, is_exact
+    FROM pg_class JOIN pg_namespace ON pg_namespace.oid = relnamespace,
+      unnest(ARRAY[concat_ws('.', current_database(), nspname, relname), concat_ws('.', nspname, relname), concat(relname)])
+        WITH ORDINALITY AS spellings (spelling, ordinal),
+      unnest(mapped_names) AS name,
+      LATERAL (SELECT translate(name, '"`', '') = spelling) AS comparison (is_exact)
+    WHERE relkind IN ('r', 'p') AND relpersistence = 'p'
+      AND (is_exact OR lower(name) = lower(spelling COLLATE "default"))
+    ORDER BY pg_class.oid, ordinal, is_exact DESC
+  ), ranked_matches AS (
+    SELECT oid, rank() OVER (ORDER BY pg_table_is_visible(oid) DESC, is_exact DESC) AS match_rank
+    FROM matches WHERE name = table_name
+  )
+  SELECT array_agg(oid::regclass) INTO relations FROM ranked_matches WHERE match_rank = 1;
+  IF cardinality(relations) > 1 THEN
+    RAISE ambiguous_alias USING MESSAGE = format('Expected one table for the name %s, found %s', table_name, relations),
+      HINT = 'Put the schema of the logged table in the search_path.';
+  END IF;
+  RETURN coalesce(relations[1], table_name::regclass);
+END
+$function$;
+
 CREATE OR REPLACE FUNCTION pg_temp.pinlog_compute_totals(relation regclass, stream_key text[])
 RETURNS jsonb LANGUAGE plpgsql AS $function$
 DECLARE
@@ -47,11 +76,18 @@ BEGIN
     -- A binary stream key is imported in hexadecimal.
     SELECT string_agg(replace(expression, $$'base64'$$, $$'hex'$$), ', ' ORDER BY ordinal) AS parts
     FROM row_id_parts
+  ), table_scan AS (
+    SELECT concat(CASE WHEN relkind <> 'p' THEN 'ONLY ' END, relation) AS scan,
+      -- A row ID that contains the primary key needs no sort to find its duplicates.
+      EXISTS (SELECT FROM pg_constraint WHERE conrelid = relation AND contype = 'p' AND conkey <@ ARRAY(
+        SELECT attnum FROM pg_attribute JOIN encoded_columns ON name = attname
+        WHERE attrelid = relation AND expression IN (SELECT expression FROM row_id_parts))) AS has_unique_row_id
+    FROM pg_class WHERE oid = relation
   )
   SELECT format(
     $$SELECT jsonb_build_object('rows', count(*), 'checksums', jsonb_object(ARRAY[%s]),
       'outOfRange', jsonb_object(ARRAY[%s]::text[]),
-      'values', jsonb_object(ARRAY[%s]::text[])) FROM %s %s$$,
+      'values', jsonb_object(ARRAY[%s]::text[]), 'duplicateRowIds', %s) FROM %s$$,
     string_agg(format(
       $$%L, coalesce(sum(('x' || left(encode(sha256(
         convert_to(concat_ws('|', %s) || '|' || %s, 'UTF8')), 'hex'), 15))
@@ -60,7 +96,10 @@ BEGIN
       FILTER (WHERE suffix IN (':float', ':time')),
     (SELECT string_agg(format('%L, count(%I)::text', attname, attname), ', ') FROM pg_attribute
       WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
-    (SELECT 'ONLY' FROM pg_class WHERE oid = relation AND relkind <> 'p'), relation)
+    (SELECT CASE WHEN has_unique_row_id THEN '0' ELSE format(
+      $$(SELECT count(*) - count(DISTINCT concat_ws('|', %s) COLLATE "C") FROM %s)$$, parts, scan) END
+      FROM table_scan, row_id),
+    (SELECT scan FROM table_scan))
   INTO query FROM encoded_columns, row_id;
   EXECUTE query INTO totals;
   RETURN totals;
@@ -75,15 +114,21 @@ DECLARE
   ambiguous_key text;
 BEGIN
   WITH RECURSIVE key_columns AS (
-    SELECT DISTINCT ON (attrelid, ordinal) attrelid, ordinal, attname, atttypid, attcollation
+    SELECT DISTINCT ON (attrelid, ordinal) attrelid, ordinal, attname, attnum, atttypid, attcollation
     FROM jsonb_each(keys_by_table) AS mapped_tables (name, stream_key),
       jsonb_array_elements_text(stream_key) WITH ORDINALITY AS names (key_column, ordinal), pg_attribute
     WHERE attrelid = name::regclass AND lower(attname) = lower(key_column)
     ORDER BY attrelid, ordinal, attname <> key_column
   ), key_types AS (
-    -- A domain has the equality of its base type.
     SELECT ordinal, atttypid, attcollation FROM key_columns
     UNION ALL
+    -- A foreign key has the equality of the column that it references.
+    SELECT ordinal, parent.atttypid, parent.attcollation
+    FROM key_columns AS child JOIN pg_constraint ON conrelid = child.attrelid
+      JOIN pg_attribute AS parent ON parent.attrelid = confrelid
+        AND parent.attnum = confkey[array_position(conkey, child.attnum)]
+    UNION ALL
+    -- A domain has the equality of its base type.
     SELECT ordinal, typbasetype, attcollation
     FROM key_types JOIN pg_type ON oid = atttypid AND typtype = 'd'
   ), scans AS (
@@ -113,7 +158,8 @@ END
 $function$;
 SELECT jsonb_build_object(
   'pinlog', 'fence',
-  'ambiguousKey', pg_temp.pinlog_find_ambiguous_key(jsonb_object_agg(name, stream_key)),
+  'ambiguousKey', pg_temp.pinlog_find_ambiguous_key(jsonb_object_agg(relation::text, stream_key)),
   'ts_ms', (extract(epoch FROM statement_timestamp()) * 1000)::bigint,
-  'tables', jsonb_object_agg(name, pg_temp.pinlog_compute_totals(name::regclass, stream_key)))
-FROM (VALUES ${tables}) AS mapped_tables (name, stream_key);
+  'tables', jsonb_object_agg(name, pg_temp.pinlog_compute_totals(relation, stream_key)))
+FROM (SELECT name, stream_key, pg_temp.pinlog_find_table(name, array_agg(name) OVER ()) AS relation
+  FROM (VALUES ${tables}) AS mapped_tables (name, stream_key)) AS resolved_tables;
