@@ -1,5 +1,6 @@
 package io.pinlog.engine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigDecimal;
@@ -33,11 +34,23 @@ public record SqlStatement(String sql, List<@Nullable Object> parameters, String
           LocalDate.class);
 
   static SqlStatement create(String sql, @Nullable Object[] values, String origin) {
+    checkEncodable(requireNonNull(sql, "sql"), "the SQL statement");
     List<@Nullable Object> parameters = new ArrayList<>();
     for (Object value : values) {
+      if (value instanceof String text) {
+        checkEncodable(text, "SQL parameter " + (parameters.size() + 1));
+      }
       parameters.add(value == null ? null : convertParameter(value));
     }
-    return new SqlStatement(requireNonNull(sql, "sql"), parameters, origin);
+    return new SqlStatement(sql, parameters, origin);
+  }
+
+  /** UTF-8 encoding replaces an unpaired surrogate with '?', which would merge distinct values. */
+  private static void checkEncodable(String text, String description) {
+    if (!UTF_8.newEncoder().canEncode(text)) {
+      throw new IllegalArgumentException(
+          "Expected Unicode text in " + description + ", found an unpaired surrogate");
+    }
   }
 
   private static Object convertParameter(Object value) {
