@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
 """Pages through a projection's rows, and passes each page's `next` as `after`. A key with a plus sign and no slash is
-read as another key, so the same page returns for ever. http-api.md lets `+` stay unless the value's `/` is encoded.
+read as another key, so the same page returns for ever.
 
-MODE=utf8 sends a key as unencoded UTF-8, as curl does; a path accepts that. CONTROL=1 encodes every character."""
+CONTROL=1 encodes every character."""
 import json, os, socket, sys
 from urllib.parse import quote
 
@@ -10,8 +10,7 @@ sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "sources", "lib"))
 from reporting import *
 
-IS_UTF8 = os.environ.get("MODE") == "utf8"
-KEYS = ["Mär", "Möl", "Mül"] if IS_UTF8 else ["+4915", "+4916", "+4917"]
+KEYS = ["+4915", "+4916", "+4917"]
 SOURCE = KEYED_SOURCE.replace('"all"', 'record.streamId().substring("payment/".length())')
 
 

@@ -3,6 +3,7 @@ package io.pinlog.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.pinlog.api.PinlogException;
@@ -31,14 +32,7 @@ record HttpCall(
   String getPathValue(int group) {
     String encoded = pathMatch.group(group);
     try {
-      // Decoding to bytes first detects invalid UTF-8, which would merge distinct keys.
-      ByteString bytes =
-          ByteString.copyFrom(
-              URLDecoder.decode(encoded.replace("+", "%2B"), ISO_8859_1), ISO_8859_1);
-      if (!bytes.isValidUtf8()) {
-        throw new IllegalArgumentException("Invalid UTF-8");
-      }
-      return bytes.toStringUtf8();
+      return decodeUtf8(URLDecoder.decode(encoded.replace("+", "%2B"), ISO_8859_1));
     } catch (IllegalArgumentException e) {
       throw createEncodingError(encoded, e);
     }
@@ -55,7 +49,11 @@ record HttpCall(
             .map(parameter -> parameter.contains("/") ? parameter.replace("+", "%2B") : parameter)
             .collect(Collectors.joining("&"));
     try {
-      return InputFields.parseQuery(new QueryStringDecoder("?" + query).parameters(), names);
+      return InputFields.parseQuery(
+          Maps.transformValues(
+              new QueryStringDecoder("?" + query, ISO_8859_1).parameters(),
+              values -> values.stream().map(HttpCall::decodeUtf8).toList()),
+          names);
     } catch (IllegalArgumentException e) {
       throw createEncodingError(target.rawQuery(), e);
     }
@@ -68,6 +66,15 @@ record HttpCall(
   InputFields parseBody(String... names) {
     return InputFields.parseObject(
         body.isEmpty() ? ByteString.copyFromUtf8("{}") : body, List.of(names));
+  }
+
+  /** Decodes one byte per character. Refuses invalid UTF-8, which would merge distinct keys. */
+  private static String decodeUtf8(String latin1Text) {
+    ByteString bytes = ByteString.copyFrom(latin1Text, ISO_8859_1);
+    if (!bytes.isValidUtf8()) {
+      throw new IllegalArgumentException("Invalid UTF-8");
+    }
+    return bytes.toStringUtf8();
   }
 
   private static PinlogException createEncodingError(String text, Exception cause) {

@@ -1,11 +1,13 @@
 package io.pinlog.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HttpCallTest {
   @ParameterizedTest
@@ -22,5 +24,23 @@ class HttpCallTest {
             new QueryStringDecoder("/v1/workflows?" + query), List.of("prefix", "sender"));
 
     assertThat(fields.getString("prefix")).isEqualTo(expectedPrefix);
+  }
+
+  /** Netty presents each byte of the request line as one character. */
+  @ParameterizedTest
+  @ValueSource(strings = {"M%C3%A4r", "MÃ¤r", "MÃ%A4r"})
+  void decodesEncodedAndUnencodedUtf8(String value) {
+    assertThat(parseAfterKey(value)).isEqualTo("Mär");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"M%E4r", "Mär", "a%ED%A0%BD"})
+  void refusesInvalidUtf8(String value) {
+    assertThatThrownBy(() -> parseAfterKey(value)).hasMessageContaining("percent-encoded UTF-8");
+  }
+
+  private static String parseAfterKey(String value) {
+    return HttpCall.parseQuery(new QueryStringDecoder("/rows?after=" + value), List.of("after"))
+        .getString("after");
   }
 }
