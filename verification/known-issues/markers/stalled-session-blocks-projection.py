@@ -1,17 +1,15 @@
 #!/usr/bin/env python3
 """A node loses power while it sends a JDBC projection's statements, so the database keeps its session and its locks.
-projections.md says that such a session is ended after about 10 seconds. The next owner never ends it if the login role
-has `SET role`, the usual way to rotate credentials (MODE=role, the default), or if its secret has been rotated to a
-member of the first role (MODE=rotation).
+The next owner's secret has been rotated to another login of the same group role, which PostgreSQL does not allow to end
+that session.
 
-CONTROL=1 uses one plain role."""
+CONTROL=1 grants pg_signal_backend and pg_read_all_stats."""
 import os, socket, sys, threading, time
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "..", "sources", "lib"))
 from reporting import *
 
-MODE = "plain" if CONTROL else os.environ.get("MODE", "role")
 PROXY_PORT = BASE_PORT + 6
 SYNC_MESSAGE = b"S\0\0\0\4"
 is_stalled = threading.Event()
@@ -56,19 +54,20 @@ def check_recovery(product_directory):
         cluster.wait_until_healthy()
 
     postgres.execute_sql(
-        "CREATE ROLE billing LOGIN; GRANT CREATE ON DATABASE postgres TO billing;"
-        "CREATE ROLE billing_2 LOGIN IN ROLE billing"
+        "CREATE ROLE billing; GRANT CREATE ON DATABASE postgres TO billing;"
+        "CREATE ROLE billing_1 LOGIN IN ROLE billing; ALTER ROLE billing_1 SET role = billing;"
+        "CREATE ROLE billing_2 LOGIN IN ROLE billing; ALTER ROLE billing_2 SET role = billing"
     )
-    if MODE == "role":
-        postgres.execute_sql("ALTER ROLE billing_2 SET role = billing")
-    restart_with_user("billing_2" if MODE == "role" else "billing")
+    if CONTROL:
+        postgres.execute_sql("GRANT pg_signal_backend, pg_read_all_stats TO billing")
+    restart_with_user("billing_1")
     fixture.deploy_release("first", JDBC_SOURCE % 'type = "payment", version = 1, jdbcSecret = "reports"')
     fixture.append_record("payment/1")
     assert fixture.wait_for_record("payment/1")[0] == 0
     fixture.append_record("payment/2")
     assert is_stalled.wait(30), "Expected a pipeline with payment/2"
     start_time = time.monotonic()
-    restart_with_user("billing" if MODE == "plain" else "billing_2")
+    restart_with_user("billing_2")
     exit_code, output = fixture.wait_for_record("payment/2", 90)
     sessions = postgres.execute_sql(
         "SELECT usename, state, wait_event, now() - state_change FROM pg_stat_activity WHERE wait_event = 'ClientRead'"

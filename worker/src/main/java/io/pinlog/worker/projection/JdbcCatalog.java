@@ -97,7 +97,7 @@ final class JdbcCatalog {
   /** Creates the catalog and the projection's row if needed, and returns the row's cluster ID. */
   private String registerProjection(String ownClusterId) {
     clusterId = ownClusterId;
-    schema.selectAndCreate(name);
+    schema.selectAndCreate(name, getLiveSchema());
     return session.callInTransaction(
         () -> {
           schema.executeSql(
@@ -123,7 +123,7 @@ final class JdbcCatalog {
   /** The rows may include records that a restore lost, so they do not stay live meanwhile. */
   private void replaceAllBuilds(BuildPlan plan) throws SQLException {
     for (long liveId : listBuildIds("live")) {
-      moveBuild(liveId, "obsolete", quoteLiveSchema(), schema.getBuildSchema(liveId));
+      retireLiveBuild(liveId);
     }
     schema.executeSql(
         "UPDATE pinlog_projections.builds SET state = 'obsolete' WHERE name = ?", name);
@@ -318,6 +318,7 @@ final class JdbcCatalog {
                   ownership.groupId(),
                   expected.toByteArray());
           if (!states.isEmpty()) {
+            schema.checkLiveSchema(getLiveSchema());
             session.executeStatements(
                 next.getBuildId(),
                 states.contains("live")
@@ -345,7 +346,7 @@ final class JdbcCatalog {
                     pendingId,
                     liveId)
                 .isEmpty()) {
-              moveBuild(liveId, "obsolete", quoteLiveSchema(), schema.getBuildSchema(liveId));
+              retireLiveBuild(liveId);
               moveBuild(pendingId, "live", schema.getBuildSchema(pendingId), quoteLiveSchema());
             }
           }
@@ -388,6 +389,11 @@ final class JdbcCatalog {
           slots.getEnd(),
           entry.getValue().toBuilder().setBuildId(buildId).build().toByteArray());
     }
+  }
+
+  private void retireLiveBuild(long liveId) throws SQLException {
+    schema.checkLiveSchema(getLiveSchema());
+    moveBuild(liveId, "obsolete", quoteLiveSchema(), schema.getBuildSchema(liveId));
   }
 
   private void moveBuild(long buildId, String state, String oldSchema, String newSchema)

@@ -1,14 +1,16 @@
 package io.pinlog.worker.projection;
 
 import java.sql.SQLException;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * The schema that holds a database user's checkpoints: {@code pinlog_projections}, or one with a
  * suffix if another user owns that. Statements name the first, and run in the selected one.
  *
- * <p>Two catalogs cannot both write a projection, because only one can create its live schema.
- * Thread-safe.
+ * <p>Several catalogs can have builds of a projection, if its live schema was dropped and created
+ * again. Only the catalog that the schema's watermark view reads may write it. Thread-safe.
  */
 final class JdbcCatalogSchema {
   private static final String SHARED_NAME = "pinlog_projections";
@@ -32,6 +34,19 @@ final class JdbcCatalogSchema {
         AND has_schema_privilege(pg_namespace.oid, 'USAGE')
         AND has_table_privilege(pg_class.oid, 'SELECT')
       ORDER BY 1
+      """;
+
+  /** Needs no privilege on either schema. */
+  private static final String VIEW_CATALOG_SQL =
+      """
+      SELECT nspname FROM pg_namespace
+      JOIN pg_class ON relnamespace = pg_namespace.oid AND relname = 'checkpoints'
+      WHERE pg_class.oid = ANY (ARRAY(
+        SELECT refobjid FROM pg_depend
+        WHERE classid = 'pg_rewrite'::regclass AND refclassid = 'pg_class'::regclass AND objid = (
+          SELECT oid FROM pg_rewrite WHERE rulename = '_RETURN' AND ev_class = (
+            SELECT oid FROM pg_class WHERE relname = 'pinlog_watermarks' AND relnamespace = (
+              SELECT oid FROM pg_namespace WHERE nspname = ?::name)))))
       """;
 
   private static final String CATALOG_DDL =
@@ -61,25 +76,48 @@ final class JdbcCatalogSchema {
   }
 
   /** Selects the schema of a projection, and creates it and its tables if needed. */
-  void selectAndCreate(String projectionName) {
+  void selectAndCreate(String projectionName, String liveSchema) {
     session.runInTransaction(
         () -> {
           session.executeSql("SELECT pg_advisory_xact_lock(hashtext('pinlog_projections'))");
-          suffix = selectSuffix(projectionName);
+          suffix = selectSuffix(projectionName, liveSchema);
           session.executeSql("CREATE SCHEMA IF NOT EXISTS " + SHARED_NAME + suffix);
           executeSql(CATALOG_DDL);
         });
   }
 
   /** A projection stays in its schema when its user is renamed, or replaced by a member role. */
-  private String selectSuffix(String projectionName) throws SQLException {
-    for (String candidate : session.queryRows(row -> row.getString(1), USABLE_SUFFIXES_SQL)) {
+  private String selectSuffix(String projectionName, String liveSchema) throws SQLException {
+    Optional<String> liveCatalog = findCatalog(liveSchema);
+    List<String> candidates = session.queryRows(row -> row.getString(1), USABLE_SUFFIXES_SQL);
+    // The catalog of the live schema sorts first.
+    candidates.sort(
+        Comparator.comparing(
+            candidate -> !liveCatalog.equals(Optional.of(SHARED_NAME + candidate))));
+    for (String candidate : candidates) {
       String sql = "SELECT build_id FROM " + SHARED_NAME + candidate + ".builds WHERE name = ?";
       if (!session.queryLongs(sql, projectionName).isEmpty()) {
         return candidate;
       }
     }
     return session.queryRows(row -> row.getString(1), SUFFIX_SQL).getFirst();
+  }
+
+  /** Throws if another catalog created {@code liveSchema}, which makes these checkpoints stale. */
+  void checkLiveSchema(String liveSchema) throws SQLException {
+    String selected = SHARED_NAME + suffix;
+    String actual = findCatalog(liveSchema).orElse(selected);
+    if (!actual.equals(selected)) {
+      throw new SQLException(
+          "expected schema %s to have its checkpoints in %s, found them in %s; connect as a member of the role that owns it"
+              .formatted(liveSchema, selected, actual));
+    }
+  }
+
+  /** Returns the catalog that the watermark view of {@code liveSchema} reads, if it has one. */
+  private Optional<String> findCatalog(String liveSchema) throws SQLException {
+    return session.queryRows(row -> row.getString(1), VIEW_CATALOG_SQL, liveSchema).stream()
+        .findFirst();
   }
 
   /** Build IDs are unique only within one catalog. */

@@ -38,6 +38,17 @@ final class JdbcSession implements AutoCloseable {
   /** How long a transaction may wait for its worker before the database ends it. */
   private static final String IDLE_TIMEOUT = "10s";
 
+  /** Skips sessions that the current role may not terminate, which would fail the statement. */
+  private static final String TERMINATE_SQL =
+      """
+      SELECT pg_terminate_backend(pid) FROM pg_stat_activity JOIN pg_roles ON pg_roles.oid = usesysid
+      WHERE application_name = ? AND datname = current_database()
+        AND xact_start IS NOT NULL AND wait_event_type = 'Client'
+        AND state_change < clock_timestamp() - ?::interval
+        AND (pg_has_role(usesysid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE'))
+        AND (NOT rolsuper OR current_setting('is_superuser')::boolean)
+      """;
+
   /** The driver logs malformed URLs and their parts. The field keeps the level from being reset. */
   private static final Logger DRIVER_LOGGER = Logger.getLogger("org.postgresql");
 
@@ -243,15 +254,10 @@ final class JdbcSession implements AutoCloseable {
   private void terminateStalledSessions(SQLException lockTimeout) {
     try {
       getConnection().rollback();
-      executeSql(
-          """
-          SELECT pg_terminate_backend(pid) FROM pg_stat_activity
-          WHERE application_name = ? AND usename = session_user AND datname = current_database()
-            AND xact_start IS NOT NULL AND wait_event_type = 'Client'
-            AND state_change < clock_timestamp() - ?::interval
-          """,
-          APPLICATION_NAME,
-          IDLE_TIMEOUT);
+      executeSql(TERMINATE_SQL, APPLICATION_NAME, IDLE_TIMEOUT);
+      // A session belongs to its login role, whose privileges SET ROLE gives up.
+      executeSql("SET LOCAL ROLE NONE");
+      executeSql(TERMINATE_SQL, APPLICATION_NAME, IDLE_TIMEOUT);
     } catch (SQLException e) {
       lockTimeout.addSuppressed(e);
     }

@@ -20,6 +20,7 @@ import io.pinlog.systemtests.ClusterExtension;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,6 +58,12 @@ class JdbcProjectionTest {
                       "PINLOG_SECRET_OTHER", POSTGRES.getJdbcUrl() + "?user=other")
                   .putEnvironmentVariable(
                       "PINLOG_SECRET_MEMBER", POSTGRES.getJdbcUrl() + "?user=member")
+                  .putEnvironmentVariable(
+                      "PINLOG_SECRET_FORMER", POSTGRES.getJdbcUrl() + "?user=former")
+                  .putEnvironmentVariable(
+                      "PINLOG_SECRET_SUCCESSOR", POSTGRES.getJdbcUrl() + "?user=successor")
+                  .putEnvironmentVariable(
+                      "PINLOG_SECRET_ROTATED", POSTGRES.getJdbcUrl() + "?user=rotated")
                   .putEnvironmentVariable("PINLOG_SECRET_MALFORMED", "password=confidential"));
 
   private final ProjectionClient projections = new ProjectionClient(CLUSTER.getClient());
@@ -267,6 +274,55 @@ class JdbcProjectionTest {
     deployLedger(1, "member", "?");
     sendAndAwait("0", 5);
     assertThat(ledger.readTotal()).isEqualTo(15);
+  }
+
+  @Test
+  void staleCatalogDoesNotWriteTheTablesOfAnotherCatalog() throws IOException {
+    selectApplication("moved");
+    ledger.queryColumn(
+        "CREATE ROLE former LOGIN; CREATE ROLE successor LOGIN;"
+            + " GRANT CREATE ON DATABASE postgres TO former, successor");
+    deployLedger(1, "former", "?");
+    sendAndAwait("0", 1);
+    deployLedger(1, "successor", "?");
+    waitForError("schema \"moved\" already exists");
+    ledger.queryColumn("DROP SCHEMA moved CASCADE");
+    sendAndAwait("0", 10);
+
+    ledger.queryColumn(
+        "GRANT ALL ON SCHEMA moved TO former;"
+            + " GRANT ALL ON ALL TABLES IN SCHEMA moved TO former;"
+            + " GRANT ALL ON ALL SEQUENCES IN SCHEMA moved TO former");
+    deployLedger(1, "former", "?");
+    waitForError("expected schema moved to have its checkpoints in");
+    assertThat(ledger.readTotal()).isEqualTo(11);
+
+    // Both catalogs are now usable, and the name of the stale one sorts first.
+    ledger.queryColumn("GRANT successor TO former");
+    sendAndAwait("0", 100);
+    assertThat(ledger.readTotal()).isEqualTo(111);
+  }
+
+  @Test
+  void loginWithSetRoleTerminatesStalledSessionsOfBothRoles() throws IOException, SQLException {
+    selectApplication("stalled");
+    ledger.queryColumn(
+        "CREATE ROLE original LOGIN; GRANT CREATE ON DATABASE postgres TO original;"
+            + " CREATE ROLE rotated LOGIN NOINHERIT IN ROLE original;"
+            + " ALTER ROLE rotated SET role = original");
+    deployLedger(1, "rotated", "?");
+    sendAndAwait("0", 1);
+
+    String urlPrefix = POSTGRES.getJdbcUrl() + "?ApplicationName=pinlog-projection&user=";
+    try (Connection original = DriverManager.getConnection(urlPrefix + "original");
+        Connection rotated = DriverManager.getConnection(urlPrefix + "rotated")) {
+      for (Connection stalled : List.of(original, rotated)) {
+        stalled.setAutoCommit(false);
+        stalled.createStatement().execute("LOCK TABLE stalled.total IN SHARE MODE");
+      }
+      sendAndAwait("0", 1);
+    }
+    assertThat(ledger.readTotal()).isEqualTo(2);
   }
 
   private void injectFaults() throws IOException, SQLException {
