@@ -4,6 +4,7 @@ workflow on the faulty release, which pays -100 cents.
 
 MODE=redo       (default) The operator had rolled back to generation 1 and returned to the takeover's generation before.
 MODE=withdrawn  Version 2 had been rolled back before the takeover.
+MODE=superseded Like withdrawn, and a correct takeover has replaced the faulty one. The rollback brings that one back.
 CONTROL=1 omits those earlier rollbacks.
 """
 import os, sys
@@ -37,9 +38,11 @@ def reproduce():
     cluster.run_checked("deploy", build_jar("first", SOURCE % (1, "")))
     cluster.run_checked("deploy", build_jar("second", SOURCE % (2, "")))
     cluster.send_signal("account/a", "Deposit", cents=100)
-    if MODE == "withdrawn" and not IS_CONTROL:
+    if MODE != "redo" and not IS_CONTROL:
         cluster.run_checked("rollback", "account")
     cluster.run_checked("deploy", build_jar("faulty", SOURCE % (2, "-")), "--takeover")
+    if MODE == "superseded":
+        cluster.run_checked("deploy", build_jar("fixed", SOURCE % (2, "1 * ")), "--takeover")
     log_message(cluster.run_checked("finalize", "account"))
     if MODE == "redo" and not IS_CONTROL:
         log_message(cluster.run_checked("rollback", "account", "--to", 1))
