@@ -72,11 +72,10 @@ public final class RollbackPlanner {
             "Generation %d of application %s needs a retired release. Deploy its JAR again, or choose another generation with --to."
                 .formatted(targetGeneration, current.getApplication()));
     GenerationRecord target = getGeneration(generations, targetGeneration);
-    List<GenerationRecord> laterGenerations =
-        generations.subList(
-            Math.toIntExact(targetGeneration), Math.toIntExact(current.getGeneration()));
     List<GenerationRecord> undoneGenerations =
-        laterGenerations.stream()
+        generations
+            .subList(Math.toIntExact(targetGeneration), Math.toIntExact(current.getGeneration()))
+            .stream()
             // Undoing a later deploy must not bring back a takeover that a mismatch has reverted.
             .filter(
                 generation ->
@@ -88,11 +87,6 @@ public final class RollbackPlanner {
       VersionAssignment assignment = editor.getAssignment(key);
       boolean served = replaced.wasServed(key, editor);
       ByteString release = replaced.getRelease(key, target.getDeployment(), assignment);
-      boolean wasSuspended =
-          ReplacedReleases.findSuspendedAssignment(target.getDeployment(), key) != null;
-      if (!served && !wasSuspended && !release.equals(assignment.getRelease())) {
-        release = AddedVersions.selectRelease(key, assignment, laterGenerations);
-      }
       if (!served && !retainedReleases.contains(release)) {
         // The target generation does not depend on the retired release.
         release = assignment.getShadowRelease();
@@ -108,6 +102,8 @@ public final class RollbackPlanner {
       } else if (!release.equals(assignment.getRelease()) || endsShadow) {
         editor.restoreVersion(key, manifests.apply(release));
       }
+      boolean wasSuspended =
+          ReplacedReleases.findSuspendedAssignment(target.getDeployment(), key) != null;
       // A release that `--park` withdrew serves again only after a deploy of it.
       ByteString restoredRelease = editor.getAssignment(key).getRelease();
       boolean restoresSuspendedRelease =

@@ -150,27 +150,8 @@ class RolloutPlanningTest {
 
   /** C adds version 3 in generation 3. A number is a rollback to that generation. */
   @ParameterizedTest
-  @CsvSource({
-    "rollback G finalize 1, G",
-    "rollback G finalize 1 1, G",
-    "rollback G finalize 2 rollback, G",
-    "rollback G H 1, G",
-    "rollback G H finalize 1, G",
-    "rollback G finalize 1 H finalize 1, H",
-    "rollback G rollback H finalize 1, H",
-    "rollback G F mismatch H finalize 1, H",
-    "rollback F G finalize 1, G",
-    "rollback G 1, C",
-    "rollback G finalize rollback 1, C",
-    "rollback G finalize 3 1, C",
-    "rollback G finalize 4, C",
-    "rollback C G finalize 1, C",
-    "rollback 3 G finalize 1, C",
-    "G H rollback 1, C",
-    "G mismatch H finalize 1, C",
-    "F rollback G finalize 1, C"
-  })
-  void rollbackBeforeAVersionKeepsTheFixOfItsWithdrawnRelease(String commands, String expected) {
+  @CsvSource({"G finalize 1 5 1", "rollback G finalize 1", "rollback G H finalize 1"})
+  void rollbackBeforeAVersionWithdrawsItsTakeovers(String commands) {
     model.startDeploy(createRelease("E", Map.of(2, "second"))).completeJobs();
     model.startDeploy(releaseC).completeJobs();
 
@@ -178,16 +159,13 @@ class RolloutPlanningTest {
       switch (command) {
         case "rollback" -> model.startRollback(0, false);
         case "finalize" -> model.startFinalization();
-        case "mismatch" -> model.reportMismatch(model.state.getDeployment().getGeneration());
-        case "C" -> model.startDeploy(releaseC);
-        case "F" -> model.startDeploy(createRelease("F", Map.of(4, "fourth")));
         case "G", "H" -> model.startTakeover(createRelease(command, Map.of(3, command)));
         default -> model.startRollback(Long.parseLong(command), false);
       }
       model.completeJobs();
     }
 
-    assertThat(model.formatDeployment()).contains(" 3=" + expected + " ");
+    assertThat(model.formatDeployment()).contains(" 3=C ");
   }
 
   @Test

@@ -1,11 +1,8 @@
 #!/usr/bin/env python3
-"""A correct release adds version 2, and a faulty one takes it over and is finalized. `rollback --to 1` leaves the open
-workflow on the faulty release, which pays -100 cents.
+"""Version 2 is rolled back, and a fix takes over its open workflow. `rollback --to 1` then gives that workflow back to the
+faulty release, which pays -100 cents.
 
-MODE=redo       (default) The operator had rolled back to generation 1 and returned to the takeover's generation before.
-MODE=withdrawn  Version 2 had been rolled back before the takeover.
-MODE=superseded Like withdrawn, and a correct takeover has replaced the faulty one. The rollback brings that one back.
-CONTROL=1 omits those earlier rollbacks.
+CONTROL=1 omits `rollback --to 1`.
 """
 import os, sys
 
@@ -13,7 +10,6 @@ sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../retention/lib"))
 from cluster import *
 
-MODE = os.environ.get("MODE", "redo")
 SOURCE = """
 import io.pinlog.sdk.*;
 sealed interface Event permits Deposit, PayOut {}
@@ -30,24 +26,18 @@ class AccountLogic implements Logic<Account, Event> {
     return new Account(0);
   }
 }"""
-TAKEOVER_GENERATION = 4
 
 
 def reproduce():
     cluster = Cluster().start_cluster(1)
     cluster.run_checked("deploy", build_jar("first", SOURCE % (1, "")))
-    cluster.run_checked("deploy", build_jar("second", SOURCE % (2, "")))
+    cluster.run_checked("deploy", build_jar("faulty", SOURCE % (2, "-")))
     cluster.send_signal("account/a", "Deposit", cents=100)
-    if MODE != "redo" and not IS_CONTROL:
-        cluster.run_checked("rollback", "account")
-    cluster.run_checked("deploy", build_jar("faulty", SOURCE % (2, "-")), "--takeover")
-    if MODE == "superseded":
-        cluster.run_checked("deploy", build_jar("fixed", SOURCE % (2, "1 * ")), "--takeover")
-    log_message(cluster.run_checked("finalize", "account"))
-    if MODE == "redo" and not IS_CONTROL:
+    cluster.run_checked("rollback", "account")
+    cluster.run_checked("deploy", build_jar("fixed", SOURCE % (2, "")), "--takeover")
+    cluster.run_checked("finalize", "account")
+    if not IS_CONTROL:
         log_message(cluster.run_checked("rollback", "account", "--to", 1))
-        log_message(cluster.run_checked("rollback", "account", "--to", TAKEOVER_GENERATION))
-    log_message(cluster.run_checked("rollback", "account", "--to", 1))
     cluster.send_signal("account/a", "PayOut")
     cents = cluster.read_records("account/a")[-1]["decisions"][0]["data"]["cents"]
     return cents == 100, "100 cents paid", "%d cents paid" % cents
