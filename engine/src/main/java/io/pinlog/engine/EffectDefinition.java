@@ -22,8 +22,10 @@ import io.pinlog.sdk.Secrets;
 import io.pinlog.sdk.Upcaster;
 import java.lang.reflect.Constructor;
 import java.time.Duration;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +73,15 @@ public final class EffectDefinition {
 
   public Class<?> getHandlerClass() {
     return constructor.getDeclaringClass();
+  }
+
+  /** Returns the classes that decoding a request may instantiate. */
+  public List<Class<?>> listDecodedClasses() {
+    Set<Class<?>> classes = new LinkedHashSet<>();
+    requestReader
+        .listCodecs()
+        .forEach(codec -> codecs.collectClasses(codecs.resolveType(codec.type()), classes));
+    return List.copyOf(classes);
   }
 
   public Duration getTimeout() {

@@ -177,6 +177,19 @@ public final class ProjectionDefinition {
     return List.copyOf(classes);
   }
 
+  /** Returns the decoded classes that the projector's own methods can receive. */
+  public List<Class<?>> listDecodedClasses() {
+    Set<Class<?>> classes = new LinkedHashSet<>();
+    codecs.collectClasses(rowType, classes);
+    codecs.collectClasses(eventType, classes);
+    for (Converter upcaster : upcasters) {
+      if (upcaster.method().getDeclaringClass().isAssignableFrom(constructor.getDeclaringClass())) {
+        codecs.collectClasses(codecs.resolveType(upcaster.getSourceClass()), classes);
+      }
+    }
+    return List.copyOf(classes);
+  }
+
   void updateRows(ProjectionStep step, RowStore store) {
     if (!manifest.getJdbcSecret().isEmpty()) {
       throw new IllegalArgumentException(

@@ -71,6 +71,27 @@ final class Reachability {
     traversePending();
   }
 
+  /** Treats each class as instantiated by a codec, which may call any of its constructors. */
+  void addDecodedClasses(List<Class<?>> decodedClasses) {
+    CallSite entry = new CallSite(null, 0);
+    for (Class<?> type : decodedClasses) {
+      ClassNode node = hierarchy.findClass(Type.getInternalName(type));
+      if (node != null) {
+        instantiateClass(node.name, entry);
+        node.methods.stream()
+            .filter(method -> method.name.equals("<init>"))
+            .forEach(method -> reachMethod(new MethodBody(node, method), entry));
+      }
+    }
+    traversePending();
+  }
+
+  /** Follows virtual calls into {@code receiverClasses}. One that gets no call stays unreached. */
+  void addReceiverClasses(List<Class<?>> receiverClasses) {
+    receiverClasses.forEach(type -> addReceiverClass(Type.getInternalName(type)));
+    traversePending();
+  }
+
   Collection<CallPath> getPaths() {
     return paths.values();
   }
@@ -183,6 +204,10 @@ final class Reachability {
     }
     referenceClass(name, site);
     hierarchy.listCallbacks(name).forEach(callback -> reachMethod(callback, site));
+    addReceiverClass(name);
+  }
+
+  private void addReceiverClass(String name) {
     for (String supertype : hierarchy.getSupertypes(name)) {
       instantiatedSubtypes.computeIfAbsent(supertype, key -> new LinkedHashSet<>()).add(name);
       virtualCallsByOwner

@@ -10,6 +10,8 @@ import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.ProjectorManifest;
 import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.engine.EffectDefinition;
+import io.pinlog.engine.ProjectionDefinition;
 import io.pinlog.engine.Release;
 import java.io.IOException;
 import java.io.InputStream;
@@ -20,7 +22,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,31 +52,38 @@ public final class ReleaseChecks {
     // A handler can reach a whole database driver, whose analysis would take seconds.
     ClassHierarchy ownClasses =
         new ClassHierarchy(release.getArchive(), /* includesLibraries= */ false);
-    Function<List<Class<?>>, ByteString> fingerprints =
-        roots ->
-            Fingerprints.computeFingerprint(
-                new Reachability(ownClasses, roots), release.getArchive());
+    BiFunction<Class<?>, List<Class<?>>, ByteString> fingerprints =
+        (root, decodedClasses) -> {
+          Reachability reachability = new Reachability(ownClasses, List.of(root));
+          reachability.addDecodedClasses(decodedClasses);
+          return Fingerprints.computeFingerprint(reachability, release.getArchive());
+        };
     for (EffectManifest.Builder effect : manifest.getEffectsBuilderList()) {
-      Class<?> handler = release.findEffect(effect.getName()).orElseThrow().getHandlerClass();
-      effect.setFingerprint(fingerprints.apply(List.of(handler)));
+      EffectDefinition definition = release.findEffect(effect.getName()).orElseThrow();
+      effect.setFingerprint(
+          fingerprints.apply(definition.getHandlerClass(), definition.listDecodedClasses()));
     }
     for (ProjectorManifest.Builder projector : manifest.getProjectorsBuilderList()) {
-      String name = projector.getProjection().getName();
-      Class<?> projectorClass = release.findProjection(name).orElseThrow().getRootClasses().get(0);
-      projector.setFingerprint(fingerprints.apply(List.of(projectorClass)));
+      ProjectionDefinition definition =
+          release.findProjection(projector.getProjection().getName()).orElseThrow();
+      projector.setFingerprint(
+          fingerprints.apply(definition.getRootClasses().get(0), definition.listDecodedClasses()));
     }
     return manifest.setLibraryFingerprint(release.getArchive().computeLibraryHash()).build();
   }
 
   /**
-   * Hashes a handler's code and libraries. Unlike the fingerprint of a manifest, which earlier
-   * builds have stored, it stays the same when a sealed interface gains an unrelated event.
+   * Hashes a handler's code and libraries. A change runs a finished effect again, so unlike the
+   * fingerprint of a manifest it omits {@code permits} lists, and the code of a request that the
+   * handler does not call.
    */
   public static ByteString computeHandlerFingerprint(Release release, String effectName) {
+    EffectDefinition effect = release.findEffect(effectName).orElseThrow();
     Reachability reachability =
         new Reachability(
             new ClassHierarchy(release.getArchive(), /* includesLibraries= */ false),
-            List.of(release.findEffect(effectName).orElseThrow().getHandlerClass()));
+            List.of(effect.getHandlerClass()));
+    reachability.addReceiverClasses(effect.listDecodedClasses());
     return Fingerprints.computeFingerprint(
             reachability, release.getArchive(), /* includesPermits= */ false)
         .concat(release.getArchive().computeLibraryHash());

@@ -8,7 +8,10 @@ import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.engine.Release;
 import io.pinlog.testkit.ReleaseCompiler;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class FingerprintsTest {
   private static final String SOURCE =
@@ -28,6 +31,41 @@ class FingerprintsTest {
         }
       }
       """;
+  private static final String HANDLER_SOURCE =
+      """
+      import io.pinlog.sdk.*;
+      record Add(int amount) { int computeTax() { return amount * 11; } }
+      record Total(int sum) { int computeRounded() { return sum * 12; } }
+      record Money(int euros) { int computeCents() { return euros * 13; } }
+      sealed interface Request {}
+      record Pay(java.util.List<Money> amounts, int fee) implements Request {
+        Pay { fee = fee * 14; }
+        int computeFee() { return fee * 15; }
+        int computeUnusedFee() { return fee * 16; }
+        public String toString() { return "fee " + fee * 17; }
+      }
+      @Workflow(type = "sample", version = 1, startsOn = Add.class)
+      class Sample implements Logic<Total, Add> {
+        public Total applyEvent(Total total, Add add, Context context) { return new Total(add.amount() * 18); }
+      }
+      @Effect(type = "sample", name = "pay")
+      class Payer implements EffectHandler<Request, Add> {
+        public Add runEffect(Request request, EffectContext context) {
+          return request instanceof Pay pay
+              ? new Add(pay.computeFee() + pay.amounts().get(0).computeCents() + ("" + pay).length())
+              : null;
+        }
+        public Add createFailureEvent(Request request, String message) { return null; }
+      }
+      @Projection(type = "sample", name = "totals", version = 1)
+      class Totals implements Projector<Add, Total> {
+        public Total mergeRows(Total left, Total right) { return left; }
+        public void applyEvent(Add add, RecordInfo record, Rows<Total> rows) {
+          if (rows.findRow("a").orElseThrow().computeRounded() > add.computeTax()) rows.deleteRow("a");
+        }
+      }
+      """;
+  private static final Release HANDLER_RELEASE = loadRelease(HANDLER_SOURCE);
   private static final Map<String, String> RESOURCES = Map.of("rates.csv", "1", "notes.txt", "a");
   private static final ByteString ORIGINAL = computeFingerprint(SOURCE, RESOURCES);
 
@@ -67,6 +105,42 @@ class FingerprintsTest {
   void detectsChangedResource() {
     assertThat(computeFingerprint(SOURCE, Map.of("rates.csv", "2", "notes.txt", "a")))
         .isNotEqualTo(ORIGINAL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {11, 12, 13, 14, 15, 16, 17, 18})
+  void handlersAndProjectorsCoverOnlyTheReachableCodeOfDecodedClasses(int factor) {
+    Release release = loadRelease(HANDLER_SOURCE.replace("* " + factor, "* 100"));
+    ReleaseManifest original = ReleaseChecks.createManifest(HANDLER_RELEASE);
+    ReleaseManifest changed = ReleaseChecks.createManifest(release);
+
+    assertThat(!changed.getEffects(0).equals(original.getEffects(0)))
+        .as("the handler differs")
+        .isEqualTo(Set.of(13, 14, 15, 17).contains(factor));
+    assertThat(!changed.getProjectors(0).equals(original.getProjectors(0)))
+        .as("the projector differs")
+        .isEqualTo(Set.of(11, 12).contains(factor));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {13, 15})
+  void keptResultFingerprintCoversCalledRequestMethods(int factor) {
+    Release release = loadRelease(HANDLER_SOURCE.replace("* " + factor, "* 100"));
+    assertThat(ReleaseChecks.computeHandlerFingerprint(release, "pay"))
+        .isNotEqualTo(ReleaseChecks.computeHandlerFingerprint(HANDLER_RELEASE, "pay"));
+  }
+
+  @Test
+  void keptResultFingerprintIgnoresUnusedRequestVariantsAndMethods() {
+    Release release =
+        loadRelease(
+            HANDLER_SOURCE.replace("* 16", "* 100") + "record Cancel() implements Request {}");
+    assertThat(ReleaseChecks.computeHandlerFingerprint(release, "pay"))
+        .isEqualTo(ReleaseChecks.computeHandlerFingerprint(HANDLER_RELEASE, "pay"));
+  }
+
+  private static Release loadRelease(String source) {
+    return Release.load(ReleaseCompiler.createJar(ReleaseCompiler.compileClasses(source)));
   }
 
   private static ByteString computeFingerprint(String source, Map<String, String> resources) {

@@ -1,0 +1,27 @@
+# A fix in a method of a handler's request was ignored
+
+Found by a model tester of resets, migrations, ramps and the scan.
+
+## How it showed
+
+A handler called `pay.computeCents()`, a method of its request. `deploy fixed --ramp 50` succeeded, and the faulty code paid 5,000 cents instead of 500. A result that had parked its stream was also kept after the fix. A test showed the same gap for a projector's events and rows.
+
+## Cause
+
+The analysis follows a virtual call only into classes that reachable code instantiates. A codec instantiates these.
+
+## Fix
+
+A manifest's fingerprints treat the decoded classes as instantiated, with their constructors. The fingerprint of a kept result only follows calls into them: a needless change would run a finished effect again, as when a request's interface gains a variant.
+
+## Cost
+
+Fingerprints that 0.2.0 stored are not recomputed. Against such a release, a plan reports unchanged handlers and projectors as different code, and another ramping JAR takes the version over. Neither refuses a deploy. A second field would have avoided that, but 0.2.0 compares whole manifests in `release patch`.
+
+## Still open
+
+By reading, a logic's fingerprint has the same gap for a class that only `SignalRefusal.findSignal` instantiates. Closing it changes fingerprints that 0.2.0 stored, so unchanged logic would be refused without `--takeover`.
+
+## Test
+
+`FingerprintsTest.handlersAndProjectorsCoverOnlyTheReachableCodeOfDecodedClasses` and `keptResultFingerprint*`
