@@ -137,7 +137,7 @@ public final class DeployPlanner {
         takeovers.put(key, release);
       } else if (rampPercent < FULL_RAMP_PERCENT
           && key.logicVersion() == getLatestVersions(release).getOrDefault(key.streamType(), 0)
-          && isRampable(editor.editStreamType(key.streamType()), key.logicVersion())
+          && isNewerThanCurrentRelease(editor, key, manifests)
           && !haveSameHandlersAndProjectors(release, servingRelease)) {
         // A ramping JAR does not become current, so its code runs only if it serves the version.
         rampTakeovers.put(key, release);
@@ -161,6 +161,17 @@ public final class DeployPlanner {
     takeovers.putAll(rampTakeovers);
     editor.takeOverVersions(takeovers, !options.getSkipShadow());
     keys.forEach(editor::resumeVersion);
+  }
+
+  /** A type that a ramping JAR adds has no ramp of its own, and the current release lacks it. */
+  private static boolean isNewerThanCurrentRelease(
+      DeploymentEditor editor, VersionKey key, Function<ByteString, ReleaseManifest> manifests) {
+    StreamTypeDeployment.Builder type = editor.editStreamType(key.streamType());
+    ByteString currentRelease = editor.getCurrentRelease();
+    return isRampable(type, key.logicVersion())
+        || (key.logicVersion() >= type.getStartVersion()
+            && !currentRelease.isEmpty()
+            && !getLatestVersions(manifests.apply(currentRelease)).containsKey(key.streamType()));
   }
 
   private static boolean haveSameHandlersAndProjectors(

@@ -76,6 +76,10 @@ final class DeploymentEditor {
         streamType, name -> StreamTypeDeployment.newBuilder().setStreamType(name));
   }
 
+  ByteString getCurrentRelease() {
+    return header.getCurrentRelease();
+  }
+
   void setCurrentRelease(ByteString release, List<ProjectionManifest> projections) {
     header.setCurrentRelease(release).clearProjections().addAllProjections(projections);
   }

@@ -146,6 +146,49 @@ class HandlerPlanningTest {
   }
 
   @Test
+  void rampOfZeroPercentKeepsTheVersionsOwnHandler() {
+    ReleaseManifest.Builder ramped = createRelease("ramped", 2, "logic", 1);
+    rampRelease(ramped, 50);
+    rampRelease(ramped, 0);
+    assertHandlers("first", "ramped");
+
+    rampRelease(createRelease("fix", 2, "logic", 1), 0);
+    assertHandlers("first", "fix");
+    rampRelease(successor, 10);
+    assertHandlers("first", "fix", "successor");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void handlerFixReachesAStreamTypeThatARampHasAdded(boolean rollsBack) {
+    ApplicationModel application = new ApplicationModel();
+    DeployOptions.Builder ramp = DeployOptions.newBuilder().setRampPercent(10);
+    application.startDeploy(createShipmentRelease("shipment")).completeJobs();
+    application.startDeploy(createTwoTypeRelease("faulty"), ramp).completeJobs();
+    if (rollsBack) {
+      application.startRollback(0, false).completeJobs();
+    }
+    assertThat(findHandler(application, 1)).isEqualTo("faulty");
+
+    application.startDeploy(createTwoTypeRelease("fix"), ramp).completeJobs();
+    assertThat(findHandler(application, 1)).isEqualTo("fix");
+
+    application.startRollback(0, false).completeJobs();
+    assertThat(findHandler(application, 1)).isEqualTo("faulty");
+  }
+
+  @Test
+  void rampOfAnotherTypeDoesNotReplaceTheHandlerOfTheCurrentRelease() {
+    deployRelease(createShipmentRelease("shipment"));
+    deployRelease(createRelease("current", 1, "logic", 1));
+
+    rampRelease(createTwoTypeRelease("ramped"), 10);
+
+    assertHandlers("current");
+    assertThat(model.getStreamType().getVersions(0).getRelease().toStringUtf8()).isEqualTo("first");
+  }
+
+  @Test
   void handlerOfAnotherTypeDoesNotReplaceTheSupplierOfAVersionWithoutHandler() {
     deployRelease(createRelease("fix", 1, "logic", 1));
     deployRelease(createRelease("second", 2, "logic", 1).clearEffects());
@@ -264,6 +307,16 @@ class HandlerPlanningTest {
         .findFirst()
         .orElseThrow()
         .toStringUtf8();
+  }
+
+  /** Defines version 1 of the model's type with its handler, and version 2 of {@code shipment}. */
+  private static ReleaseManifest.Builder createTwoTypeRelease(String name) {
+    ReleaseManifest.Builder release = createRelease(name, 1, "logic", 1);
+    return release.addLogic(
+        release.getLogic(0).toBuilder()
+            .setStreamType("shipment")
+            .setLogicVersion(2)
+            .clearOutputs());
   }
 
   private static ReleaseManifest.Builder createShipmentRelease(String name) {
