@@ -46,7 +46,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Each task of the restored state continues, or its outcome reaches the logic, or the reset is
  * refused. A task that has since finished must not run again, so its stored outcome is applied. If
  * that step decides an effect or a signal that equals one of the stored step, the restored state
- * adopts the original task, and the same holds for its outcome.
+ * adopts the original task, and the same holds for its outcome. A fired timer that an earlier timer
+ * of the restored state precedes is deferred: it fires again after the reset.
  */
 public final class ResetPlanner {
   /** Bounds the lists of a {@link ResetSummary}. */
@@ -74,12 +75,16 @@ public final class ResetPlanner {
   /** {@code task} lacks its payload, so that a long history fits in memory. */
   private record UnpairedTask(Task task, ByteString requestHash) {}
 
+  /** The timer that fired at {@code firing} must follow {@code earlierTimer}. */
+  private record Deferral(StreamRecord firing, Task earlierTimer) {}
+
   private final ResetWorkflowRequest request;
   private final ResetTarget target;
   private final InputExecutor executor;
   private final ResetSummary.Builder summary;
   private final TaskTable storedTasks = new TaskTable();
   private final TaskTable restoredTasks = new TaskTable();
+  private final TimerOrder timerOrder = new TimerOrder(restoredTasks);
 
   /**
    * The effects and signals of the restored state that no stored record has decided, by the
@@ -97,6 +102,7 @@ public final class ResetPlanner {
 
   private WorkflowInstance instance;
   private boolean completed;
+  private @Nullable Deferral firstDeferral;
   private StreamRecord lastRecord = StreamRecord.getDefaultInstance();
 
   /** {@code instance} is the workflow after the record at the position of {@code target}. */
@@ -152,9 +158,14 @@ public final class ResetPlanner {
       Tasks.deriveChanges(request.getStreamId(), record, restoredTasks);
       if (record.getPosition() == target.position()) {
         restoredTasks.listTasks().forEach(signalOrder::addTask);
+        restoredTasks.listTasks().stream().filter(TaskTable::isTimer).forEach(timerOrder::addTimer);
       }
     } else if (record.getTaskId().startsWith(Tasks.TIMER_ID_PREFIX)) {
       addTimerOutcome(record, finished);
+      // A deferred timer, or one that it starts, would repeat these decisions as new ones.
+      if (record.getDecisionsList().stream().anyMatch(ResetPlanner::isOutput)) {
+        checkNoDeferral(record);
+      }
     } else if (!record.getTaskId().isEmpty()) {
       addOutcome(record);
     } else if (record.getKind() == RecordKind.RESET) {
@@ -239,6 +250,9 @@ public final class ResetPlanner {
       // Otherwise no position would reopen a workflow that has expired.
       boolean isReapplied =
           !request.getExact() && !(request.hasToPosition() && ResetTarget.closesWorkflow(record));
+      if (isReapplied && tryDeferTimer(record)) {
+        return;
+      }
       if (isSameTimer || isReapplied) {
         restoredTasks.deleteTask(record.getTaskId());
       }
@@ -246,6 +260,46 @@ public final class ResetPlanner {
         reapplyRecord(record.toBuilder().setPayload(timer.getDecision().getPayload()).build());
       }
     }
+  }
+
+  /** Returns whether the timer of {@code firing} stays pending, behind an earlier timer. */
+  private boolean tryDeferTimer(StreamRecord firing) {
+    if (completed || target.undonePositions().contains(firing.getPosition())) {
+      return false;
+    }
+    Task firstTimer = timerOrder.getFirstTimer();
+    Task storedTimer = storedTasks.findTask(firstTimer.getTaskId());
+    // Earlier releases have stored firings out of due order, and a reset keeps that order.
+    if (firstTimer.getTaskId().equals(firing.getTaskId())
+        || (storedTimer != null && storedTimer.getDueTimeMs() == firstTimer.getDueTimeMs())) {
+      return false;
+    }
+    if (firstDeferral == null) {
+      firstDeferral = new Deferral(firing, firstTimer);
+    }
+    return true;
+  }
+
+  /** Throws {@code CONFLICT} if {@code record} follows the stored firing of a deferred timer. */
+  private void checkNoDeferral(StreamRecord record) {
+    if (firstDeferral != null) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Stream %s: expected the restored state's %s to fire before %s, which fired at position %d. Firing that again would repeat or reorder the step at position %d. Use --exact, which does not fire it again, or send a signal that corrects the state"
+              .formatted(
+                  request.getStreamId(),
+                  firstDeferral.earlierTimer().getTaskId(),
+                  firstDeferral.firing().getTaskId(),
+                  firstDeferral.firing().getPosition(),
+                  record.getPosition()));
+    }
+  }
+
+  private static boolean isOutput(Decision decision) {
+    return switch (decision.getKind()) {
+      case EMIT_EVENT, SCHEDULE_EFFECT, SEND_SIGNAL -> true;
+      default -> false;
+    };
   }
 
   private void addOutcome(StreamRecord record) {
@@ -325,6 +379,7 @@ public final class ResetPlanner {
     if (request.getExact() || target.undonePositions().contains(record.getPosition())) {
       return;
     }
+    checkNoDeferral(record);
     discardedOutcomePositions.remove(record.getPosition());
     boolean isSignal = record.getKind() == RecordKind.SIGNAL;
     if (!completed) {
@@ -375,9 +430,11 @@ public final class ResetPlanner {
     for (Map.Entry<DeliveryId, Decision> entry : decisions.entrySet()) {
       Decision decision = entry.getValue();
       switch (decision.getKind()) {
-        case START_TIMER ->
-            restoredTasks.putTask(
-                Tasks.createTask(request.getStreamId(), stored.getPosition(), 0, decision));
+        case START_TIMER -> {
+          Task timer = Tasks.createTask(request.getStreamId(), stored.getPosition(), 0, decision);
+          restoredTasks.putTask(timer);
+          timerOrder.addTimer(timer);
+        }
         case CANCEL_TIMER -> restoredTasks.deleteTask(Tasks.TIMER_ID_PREFIX + decision.getName());
         case COMPLETE_WORKFLOW -> completed = true;
         case SCHEDULE_EFFECT, SEND_SIGNAL -> {

@@ -106,6 +106,64 @@ class ResetPlannerTest {
       }
       """;
 
+  /** Hold cancels the timer pay, which precedes the timer close. */
+  private static final String TIMER_SOURCE =
+      """
+      import io.pinlog.sdk.*;
+      import java.time.Duration;
+      sealed interface Event {}
+      record Open() implements Event {}
+      record Hold() implements Event {}
+      record Note() implements Event {}
+      record Pay() implements Event {}
+      record Close() implements Event {}
+      record Email() {}
+      @Workflow(type = "invoice", version = 1, startsOn = Open.class)
+      class TimerLogic implements Logic<String, Event> {
+        public String createInitialState() { return ""; }
+        public String applyEvent(String state, Event event, Context context) {
+          if (event instanceof Open) {
+            context.startTimer("pay", Duration.ofSeconds(%d), new Pay());
+            context.startTimer("close", Duration.ofSeconds(15), new Close());
+          }
+          if (event instanceof Hold) context.cancelTimer("pay");
+          if (event instanceof Close) { %s }
+          return state;
+        }
+      }
+      """;
+
+  @ParameterizedTest
+  @CsvSource({"5, ''", "15, ''", "5, return context.completeWorkflow(state);"})
+  void firedTimerIsRestoredBehindAnEarlierTimer(int paySeconds, String closeStatement) {
+    assertThat(
+            planUndo(TIMER_SOURCE.formatted(paySeconds, closeStatement), "Open Hold closed")
+                .getDecisionsList())
+        .extracting(Decision::getName)
+        .containsExactly("pay", "close");
+  }
+
+  @Test
+  void firedTimerIsReappliedBeforeALaterTimer() {
+    assertThat(planUndo(TIMER_SOURCE.formatted(16, ""), "Open Hold closed Note").getDecisionsList())
+        .extracting(Decision::getName)
+        .containsExactly("pay");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "context.scheduleEffect(\"email\", new Email()); | Open Hold closed",
+        "context.emitEvent(new Email()); | Open Hold closed",
+        "'' | Open Hold closed Note"
+      })
+  void timerThatCannotFireAgainBehindAnEarlierTimerFailsTheReset(
+      String closeStatement, String inputs) {
+    assertThatThrownBy(() -> planUndo(TIMER_SOURCE.formatted(5, closeStatement), inputs))
+        .hasMessageContainingAll("timer:pay", "timer:close", "position 2");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"Open Hold fired Ship", "Open Hold fired finished Ship"})
   void differentRequestFollowsThatOfADiscardedOutcome(String inputs) {
@@ -164,7 +222,7 @@ class ResetPlannerTest {
     return planUndo(SOURCE.replace("REFERENCE", reference), signals);
   }
 
-  /** Undoes the second input. A lowercase input ends the last task that a step has decided. */
+  /** Undoes the second input. A lowercase input ends a task that a step has decided. */
   private static StreamRecord planUndo(String source, String inputs) {
     WorkflowDefinition definition = EngineTest.compileRelease(source).getWorkflow("invoice", 1);
     WorkflowInstance instance = definition.createInstance(STREAM);
@@ -177,6 +235,9 @@ class ResetPlannerTest {
                 Inputs.createSignalSent(
                     getLastTask(steps), Deliveries.createOperatorRefusal(""), 0);
             case "fired" -> Inputs.createTimerFired(getLastTask(steps), 0);
+            case "closed" ->
+                Inputs.createTimerFired(
+                    Tasks.createTask(STREAM, 0, 1, steps.get(0).record().getDecisions(1)), 15_000);
             case "finished" ->
                 Inputs.createEffectFinished(
                     getLastTask(steps), Ledgers.createPayload("Sent", 1, "{}"), 0);
