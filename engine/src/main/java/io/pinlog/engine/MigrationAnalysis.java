@@ -16,6 +16,7 @@ import io.pinlog.sdk.JsonValue;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +57,10 @@ final class MigrationAnalysis {
     THROWN
   }
 
-  /** A variant without fields at {@code path}, as the {@code value} of the sealed {@code field}. */
+  /**
+   * A variant with only empty fields at {@code path}, as the {@code value} of the sealed {@code
+   * field}.
+   */
   private record EmptyVariant(String path, JsonField field, JsonValue value) {}
 
   private final WorkflowDefinition target;
@@ -98,8 +102,16 @@ final class MigrationAnalysis {
             FieldChange.newBuilder()
                 .setPath(variant.path())
                 .setKind(FieldChangeKind.FIELD_DROPPED)
-                .setOldValue("{}")
+                .setOldValue(
+                    JsonField.abbreviateValue(variant.value().asMap().values().iterator().next()))
                 .build());
+      }
+    }
+    for (FieldChange reset : resets.stream().limit(MAX_PROBED_FIELD_COUNT).toList()) {
+      if (scalars.stream().noneMatch(scalar -> haveOverlappingPaths(reset, scalar))
+          && ignoresEmptyValues(reset)) {
+        drops.putIfAbsent(
+            reset.getPath(), reset.toBuilder().setKind(FieldChangeKind.FIELD_DROPPED).build());
       }
     }
     return Stream.concat(
@@ -173,7 +185,8 @@ final class MigrationAnalysis {
                 .forEach(
                     (name, content) -> {
                       if (content.isObject()
-                          && content.asMap().isEmpty()
+                          && content.asMap().values().stream()
+                              .allMatch(MigrationAnalysis::isEmptyValue)
                           && field.listSampleVariants().size() > 1) {
                         String path = field.getChild(name).path();
                         variantsByPath.put(path, new EmptyVariant(path, field, value));
@@ -210,6 +223,83 @@ final class MigrationAnalysis {
                 field.equals(variant.field()) && value.equals(variant.value())
                     ? replacement
                     : value));
+  }
+
+  /**
+   * Probes a field without a scalar to alter. It has a value to lose if it is empty and its new
+   * value is not, or if it is a map with keys.
+   */
+  private boolean ignoresEmptyValues(FieldChange reset) throws ReflectiveOperationException {
+    String path = reset.getPath();
+    if (!EMPTY_VALUES.contains(reset.getOldValue())) {
+      JsonValue state =
+          root.replaceValues(
+              oldState,
+              (field, value) ->
+                  value.isObject() && field.isMap() && field.path().equals(path)
+                      ? JsonValue.of(Map.of())
+                      : value);
+      if (state.equals(oldState) || probeState(state) != ProbeResult.UNCHANGED) {
+        return false;
+      }
+    } else if (EMPTY_VALUES.contains(reset.getNewValue())) {
+      return false;
+    }
+    Map<JsonField, List<JsonValue>> samplesByField = new HashMap<>();
+    boolean altered = false;
+    for (int count = 0; ; count++) {
+      int index = count;
+      JsonValue state =
+          replaceEmptyValues(
+              path,
+              (field, value) -> {
+                List<JsonValue> samples =
+                    samplesByField.computeIfAbsent(field, key -> listOtherSamples(key, reset));
+                return index < samples.size() ? samples.get(index) : value;
+              });
+      if (state.equals(oldState)) {
+        return altered;
+      }
+      ProbeResult result = probeState(state);
+      if (result == ProbeResult.CHANGED || result == ProbeResult.THROWN) {
+        return false;
+      }
+      altered |= result == ProbeResult.UNCHANGED;
+    }
+  }
+
+  /** A sample that equals the new value gives the same result even if the migration copies it. */
+  private static List<JsonValue> listOtherSamples(JsonField field, FieldChange reset) {
+    return field.listSamples().stream()
+        .filter(sample -> !JsonField.abbreviateValue(sample).equals(reset.getNewValue()))
+        .toList();
+  }
+
+  /** Replaces the empty values at {@code path}, including an empty Optional, which is omitted. */
+  private JsonValue replaceEmptyValues(
+      String path, BiFunction<JsonField, JsonValue, JsonValue> replacer) {
+    String name = path.substring(path.lastIndexOf('.') + 1);
+    return root.replaceValues(
+        oldState,
+        (field, value) -> {
+          if (field.path().equals(path)) {
+            return isEmptyValue(value) ? replacer.apply(field, value) : value;
+          }
+          if (!value.isObject()
+              || value.asMap().containsKey(name)
+              || !field.getChild(name).path().equals(path)
+              || !field.listSampleVariants().isEmpty()) {
+            return value;
+          }
+          Map<String, JsonValue> fields = new TreeMap<>(value.asMap());
+          fields.put(name, replacer.apply(field.getChild(name), JsonValue.NULL));
+          fields.remove(name, JsonValue.NULL);
+          return JsonValue.of(fields);
+        });
+  }
+
+  private static boolean isEmptyValue(JsonValue value) {
+    return EMPTY_VALUES.contains(JsonField.abbreviateValue(value));
   }
 
   /** Returns whether the field can be altered, and no alteration changes the migration's result. */

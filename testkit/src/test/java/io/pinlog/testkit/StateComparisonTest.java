@@ -172,6 +172,44 @@ class StateComparisonTest {
         .isFalse();
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          List<Long>              | List.of()              | List.of(1L)       | INITIAL                                     | true
+          List<Long>              | List.of()              | List.of(1L)       | order.code.isEmpty() ? INITIAL : order.code | false
+          List<Item>              | List.of()              | List.of(new Item("a", 1)) | INITIAL                             | true
+          List<Iban>              | List.of()              | List.of(new Iban("DE")) | order.code.isEmpty() ? INITIAL : order.code | false
+          Optional<Long>          | Optional.empty()       | Optional.of(1L)   | INITIAL                                     | true
+          Optional<Boolean>       | Optional.empty()       | Optional.of(true) | order.code.or(() -> INITIAL)                | false
+          String                  | null                   | "voucher"         | INITIAL                                     | true
+          String                  | null                   | "voucher"         | order.code == null ? INITIAL : order.code   | false
+          String                  | null                   | null              | INITIAL                                     | false
+          Status                  | null                   | Status.NEW        | INITIAL                                     | true
+          Status                  | null                   | Status.NEW        | order.code == Status.PAID ? Status.PAID : INITIAL | false
+          Stage                   | new Rejected("", 0, false) | new Draft()       | INITIAL                                     | true
+          Stage                   | new Rejected("", 0, false) | new Draft()       | order.code instanceof Rejected r && r.cents() == 0 ? INITIAL : order.code | false
+          Map<String, List<Long>> | Map.of("a", List.of()) | Map.of()          | INITIAL                                     | true
+          Map<String, List<Long>> | Map.of("a", List.of()) | Map.of()          | order.code.values().stream().allMatch(List::isEmpty) ? INITIAL : order.code | false
+          """)
+  void migrationDropsAnEmptyValueOnlyIfItsResultIsIndependent(
+      String type, String oldValue, String initialValue, String newValue, boolean isDropped) {
+    String field = "%s code = %s;".formatted(type, oldValue);
+    String methods =
+        """
+        static final %1$s INITIAL = %2$s;
+        static class Target { %1$s code = INITIAL; }
+        public Target createInitialState() { return new Target(); }
+        public Target applyEvent(Target state, Start start, Context context) { return state; }
+        @Migration(from = 1) static Target migrateState(Order order) { Target target = new Target(); target.code = %3$s; return target; }
+        """
+            .formatted(type, initialValue, newValue);
+    String changes =
+        migrateOrder(startOrder(field, ""), compileLogic(field, 2, "OrderLogic.Target", methods));
+    assertThat(changes.contains("DROPPED code")).as(changes).isEqualTo(isDropped);
+  }
+
   @Test
   void migrationDropsNeitherRenamedNorConvertedNorEmptyFields() {
     String changes =
@@ -238,6 +276,7 @@ class StateComparisonTest {
       record Draft() implements Stage {}
       record Frozen() implements Stage {}
       record Rejected(String reason, long cents, boolean isFinal) implements Stage {}
+      record Iban(String text) { Iban { if (text.length() < 2) throw new IllegalArgumentException(); } }
       record Line(long cost) {}
       record Invoice(long cents, Status stage, long dueMs, List<Line> lines, Map<String, Long> fees) {}
       record Wrapper(Order order) {}

@@ -130,6 +130,11 @@ public abstract class Codec {
     return List.of();
   }
 
+  /** For a class or record: returns a sample. Returns JSON null if the type has none. */
+  JsonValue createSampleJson() {
+    return JsonValue.NULL;
+  }
+
   /** Returns whether the names in the JSON object are data instead of field names. */
   boolean isMap() {
     return false;

@@ -169,6 +169,11 @@ public record JsonField(String path, @Nullable Codec codec) {
     return replacer.apply(this, value);
   }
 
+  /** Returns valid values of this type; none for some types, such as dates. */
+  public List<JsonValue> listSamples() {
+    return SampleValues.listSamples(codec);
+  }
+
   /** Returns one value for each variant if this is a sealed type. Not every value is valid. */
   public List<JsonValue> listSampleVariants() {
     return codec == null ? List.of() : codec.listSampleVariants();
@@ -239,7 +244,7 @@ public record JsonField(String path, @Nullable Codec codec) {
         : Ascii.truncate(JsonValueCodec.INSTANCE.formatJson(value), MAX_VALUE_LENGTH, "...");
   }
 
-  private boolean isMap() {
+  public boolean isMap() {
     return codec != null && codec.isMap();
   }
 

@@ -64,6 +64,11 @@ final class NullableCodec extends Codec {
   }
 
   @Override
+  JsonValue createSampleJson() {
+    return delegate.createSampleJson();
+  }
+
+  @Override
   boolean isMap() {
     return delegate.isMap();
   }

@@ -259,6 +259,7 @@ final class ObjectCodec extends Codec {
   }
 
   /** Returns an object with 1, true or "1" in each field, or null if a field admits none. */
+  @Override
   JsonValue createSampleJson() {
     Map<String, JsonValue> values = new HashMap<>();
     for (Property property : properties) {

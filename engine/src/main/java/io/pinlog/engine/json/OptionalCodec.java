@@ -57,6 +57,11 @@ final class OptionalCodec extends Codec {
   }
 
   @Override
+  JsonValue createSampleJson() {
+    return content.createSampleJson();
+  }
+
+  @Override
   boolean isMap() {
     return content.isMap();
   }
