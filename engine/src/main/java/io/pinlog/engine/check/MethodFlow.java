@@ -120,6 +120,12 @@ final class MethodFlow {
         .anyMatch(successor -> findReachableIndexes(successor).contains(index));
   }
 
+  /** Returns whether a path leads from {@code start} to {@code end}. */
+  boolean canReach(AbstractInsnNode start, AbstractInsnNode end) {
+    return findReachableIndexes(method.instructions.indexOf(start))
+        .contains(method.instructions.indexOf(end));
+  }
+
   private Set<Integer> findReachableIndexes(int startIndex) {
     Set<Integer> reachable = new HashSet<>();
     Deque<Integer> pending = new ArrayDeque<>(List.of(startIndex));

@@ -11,6 +11,7 @@ import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 
@@ -61,18 +62,22 @@ final class ReferenceComparisons {
   }
 
   boolean dependsOnSharing(MethodBody method, MethodFlow flow, AbstractInsnNode instruction) {
-    if ((instruction.getOpcode() != Opcodes.IF_ACMPEQ
-            && instruction.getOpcode() != Opcodes.IF_ACMPNE)
-        || method.node().name.equals("equals")) {
+    if (instruction.getOpcode() != Opcodes.IF_ACMPEQ
+        && instruction.getOpcode() != Opcodes.IF_ACMPNE) {
       return false;
     }
     Set<AbstractInsnNode> sources = new HashSet<>(flow.getOperandSources(instruction, 0));
     sources.addAll(flow.getOperandSources(instruction, 1));
+    if (method.node().name.equals("equals")
+        && EqualityShortcuts.isShortcutInEquals(method.node(), flow, sources)) {
+      return false;
+    }
     if (sources.stream().anyMatch(source -> isConstant(source) && hasCopiedType(flow, source))) {
       return true;
     }
-    // As in equals, this test is a shortcut that cannot change the result.
-    if (sources.stream().allMatch(source -> isComparedParameter(method, source))) {
+    if (sources.stream().allMatch(source -> isComparedParameter(method, source))
+        && EqualityShortcuts.isShortcutInComparator(
+            method.node(), flow, (JumpInsnNode) instruction)) {
       return false;
     }
     boolean hasCopiedType = sources.stream().anyMatch(source -> hasCopiedType(flow, source));

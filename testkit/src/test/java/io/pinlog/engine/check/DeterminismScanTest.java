@@ -65,6 +65,18 @@ class DeterminismScanTest {
         arguments(Hazard.REFERENCE_COMPARISON, "return context.getKey() != \"none\";", ""),
         arguments(
             Hazard.REFERENCE_COMPARISON,
+            "return new Key(context.getKey()).equals(new Key(context.getKey()));",
+            "record Key(String name) { public boolean equals(Object other) { return this == other || other instanceof Key key && (name == key.name); } public int hashCode() { return 1; } }"),
+        arguments(
+            Hazard.REFERENCE_COMPARISON,
+            "return compareAmounts((long) add.amount(), 5000L);",
+            "int compareAmounts(Long left, Long right) { return left == right ? 0 : left < right ? -1 : 1; }"),
+        arguments(
+            Hazard.REFERENCE_COMPARISON,
+            "return compareAdds(add, add, add);",
+            "int compareAdds(Add left, Add right, Add selected) { return left == selected ? -1 : left.amount() - right.amount(); }"),
+        arguments(
+            Hazard.REFERENCE_COMPARISON,
             "return isSame(add, NONE);",
             "static final Add NONE = new Add(0); boolean isSame(Add first, Add second) { return first == second; }"),
         arguments(
@@ -363,6 +375,24 @@ class DeterminismScanTest {
 
   static Stream<Arguments> listDeterministicCode() {
     return Stream.of(
+        arguments(
+            "return new Key(context.getKey()).equals(new Key(context.getKey()));",
+            "record Key(String name) { public boolean equals(Object other) { return this == other || other instanceof Key key && (name == key.name || name != null && name.equals(key.name)); } public int hashCode() { return 1; } }"),
+        arguments(
+            "return new Key(context.getKey()).equals(new Key(context.getKey()));",
+            "record Key(String name) { public boolean equals(Object other) { return this == other || other instanceof Key key && (name() == key.name() || Objects.equals(name(), key.name())); } public int hashCode() { return 1; } }"),
+        arguments(
+            "return compareAmounts((long) add.amount(), 5000L);",
+            "int compareAmounts(Long left, Long right) { if (left == right) return 0; return left < right ? -1 : left > right ? 1 : 0; }"),
+        arguments(
+            "return compareAmounts((long) add.amount(), 5000L);",
+            "int compareAmounts(Long left, Long right) { return left == right || left.equals(right) ? 0 : left < right ? -1 : 1; }"),
+        arguments(
+            "return compareAmounts((long) add.amount(), 5000L);",
+            "int compareAmounts(Long left, Long right) { int result = 0; if (left != right) { if (left < right) result = -1; if (left > right) result = 1; } return result; }"),
+        arguments(
+            "return compareAmounts((long) add.amount(), 5000L);",
+            "int compareAmounts(Long left, Long right) { return left == right ? 0 : left == null ? -1 : 1; }"),
         arguments(
             "context.logInfo(new Cart().items.stream().map(item -> \"%s\".formatted(item)).collect(Collectors.joining())); return null;",
             CART_MEMBERS),

@@ -1,0 +1,85 @@
+package io.pinlog.engine.check;
+
+import java.util.Arrays;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/**
+ * Recognizes an {@code ==} that only skips a comparison by value. A test counts as such a shortcut
+ * unless the method shows that two equal copies give another result.
+ */
+final class EqualityShortcuts {
+  private EqualityShortcuts() {}
+
+  /** Returns whether an operand is a parameter, or the method also passes an operand to a call. */
+  static boolean isShortcutInEquals(
+      MethodNode method, MethodFlow flow, Set<AbstractInsnNode> sources) {
+    if (sources.stream().anyMatch(MethodFlow.ParameterSource.class::isInstance)) {
+      return true;
+    }
+    Set<String> memberNames =
+        sources.stream().map(EqualityShortcuts::getMemberName).collect(Collectors.toSet());
+    return streamInstructions(method)
+        .flatMap(
+            call ->
+                IntStream.range(0, MethodFlow.countArguments(call))
+                    .boxed()
+                    .flatMap(index -> flow.getArgumentSources(call, index).stream()))
+        .anyMatch(argument -> memberNames.contains(getMemberName(argument)));
+  }
+
+  /** Returns false if identical operands give a result other than 0, or only they give 0. */
+  static boolean isShortcutInComparator(MethodNode method, MethodFlow flow, JumpInsnNode test) {
+    boolean jumpsIfSame = test.getOpcode() == Opcodes.IF_ACMPEQ;
+    AbstractInsnNode sameBranch = skipLabels(jumpsIfSame ? test.label : test.getNext());
+    AbstractInsnNode otherBranch = jumpsIfSame ? test.getNext() : test.label;
+    Set<AbstractInsnNode> results =
+        streamInstructions(method)
+            .filter(instruction -> instruction.getOpcode() == Opcodes.IRETURN)
+            .flatMap(instruction -> flow.getOperandSources(instruction, 0).stream())
+            .collect(Collectors.toSet());
+    // A method that reads no value only orders null.
+    if (!results.contains(sameBranch)
+        || flow.canReach(otherBranch, sameBranch)
+        || streamInstructions(method).noneMatch(EqualityShortcuts::readsMember)) {
+      return true;
+    }
+    return !isSignConstant(sameBranch)
+        && results.stream().filter(result -> !isSignConstant(result)).count() > 1;
+  }
+
+  private static boolean isSignConstant(AbstractInsnNode instruction) {
+    return instruction.getOpcode() == Opcodes.ICONST_M1
+        || instruction.getOpcode() == Opcodes.ICONST_1;
+  }
+
+  private static boolean readsMember(AbstractInsnNode instruction) {
+    return instruction instanceof MethodInsnNode || instruction instanceof FieldInsnNode;
+  }
+
+  /** Returns an empty name for every source that is neither a field nor a call. */
+  private static String getMemberName(AbstractInsnNode source) {
+    if (source instanceof FieldInsnNode field) {
+      return field.name;
+    }
+    return source instanceof MethodInsnNode call ? call.name : "";
+  }
+
+  private static AbstractInsnNode skipLabels(AbstractInsnNode instruction) {
+    return instruction.getOpcode() < 0 && instruction.getNext() != null
+        ? skipLabels(instruction.getNext())
+        : instruction;
+  }
+
+  private static Stream<AbstractInsnNode> streamInstructions(MethodNode method) {
+    return Arrays.stream(method.instructions.toArray());
+  }
+}
