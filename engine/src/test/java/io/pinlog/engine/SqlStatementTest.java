@@ -12,7 +12,8 @@ class SqlStatementTest {
     assertThat(SqlStatement.create("SELECT ?", new Object[] {pair}, "origin").parameters())
         .containsExactly(pair);
 
-    for (char surrogate : pair.toCharArray()) {
+    for (int index = 0; index < pair.length(); index++) {
+      char surrogate = pair.charAt(index);
       assertThatThrownBy(
               () -> SqlStatement.create("SELECT ?, ?", new Object[] {1, "a" + surrogate}, "origin"))
           .hasMessageContaining("SQL parameter 2, found an unpaired surrogate");
