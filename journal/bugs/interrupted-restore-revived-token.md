@@ -6,7 +6,7 @@ Found by a model tester of backups.
 
 **Cause.** The caller's token is written after the activation, when no partition shows an unfinished restore.
 
-**Fix.** If every partition was activated from this backup and token entries are missing, a repetition writes those and succeeds. A complete restore is still refused.
+**Fix.** If every partition was activated from this backup and `restore/pending-tokens` exists, a repetition writes those and succeeds. A complete restore is still refused.
 
 **Cost and limits.** The token works until the command is repeated.
 

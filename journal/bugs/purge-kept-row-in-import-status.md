@@ -8,6 +8,6 @@ Found by a model tester of erasure.
 
 **Fix.** `import abort --abandon` clears both, also when it is repeated.
 
-**Cost and limits.** The status of an abandoned import no longer says why it failed. An import that a restore or an earlier release's command has abandoned keeps its failures until that command runs.
+**Cost and limits.** The status of an abandoned import no longer says why it failed. An import that an earlier release's command has abandoned keeps its failures until that command runs.
 
 **Test.** `ChangeLogIdentityTest.nameThatMatchesTwoTablesIsRefused`.

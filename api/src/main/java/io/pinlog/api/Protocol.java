@@ -30,6 +30,9 @@ public final class Protocol {
   /** The value is unique to the restore that created this cluster. Absent in other clusters. */
   public static final String RESTORE_ID_KEY = "restore/id";
 
+  /** Exists from before a restore's activation until that restore has written all token entries. */
+  public static final String PENDING_TOKEN_RESTORE_KEY = "restore/pending-tokens";
+
   public static final String IMPORT_KEY_PREFIX = "import/";
   public static final String IMPORT_PROGRESS_KEY_PREFIX = IMPORT_KEY_PREFIX + "progress/";
   public static final String IMPORT_DEFINITION_KEY_PREFIX = IMPORT_KEY_PREFIX + "definition/";

@@ -88,7 +88,7 @@ public final class BackupRestorer {
       executeCommand(
           partition, RestoreCommand.newBuilder().setBegin(Empty.getDefaultInstance()).build());
     }
-    List<MetadataEntry> callerEntries = restoreTokens(featureLevel, progress);
+    restoreTokens(featureLevel, progress);
     progress.accept("Restoring records");
     Parallel.runAll(
         partitions,
@@ -108,7 +108,7 @@ public final class BackupRestorer {
     restoreMetadata(featureLevel);
     progress.accept("Activating partitions");
     Parallel.runAll(partitions, this::activatePartition);
-    restoreCallerToken(callerEntries, progress);
+    restoreCallerToken(progress);
   }
 
   /** Returns whether it completed a restore of this backup that lacked only its caller's token. */
@@ -123,9 +123,7 @@ public final class BackupRestorer {
                 catalog ->
                     !catalog.getRestoring()
                         && catalog.getBackupId().equals(manifest.getBackupId()));
-    List<MetadataEntry> entries = activated ? listMissingTokenEntries() : List.of();
-    restoreCallerToken(entries, progress);
-    return !entries.isEmpty();
+    return activated && restoreCallerToken(progress);
   }
 
   private void activatePartition(PartitionBackup partition) throws IOException {
@@ -223,19 +221,17 @@ public final class BackupRestorer {
 
   /**
    * Nodes that keep their key file accept the old tokens, so they need the old revocations. Omits
-   * and returns the entries of the caller's token, whose revocation would stop the restore.
+   * the entries of the caller's token, whose revocation would stop the restore.
    */
-  private List<MetadataEntry> restoreTokens(int featureLevel, Consumer<String> progress)
-      throws IOException {
+  private void restoreTokens(int featureLevel, Consumer<String> progress) throws IOException {
     if (!hasTokenEntries(featureLevel)) {
       TokenRevocations.revokeNames(client, manifest, progress);
-      return List.of();
+      return;
     }
     List<MetadataEntry> entries = listMissingTokenEntries();
     String callerSuffix = "/" + TokenRevocations.findCallerName(client).orElse("");
     Predicate<MetadataEntry> isCaller = entry -> entry.getKey().endsWith(callerSuffix);
     Parallel.runAll(entries.stream().filter(isCaller.negate()).toList(), this::writeMetadataEntry);
-    return entries.stream().filter(isCaller).toList();
   }
 
   private boolean hasTokenEntries(int featureLevel) {
@@ -249,13 +245,28 @@ public final class BackupRestorer {
         .toList();
   }
 
-  /** Uses one command, because the caller may be unable to send a second. */
-  private void restoreCallerToken(List<MetadataEntry> entries, Consumer<String> progress) {
+  /**
+   * Returns false unless token entries were pending. Missing ones do not show that, because a
+   * complete restore below feature level 3 writes none. Uses one command, because the caller may be
+   * unable to send a second.
+   */
+  private boolean restoreCallerToken(Consumer<String> progress) {
+    Optional<MetadataEntry> marker =
+        reader.readMetadata().stream()
+            .filter(entry -> entry.getKey().equals(Protocol.PENDING_TOKEN_RESTORE_KEY))
+            .findAny();
+    if (marker.isEmpty()) {
+      return false;
+    }
+    List<MetadataEntry> entries = new ArrayList<>();
+    listMissingTokenEntries()
+        .forEach(entry -> entries.add(entry.toBuilder().clearRevision().build()));
     if (!entries.isEmpty()) {
       progress.accept("Restoring the remaining token");
-      writeMetadata(
-          entries.stream().map(entry -> entry.toBuilder().clearRevision().build()).toList());
     }
+    entries.add(marker.get().toBuilder().clearValue().build());
+    writeMetadata(entries);
+    return true;
   }
 
   private Set<String> readMetadataKeys() {
@@ -269,7 +280,17 @@ public final class BackupRestorer {
     directory.readCommands(
         manifest.getMetadataFile(),
         command -> entries.addAll(command.getWriteMetadata().getEntriesList()));
-    entries.removeIf(entry -> entry.getKey().equals(Protocol.RESTORE_ID_KEY));
+    entries.removeIf(
+        entry ->
+            entry.getKey().equals(Protocol.RESTORE_ID_KEY)
+                || entry.getKey().equals(Protocol.PENDING_TOKEN_RESTORE_KEY));
+    if (hasTokenEntries(featureLevel)) {
+      entries.add(
+          MetadataEntry.newBuilder()
+              .setKey(Protocol.PENDING_TOKEN_RESTORE_KEY)
+              .setValue(manifest.getBackupIdBytes())
+              .build());
+    }
     // Release 0.1.0 would write JDBC checkpoints without this ID, which later releases then refuse.
     if (featureLevel >= FeatureLevels.SECOND_LEVEL) {
       entries.add(
@@ -290,16 +311,18 @@ public final class BackupRestorer {
   private void writeMetadataEntry(MetadataEntry entry) throws IOException {
     MetadataEntry.Builder write = entry.toBuilder().clearRevision();
     if (entry.getKey().startsWith(Protocol.IMPORT_PROGRESS_KEY_PREFIX)) {
-      ImportProgress progress = ImportProgress.parseFrom(entry.getValue());
-      if (!Imports.hasEnded(progress)) {
-        write.setValue(
-            progress.toBuilder()
-                .setPhase(ImportPhase.IMPORT_PHASE_ABANDONED)
-                .build()
-                .toByteString());
-      }
+      write.setValue(
+          abandonUnfinishedImport(ImportProgress.parseFrom(entry.getValue())).toByteString());
     }
     writeMetadata(List.of(write.build()));
+  }
+
+  static ImportProgress abandonUnfinishedImport(ImportProgress progress) {
+    ImportProgress.Builder restored = progress.toBuilder();
+    if (!Imports.hasEnded(progress)) {
+      restored.setPhase(ImportPhase.IMPORT_PHASE_ABANDONED);
+    }
+    return Imports.clearFailuresIfAbandoned(restored).build();
   }
 
   private void writeMetadata(List<MetadataEntry> entries) {

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pinlog.api.Slots;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.ImportFence;
+import io.pinlog.api.v1.ImportPhase;
+import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.api.v1.StoredCatalog;
 import java.time.Instant;
 import org.junit.jupiter.api.Test;
@@ -28,6 +31,20 @@ class BackupRestorerTest {
     checkBucket(/* importing= */ false, 32);
     assertThatThrownBy(() -> checkBucket(/* importing= */ true, 32))
         .hasMessageContainingAll("at most 256 partitions", "claim/legacy:", "found 512");
+  }
+
+  @Test
+  void abandonedImportKeepsNoFailureThatQuotesARow() {
+    Failure failure = Failure.newBuilder().setMessage("claim/legacy:alice").build();
+    ImportProgress.Builder progress = ImportProgress.newBuilder().setFailure(failure);
+    progress.getVerificationBuilder().setMappingFailure(failure);
+
+    ImportProgress restored = BackupRestorer.abandonUnfinishedImport(progress.build());
+
+    assertThat(restored.getPhase()).isEqualTo(ImportPhase.IMPORT_PHASE_ABANDONED);
+    assertThat(restored.toString()).doesNotContain("alice");
+    ImportProgress completed = progress.setPhase(ImportPhase.IMPORT_PHASE_COMPLETED).build();
+    assertThat(BackupRestorer.abandonUnfinishedImport(completed)).isEqualTo(completed);
   }
 
   private static void checkBucket(boolean importing, int partitionSlotCount) {

@@ -42,6 +42,8 @@ class RestoredTokenTest {
     String keptToken = cluster.createToken("kept", TokenRole.ROLE_ADMIN);
     runCommand("token", "revoke", "leaked");
     runCommand("backup", "create", directory.toString());
+    BackupDirectory backup = new BackupDirectory(directory);
+    BackupManifest manifest = backup.readManifest(0);
     if (!hasEntries) {
       editManifest(directory, BackupManifest.Builder::clearTokenEntries);
     }
@@ -49,6 +51,11 @@ class RestoredTokenTest {
 
     runCommand("backup", "restore", directory.toString());
 
+    // A complete restore below feature level 3 leaves the token entries missing too.
+    assertThatThrownBy(
+            () ->
+                new BackupRestorer(extension.getClient(), backup, manifest).restoreBackup(_ -> {}))
+        .hasMessageContaining("Expected an empty cluster");
     AccountClient.waitUntil(() -> listTokens(leakedToken).equals("UNAUTHENTICATED"));
     assertThat(listTokens(keptToken)).isEqualTo("OK");
     if (!hasEntries) {
