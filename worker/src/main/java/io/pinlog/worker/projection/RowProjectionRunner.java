@@ -198,6 +198,8 @@ final class RowProjectionRunner extends ProjectionRunner {
     loadBuilds();
     if (!checkpoint.getRebuildRequestId().equals(requestId)) {
       checkRebuild();
+      // A full disk refuses this write. It would admit the checkpoint, but never the build's rows.
+      tables.registerName();
       replacePendingBuild(checkpoint.toBuilder().setRebuildRequestId(requestId));
     }
   }

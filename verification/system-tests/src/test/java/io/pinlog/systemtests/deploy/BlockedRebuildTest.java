@@ -26,6 +26,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,28 @@ class BlockedRebuildTest {
     await(new ClusterClient(CLUSTER.getClient()).purgeCluster());
     await(retention.deleteWorkflow(second));
     assertThat(readTotal()).isEqualTo(2);
+  }
+
+  @Test
+  void fullDiskRefusesARebuildAndAdmitsADeletion() throws IOException {
+    name = "full";
+    deployRelease(name, "version = 1", "1");
+    String streamId = completeWorkflow(0);
+    await(projections.awaitRecord(name, streamId, 0, TIMEOUT));
+    try {
+      restartNode(List.of("-Dpinlog.disk.reserveBytes=" + (1L << 50)));
+
+      assertThatThrownBy(() -> await(projections.startRebuild(name)))
+          .isInstanceOfSatisfying(
+              PinlogException.class,
+              error -> assertThat(error.getCode()).isEqualTo(ErrorCode.DISK_FULL));
+
+      assertThat(await(projections.getStatus(name)).getPartitionsList())
+          .noneMatch(ProjectionResponse::getRebuilding);
+      await(retention.deleteWorkflow(streamId));
+    } finally {
+      restartNode(List.of());
+    }
   }
 
   @Test
@@ -169,6 +192,12 @@ class BlockedRebuildTest {
     await(retention.deleteWorkflow(completeWorkflow(0)));
 
     assertThat(readTotal()).isEqualTo(1);
+  }
+
+  private static void restartNode(List<String> javaOptions) {
+    CLUSTER.getCluster().getNode(0).stop();
+    CLUSTER.getCluster().getNode(0).start(javaOptions);
+    CLUSTER.getCluster().waitUntilHealthy();
   }
 
   private void deployRelease(String streamType, String options, String amount) throws IOException {
