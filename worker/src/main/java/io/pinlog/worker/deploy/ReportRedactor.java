@@ -59,8 +59,9 @@ public final class ReportRedactor {
   private Rollout redactRollout(Rollout rollout) {
     Rollout.Builder redacted = rollout.toBuilder().setRequest(redactRequest(rollout.getRequest()));
     // A failure quotes the first stream that its job lists, or the mismatch that aborted it.
+    // If the handoff was unfinished, a message about that precedes the reversal's.
     boolean quotesDeletedStream =
-        rollout.getFailure().getMessage().startsWith(RolloutTransitions.REVERSAL_MESSAGE_PREFIX);
+        rollout.getFailure().getMessage().contains(RolloutTransitions.REVERSAL_MESSAGE_PREFIX);
     if (rollout.hasPreparation()) {
       quotesDeletedStream |= redactProgress(redacted.getPreparationBuilder());
     }

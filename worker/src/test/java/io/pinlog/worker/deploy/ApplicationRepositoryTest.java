@@ -12,6 +12,7 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.Rollout;
+import io.pinlog.api.v1.RolloutPhase;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.core.history.keyvalue.InMemoryHistoryStore;
 import io.pinlog.core.metadata.MetadataStateMachine;
@@ -76,6 +77,32 @@ class ApplicationRepositoryTest {
     assertThat(releases)
         .map(release -> await(repository.findManifest(release)).isPresent())
         .containsExactly(true, true, true, false);
+  }
+
+  @Test
+  void purgeRedactsAReversalThatInterruptedAHandoff() {
+    ApplicationState.Builder state = RolloutTransitions.createInitialState("a").toBuilder();
+    state.getDeploymentBuilder().setGeneration(2);
+    state
+        .getRolloutBuilder()
+        .setGeneration(2)
+        .setPhase(RolloutPhase.ROLLOUT_HANDING_OFF)
+        .getRequestBuilder()
+        .setApplication("a")
+        .setRequestId("takeover");
+    Failure.Builder reversal =
+        Failure.newBuilder().setMessage(RolloutTransitions.REVERSAL_MESSAGE_PREFIX + "claim/alice");
+    repository.writeTransition(
+        repository.readState("a"), RolloutTransitions.failRollout(state.build(), reversal.build()));
+    assertThat(repository.listFailedRollouts("a").toString())
+        .contains("was committed", "claim/alice");
+
+    new ReportRedactor(this::executeRequest, _ -> true).redactReports();
+
+    assertThat(repository.listFailedRollouts("a"))
+        .singleElement()
+        .asString()
+        .doesNotContain("claim/alice");
   }
 
   private RolloutRequest storeOutcome(String application, String requestId) {
