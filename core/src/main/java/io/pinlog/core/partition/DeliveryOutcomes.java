@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.DeliveryStatus;
@@ -101,10 +102,7 @@ final class DeliveryOutcomes {
   static void deleteFirstLevelRefusals(HistoryTransaction transaction, StreamKey receiver) {
     transaction.scanPrefix(
         Tables.VALUES,
-        new KeyBuilder()
-            .addString(Deliveries.FIRST_LEVEL_REFUSAL_TABLE)
-            .addSlot(receiver.getSlot())
-            .build(),
+        createFirstLevelPrefix(receiver),
         (key, value) -> {
           if (isRefusalBy(receiver, value)) {
             transaction.deleteValue(Tables.VALUES, key);
@@ -113,8 +111,30 @@ final class DeliveryOutcomes {
         });
   }
 
+  /** Deletes the refusals by deleted receivers, which an expiry at level 2 has kept. */
+  static void deleteOrphanedFirstLevelRefusals(HistoryTransaction transaction) {
+    transaction.scanPrefix(
+        Tables.VALUES,
+        new KeyBuilder().addString(Deliveries.FIRST_LEVEL_REFUSAL_TABLE).build(),
+        (key, value) -> {
+          StreamKey receiver = parseReceiver(value);
+          // After a split, replicas differ in what they still hold outside their slots.
+          if (receiver != null
+              && key.startsWith(createFirstLevelPrefix(receiver))
+              && Slots.containsSlot(transaction.getSlots(), receiver.getSlot())
+              && transaction.getTombstone(receiver) != null) {
+            transaction.deleteValue(Tables.VALUES, key);
+          }
+          return true;
+        });
+  }
+
   static boolean hasRefusals(HistoryReader reader, StreamKey receiver) {
-    return !reader.scanPrefix(Tables.REFUSED_DELIVERIES, receiver.toBytes(), (_, _) -> false);
+    return !reader.scanPrefix(Tables.REFUSED_DELIVERIES, receiver.toBytes(), (_, _) -> false)
+        || !reader.scanPrefix(
+            Tables.VALUES,
+            createFirstLevelPrefix(receiver),
+            (_, value) -> !isRefusalBy(receiver, value));
   }
 
   /** Returns the last delivery from each of at most {@code maxCount} senders. */
@@ -160,13 +180,25 @@ final class DeliveryOutcomes {
         : delivery.toBuilder().setStatus(DeliveryStatus.DELIVERY_APPLIED).clearFailure().build();
   }
 
-  /** A command can write any bytes to a named table, so malformed ones are not corruption. */
   private static boolean isRefusalBy(StreamKey receiver, ByteString value) {
+    StreamKey stored = parseReceiver(value);
+    return stored != null && stored.getStreamId().equals(receiver.getStreamId());
+  }
+
+  /** A command can write any bytes to a named table, so malformed ones are not corruption. */
+  private static @Nullable StreamKey parseReceiver(ByteString firstLevelRefusal) {
     try {
-      return Delivery.parseFrom(value).getReceiverId().equals(receiver.getStreamId());
+      return new StreamKey(Delivery.parseFrom(firstLevelRefusal).getReceiverId());
     } catch (InvalidProtocolBufferException e) {
-      return false;
+      return null;
     }
+  }
+
+  private static ByteString createFirstLevelPrefix(StreamKey receiver) {
+    return new KeyBuilder()
+        .addString(Deliveries.FIRST_LEVEL_REFUSAL_TABLE)
+        .addSlot(receiver.getSlot())
+        .build();
   }
 
   private static @Nullable Delivery findRefusal(

@@ -164,6 +164,9 @@ final class Restore {
             ? backup.getLogIndexOffset()
             : Math.addExact(backup.getLogIndex(), SKIPPED_INDEX_COUNT);
     long epoch = offset + context.logIndex;
+    if (context.featureLevel >= FeatureLevels.THIRD_LEVEL) {
+      DeliveryOutcomes.deleteOrphanedFirstLevelRefusals(context.transaction);
+    }
     context.updateCatalog(
         catalog -> {
           catalog

@@ -133,7 +133,7 @@ final class StreamDeletion {
     if (isImported(context.getCatalog(), stream)) {
       ImportedStreams.eraseQuarantinedChanges(transaction, stream);
     }
-    if (!tombstone.getExpired()) {
+    if (!tombstone.getExpired() || context.featureLevel >= FeatureLevels.THIRD_LEVEL) {
       DeliveryOutcomes.deleteFirstLevelRefusals(transaction, stream);
     }
     if (context.featureLevel >= FeatureLevels.THIRD_LEVEL) {

@@ -7,6 +7,7 @@ import io.pinlog.api.Deliveries;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.RetentionPolicies;
 import io.pinlog.api.Slots;
+import io.pinlog.api.v1.BackupResponse;
 import io.pinlog.api.v1.ClosedStreamSource;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
@@ -25,6 +26,7 @@ import io.pinlog.api.v1.ReadChangesRequest;
 import io.pinlog.api.v1.ReadChangesResponse;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.RestoreCommand;
 import io.pinlog.api.v1.RetentionCommand;
 import io.pinlog.api.v1.RetentionPolicy;
 import io.pinlog.api.v1.RetentionQuery;
@@ -65,16 +67,7 @@ class StreamDeletionTest extends PartitionFixture {
     Request start = createAppend(CLAIM, epoch, 0, createStep("a").setDeliveryId(delivery));
     applySuccessfully(start);
     applySuccessfully(DeliveryOutcomesTest.createRefusal(CLAIM, 1, "reason"));
-    var firstLevelRefusal =
-        WriteValuesRequest.newBuilder()
-            .setApplication("freight")
-            .setOwner("worker")
-            .setTable(Deliveries.FIRST_LEVEL_REFUSAL_TABLE)
-            .addEntries(
-                KeyValue.newBuilder()
-                    .setSlot(Slots.computeSlot(CLAIM))
-                    .setValue(Delivery.newBuilder().setReceiverId(CLAIM).build().toByteString()));
-    applySuccessfully(createRequest(StoreCommand.newBuilder().setWriteValues(firstLevelRefusal)));
+    storeFirstLevelRefusal(CLAIM);
     Request snapshot =
         createRequest(
             StoreCommand.newBuilder()
@@ -289,6 +282,75 @@ class StreamDeletionTest extends PartitionFixture {
     assertRefused(ErrorCode.STREAM_DELETED, createAppend(CLAIM, epoch, 0, createStep("a")));
     deleteStream("claim/absent");
     assertThat(inspectStream("claim/absent").getRefusal().getCode()).isEqualTo(ErrorCode.NOT_FOUND);
+  }
+
+  @Test
+  void thirdLevelKeepsNoFirstLevelRefusalOfADeletedReceiver() {
+    raiseFeatureLevel();
+    List.of("claim/early", "claim/late", "claim/unstarted", "claim/kept")
+        .forEach(this::storeFirstLevelRefusal);
+    closeWorkflow("claim/early", 1);
+    closeWorkflow("claim/late", 1);
+    var expiry =
+        DeleteStreamsCommand.newBuilder()
+            .setConfigurationIndex(setPolicy(1, 1_000))
+            .setTimeMs(6_000);
+    applySuccessfully(createDeletion(expiry, "claim/early"));
+    deleteStream("claim/unstarted");
+    assertThat(listFirstLevelRefusals(this)).hasSize(4);
+
+    raiseFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    applySuccessfully(createDeletion(expiry, "claim/late"));
+    deleteStream("claim/unstarted");
+
+    assertThat(listFirstLevelRefusals(this)).containsExactly(createFirstLevelRefusal("claim/kept"));
+  }
+
+  @Test
+  void restoreKeepsNoFirstLevelRefusalOfADeletedReceiver() {
+    raiseFeatureLevel();
+    RestoredPartition target = new RestoredPartition(this);
+    target.raiseFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    closeWorkflow(CLAIM, 1);
+    deleteStream(CLAIM);
+    RestoreCommand.Builder load = RestoreCommand.newBuilder();
+    load.getLoadBuilder().addAllChanges(readChanges(SubscriptionCursor.newBuilder()));
+    target.applySuccessfully(RestoredPartition.createRestore(load));
+    load.clear();
+    load.getLoadBuilder()
+        .addFirstLevelRefusals(createFirstLevelRefusal(CLAIM))
+        .addFirstLevelRefusals(createFirstLevelRefusal("claim/kept"));
+
+    target.applySuccessfully(RestoredPartition.createRestore(load));
+    target.applySuccessfully(
+        RestoredPartition.createRestore(
+            RestoreCommand.newBuilder().setActivate(BackupResponse.getDefaultInstance())));
+
+    assertThat(listFirstLevelRefusals(target))
+        .containsExactly(createFirstLevelRefusal("claim/kept"));
+  }
+
+  private void storeFirstLevelRefusal(String receiverId) {
+    var write =
+        WriteValuesRequest.newBuilder()
+            .setApplication("freight")
+            .setOwner("worker")
+            .setTable(Deliveries.FIRST_LEVEL_REFUSAL_TABLE)
+            .addEntries(createFirstLevelRefusal(receiverId));
+    applySuccessfully(createRequest(StoreCommand.newBuilder().setWriteValues(write)));
+  }
+
+  private static KeyValue createFirstLevelRefusal(String receiverId) {
+    return KeyValue.newBuilder()
+        .setSlot(Slots.computeSlot(receiverId))
+        .setValue(Delivery.newBuilder().setReceiverId(receiverId).build().toByteString())
+        .build();
+  }
+
+  private List<KeyValue> listFirstLevelRefusals(PartitionFixture partition) {
+    StoreQuery.Builder query = StoreQuery.newBuilder();
+    query.getReadValuesBuilder().setTable(Deliveries.FIRST_LEVEL_REFUSAL_TABLE);
+    return getResult(partition.executeQuery(query)).getReadValues().getEntriesList();
   }
 
   private void closeWorkflow(String streamId, long timeMs) {
