@@ -1,0 +1,85 @@
+"""A change log import from a MySQL server and Debezium. MYSQL_HOME is MySQL's installation prefix. Run
+scripts/test-debezium once before, which downloads the connector."""
+import os, sys
+
+LIBRARY_DIRECTORY = os.path.dirname(os.path.abspath(__file__))
+sys.path.insert(0, os.path.join(LIBRARY_DIRECTORY, "..", "..", "connectors", "lib"))
+from importing import *
+
+MYSQL_BIN = os.environ.get("MYSQL_HOME", "/usr") + "/bin/"
+DEBEZIUM_DIRECTORY = os.path.join(LIBRARY_DIRECTORY, "..", "..", "..", "benchmarks", "debezium")
+MYSQL_PORT = BASE_PORT + 5
+CONNECTOR_SETTINGS = """
+connector.class=io.debezium.connector.mysql.MySqlConnector
+name=test
+topic.prefix=legacy
+database.server.id=2
+database.hostname=127.0.0.1
+database.port=%d
+database.user=debezium
+database.password=debezium
+schema.history.internal=io.debezium.relational.history.MemorySchemaHistory
+offset.storage=org.apache.kafka.connect.storage.MemoryOffsetBackingStore
+"""
+
+
+def start_process(command, **options):
+    process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, text=True, **options)
+    atexit.register(lambda: (process.kill(), process.wait()))
+    return process
+
+
+class BinlogFixture(Fixture):
+    def start_mysql(self, *options):
+        socket_option = "--socket=%s/socket" % self.directory
+        self.client = [
+            MYSQL_BIN + "mysql",
+            "--no-defaults",
+            "-NBr",
+            "--default-character-set=utf8mb4",
+            "-u",
+            "root",
+            socket_option,
+        ]
+        server = [MYSQL_BIN + "mysqld", "--no-defaults", "--user=root", "--datadir=%s/mysql" % self.directory, *options]
+        subprocess.run(server + ["--initialize-insecure"], stderr=subprocess.DEVNULL, check=True)
+        start_process(server + ["--mysqlx=OFF", "--bind-address=127.0.0.1", "--port=%d" % MYSQL_PORT, socket_option])
+        create_database = self.client + ["-e", "CREATE DATABASE freight"]
+        wait_until(lambda: subprocess.run(create_database, stderr=subprocess.DEVNULL).returncode == 0, 120, "MySQL")
+        self.execute_sql("CREATE USER debezium IDENTIFIED BY 'debezium'; GRANT ALL ON *.* TO debezium")
+
+    def execute_sql(self, sql):
+        return subprocess.run(
+            self.client + ["freight"], input=sql, text=True, stdout=subprocess.PIPE, check=True
+        ).stdout
+
+    def start_connector(self):
+        self.log_path = self.directory + "/changes.jsonl"
+        open(self.log_path, "w").close()
+        class_path, writer = DEBEZIUM_DIRECTORY + "/target/dependency/*", DEBEZIUM_DIRECTORY + "/DebeziumWriter.java"
+        connector = start_process(
+            [JAVA_HOME + "/bin/java", "-Xmx512m", "-cp", class_path, writer, self.log_path], stdin=subprocess.PIPE
+        )
+        connector.stdin.write(CONNECTOR_SETTINGS % MYSQL_PORT)
+        connector.stdin.close()
+        return connector
+
+    def wait_for_changes(self, operation, change_count):
+        def read_changes():
+            with open(self.log_path) as file:
+                events = [json.loads(line)["payload"] for line in file if line.endswith("}\n")]
+            changes = [event for event in events if event.get("op") == operation]
+            return changes if len(changes) == change_count else None
+
+        return wait_until(read_changes, 120, "%d changes with op %s" % (change_count, operation))
+
+    def cut_over(self):
+        """Imports the table claims up to a new marker. Returns the importer's exit code and output."""
+        self.write_configuration({"claims": "id"}, "{type: changelog, path: changes.jsonl}")
+        sql = self.cluster.run_checked("import", "marker-sql", self.configuration, "--dialect", "mysql")
+        with open(self.log_path, "a") as file:
+            file.write(self.execute_sql(sql))
+        exit_code = self.start_importer("--cutover").wait(120)
+        output = self.read_importer_log()
+        assert exit_code == 0 or "IMPORT_GAP" in output, "Expected exit code 0 or IMPORT_GAP: " + output
+        return exit_code, output
