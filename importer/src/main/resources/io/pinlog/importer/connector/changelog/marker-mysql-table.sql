@@ -48,9 +48,7 @@ FROM information_schema.columns JOIN (
   UNION ALL SELECT 'date,datetime,timestamp', ':time',
     'IF(CAST(? AS DATETIME(6)) BETWEEN ''1600-01-01'' AND ''9999-01-01'', NULLIF(TIMESTAMPDIFF(MICROSECOND, ''1970-01-01'', ?), 0), NULL)'
 ) AS encodings ON FIND_IN_SET(CONVERT(data_type USING utf8mb4), types)
-WHERE table_schema = @pinlog_database AND table_name = @pinlog_table AND extra NOT LIKE '%VIRTUAL%'
-  -- A snapshot and the binlog have different values for a DOUBLE(M,D), so it has no checksum.
-  AND NOT (data_type = 'double' AND numeric_scale IS NOT NULL);
+WHERE table_schema = @pinlog_database AND table_name = @pinlog_table AND extra NOT LIKE '%VIRTUAL%';
 PREPARE pinlog_statement FROM @pinlog_query;
 EXECUTE pinlog_statement;
 SET @pinlog_tables = CONCAT_WS(',', @pinlog_tables, CONCAT(JSON_QUOTE(${name}), ':', @pinlog_totals));

@@ -16,6 +16,9 @@ BEGIN
       unnest(mapped_names) AS name,
       LATERAL (SELECT translate(name, '"`', '') = spelling) AS comparison (is_exact)
     WHERE relkind IN ('r', 'p') AND relpersistence = 'p'
+      -- Only a table that table_name can match is joined with all mapped names.
+      AND (strpos(translate(table_name, '"`', ''), relname) > 0
+        OR strpos(lower(table_name), lower(relname COLLATE "default")) > 0)
       AND (is_exact OR lower(name) = lower(spelling COLLATE "default"))
     ORDER BY pg_class.oid, ordinal, is_exact DESC
   ), ranked_matches AS (
