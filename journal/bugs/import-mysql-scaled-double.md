@@ -12,12 +12,12 @@ The server rounds the fraction and adds the floor, so it stores 1.35999999999999
 
 ## Fix
 
-From feature level 3, a fingerprint replaces a double with its rounding to 15 digits if the server would store that rounding as exactly this double. Rounding every double would hide real differences. The marker's SQL computes no checksum of such a column, because the totals mix both values.
+From feature level 3, a fingerprint replaces a double with its rounding to 15 digits if the server would store that rounding as exactly this double. Rounding every double would hide real differences. That leaves the false gap at the marker, and at an update of more than 15 digits. Omitting the column's checksum was tried, and undone because it [hid missing updates](import-double-without-checksum.md).
 
 ## Cost
 
-Such a column leaves the cutover not verified, until the operator accepts it. Fingerprints are stored, so an import that began below level 3 needs `import resync` at level 3.
+Fingerprints are stored, so an import that began below level 3 needs `import resync` at level 3.
 
 ## Test
 
-`FenceMarkerTest#beforeImageMayHaveTheStoredValueOfAScaledDouble`. The SQL was run once on MySQL 9.6 and MariaDB 10.11. No log was captured with Debezium.
+`FenceMarkerTest#beforeImageMayHaveTheStoredValueOfAScaledDouble`. The cases `markers/mysql-scaled-double-gives-false-gap.py` and `catalogs/scaled-double-gives-false-gap.py` show what remains.

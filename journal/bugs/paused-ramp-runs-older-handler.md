@@ -12,12 +12,8 @@ The worker counted a version as ramping only above 0%. The planner counted it at
 
 ## Fix
 
-The ramp's version prefers its own release at every percentage.
-
-## Cost
-
-During an upgrade, an older worker still uses the current release's handler at 0%.
+Not fixed. 73b33dff let the version prefer its own release at 0%, and was undone because it [ignored hotfixes](paused-ramp-ignored-hotfix.md). A fix has to record whether the ramp or the current release came last, from feature level 3.
 
 ## Test
 
-`HandlerPlanningTest.rampOfZeroPercentKeepsTheVersionsOwnHandler`
+`verification/known-issues/histories/ramp-runs-faulty-handler.py`, which is expected to fail.

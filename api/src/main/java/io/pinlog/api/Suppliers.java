@@ -45,7 +45,7 @@ public final class Suppliers {
     int logicVersion = assignment.getLogicVersion();
     Predicate<Supplier> hasName = matchName(SupplierKind.SUPPLIER_HANDLER, effectName);
     Predicate<Supplier> isOwn = supplier -> isLimitedToVersion(supplier, streamType, logicVersion);
-    if (type != null && type.getRampVersion() != 0 && type.getRampVersion() == logicVersion) {
+    if (type != null && type.getRampPercent() > 0 && type.getRampVersion() == logicVersion) {
       releases.add(assignment.getRelease());
     } else if (type != null && logicVersion > type.getStartVersion()) {
       // Another version's ramp has replaced its own.

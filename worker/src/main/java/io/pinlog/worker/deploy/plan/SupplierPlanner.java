@@ -228,7 +228,7 @@ final class SupplierPlanner {
     if (type == null || logicVersion <= type.getStartVersion()) {
       return false;
     }
-    return type.getRampVersion() == logicVersion
+    return (type.getRampPercent() > 0 && type.getRampVersion() == logicVersion)
         || previous.getSuppliersList().stream()
             .anyMatch(
                 supplier ->

@@ -146,16 +146,14 @@ class HandlerPlanningTest {
   }
 
   @Test
-  void rampOfZeroPercentKeepsTheVersionsOwnHandler() {
+  void hotfixReachesTheVersionOfAPausedRamp() {
     ReleaseManifest.Builder ramped = createRelease("ramped", 2, "logic", 1);
     rampRelease(ramped, 50);
     rampRelease(ramped, 0);
-    assertHandlers("first", "ramped");
 
-    rampRelease(createRelease("fix", 2, "logic", 1), 0);
-    assertHandlers("first", "fix");
-    rampRelease(successor, 10);
-    assertHandlers("first", "fix", "successor");
+    deployRelease(createRelease("hotfix", 1, "logic", 1));
+
+    assertHandlers("hotfix", "hotfix");
   }
 
   @ParameterizedTest

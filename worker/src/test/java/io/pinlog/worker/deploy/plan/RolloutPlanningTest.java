@@ -150,7 +150,20 @@ class RolloutPlanningTest {
 
   /** C adds version 3 in generation 3. A number is a rollback to that generation. */
   @ParameterizedTest
-  @CsvSource({"G finalize 1 5 1", "rollback G finalize 1", "rollback G H finalize 1"})
+  @CsvSource({
+    "G finalize 1 5 1",
+    "rollback G finalize 1",
+    "rollback G H finalize 1",
+    "rollback G 1",
+    "rollback G finalize rollback 1",
+    "rollback G finalize 3 1",
+    "rollback G finalize 4",
+    "rollback C G finalize 1",
+    "rollback 3 G finalize 1",
+    "G H rollback 1",
+    "G mismatch H finalize 1",
+    "F rollback G finalize 1"
+  })
   void rollbackBeforeAVersionWithdrawsItsTakeovers(String commands) {
     model.startDeploy(createRelease("E", Map.of(2, "second"))).completeJobs();
     model.startDeploy(releaseC).completeJobs();
@@ -159,6 +172,9 @@ class RolloutPlanningTest {
       switch (command) {
         case "rollback" -> model.startRollback(0, false);
         case "finalize" -> model.startFinalization();
+        case "mismatch" -> model.reportMismatch(model.state.getDeployment().getGeneration());
+        case "C" -> model.startDeploy(releaseC);
+        case "F" -> model.startDeploy(createRelease("F", Map.of(4, "fourth")));
         case "G", "H" -> model.startTakeover(createRelease(command, Map.of(3, command)));
         default -> model.startRollback(Long.parseLong(command), false);
       }
