@@ -65,16 +65,13 @@ final class ProjectionTables {
 
   /** Records the name, so that the rows can be found once the projection is no longer deployed. */
   void registerName() {
-    await(
-        store.writeValues(
-            ownership.groupId(),
-            createWrite(getRegistryTable(ownership))
-                .addEntries(
-                    KeyValue.newBuilder()
-                        .setSlot(ownership.slots().getStart())
-                        .setKey(ByteString.copyFromUtf8(name))
-                        .setValue(ByteString.copyFromUtf8(table)))
-                .build()));
+    writeValues(
+        createWrite(getRegistryTable(ownership))
+            .addEntries(
+                KeyValue.newBuilder()
+                    .setSlot(ownership.slots().getStart())
+                    .setKey(ByteString.copyFromUtf8(name))
+                    .setValue(ByteString.copyFromUtf8(table))));
   }
 
   /** Like {@link #readCheckpoint}, but fails if a later owner has written the checkpoint. */
@@ -183,7 +180,20 @@ final class ProjectionTables {
           value.ifPresent(entry::setValue);
           request.addEntries(entry);
         });
-    await(store.writeValues(ownership.groupId(), request.build()));
+    writeValues(request);
+  }
+
+  private void writeValues(WriteValuesRequest.Builder request) {
+    try {
+      await(store.writeValues(ownership.groupId(), request.build()));
+    } catch (PinlogException e) {
+      // The write lost to a new owner or to its own earlier attempt. Reloading resolves both.
+      boolean superseded =
+          e.getCode() == ErrorCode.CONFLICT || e.getCode() == ErrorCode.STALE_EPOCH;
+      throw superseded
+          ? new PinlogException(ErrorCode.UNAVAILABLE, e.getFailure().getMessage(), e)
+          : e;
+    }
   }
 
   private WriteValuesRequest.Builder createWrite(String tableName) {

@@ -463,16 +463,7 @@ final class RowProjectionRunner extends ProjectionRunner {
       ProjectionCheckpoint.Builder next, long buildId, Map<String, Optional<ByteString>> rows) {
     ProjectionCheckpoint expected = requireNonNull(storedCheckpoint);
     storedCheckpoint = null;
-    try {
-      tables.commitRows(expected, next.build(), buildId, rows);
-    } catch (PinlogException e) {
-      // The write lost to a new owner or to its own earlier attempt. Reloading resolves both.
-      boolean superseded =
-          e.getCode() == ErrorCode.CONFLICT || e.getCode() == ErrorCode.STALE_EPOCH;
-      throw superseded
-          ? new PinlogException(ErrorCode.UNAVAILABLE, e.getFailure().getMessage(), e)
-          : e;
-    }
+    tables.commitRows(expected, next.build(), buildId, rows);
     storedCheckpoint = next.build();
     checkpoint = storedCheckpoint;
   }
