@@ -144,10 +144,12 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A failover waited for the releases of older logic versions](bugs/failover-loads-older-releases.md)
 - [Exports, keys and deletions did not survive a power failure](bugs/files-never-synced.md)
 - [The first write after the finalization waits for the conversion of all handoffs](bugs/finalization-converts-all-handoffs.md)
+- [A fix in a method of a handler's request was ignored](bugs/fingerprint-omits-decoded-classes.md)
 - [A signal that was applied at feature level 1 was also refunded](bugs/first-level-signal-refused-after-deletion.md)
 - [New code did at level 1 what 0.1.0 cannot handle](bugs/first-level-unchecked-requests.md)
 - [A former S3 archive prevented setting a directory archive](bugs/former-s3-archive-needed-variables.md)
 - [One full disk blocked drains, joins and deploys](bugs/full-disk-keeps-leading.md)
+- [A full disk stored a rebuild that it could not finish](bugs/full-disk-stored-rebuild.md)
 - [A restart of all nodes skips the replay check](bugs/full-restart-skips-replay-check.md)
 - [A group whose members had all lost their data started empty](bugs/group-without-logs-starts-empty.md)
 - [`DELETE` with `{"dryRun": true}` deleted](bugs/http-delete-ignores-body.md)
@@ -159,15 +161,23 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A change log's case-insensitive key split an entity](bugs/import-change-log-key-spellings.md)
 - [A chunk exhausted the importer's heap](bugs/import-chunk-exhausts-heap.md)
 - [A marker in flight made the buckets live after a rollback](bugs/import-delayed-marker.md)
+- [A missing update of a `DOUBLE(M,D)` did not stop the cutover](bugs/import-double-without-checksum.md)
 - [Harmless events were reported as gaps](bugs/import-false-gaps.md)
 - [`abort --abandon` removed another cluster's fence](bugs/import-foreign-fence.md)
 - [One log entry published an entity of any size](bugs/import-large-entity.md)
 - [A quarantined first row parked nothing](bugs/import-late-insert.md)
 - [Three more ways to cut over at an old marker](bugs/import-late-marker.md)
+- [A cutover went live at a marker that arrived after the last abort](bugs/import-marker-after-last-abort.md)
+- [A cutover was verified although values had moved between an entity's rows](bugs/import-marker-duplicate-row-ids.md)
 - [The marker's SQL failed on PostgreSQL 12](bugs/import-marker-fails-on-postgres-12.md)
 - [A marker named distinct keys as ambiguous](bugs/import-marker-false-ambiguous-key.md)
+- [A marker missed two spellings that reference one row](bugs/import-marker-foreign-key-spellings.md)
+- [A change log's marker missed two spellings of a key in a domain](bugs/import-marker-key-domain.md)
 - [MySQL's marker SQL locked every row](bugs/import-marker-locks-mysql-rows.md)
+- [The marker's SQL was quadratic in the mapped tables](bugs/import-marker-quadratic-lookup.md)
+- [The marker's SQL failed for table names that the import accepts](bugs/import-marker-table-names.md)
 - [A cutover was verified although large doubles were not compared](bugs/import-marker-values-out-of-range.md)
+- [MySQL's `DOUBLE(M,D)` gave a false gap](bugs/import-mysql-scaled-double.md)
 - [An import stopped after a notice period, or waited silently](bugs/import-never-finishes.md)
 - [A NULL that Debezium logged as a default was verified](bugs/import-null-replaced-by-default.md)
 - [One row of NULLs disabled a table's checksums](bugs/import-null-row.md)
@@ -181,6 +191,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [An older importer resumed a newer import](bugs/import-resumed-by-older-importer.md)
 - [The import simulation was not deterministic](bugs/import-simulation-random-ids.md)
 - [A cutover went live at the marker of an earlier one](bugs/import-stale-marker.md)
+- [A stalled `import start` blocked the legacy tables](bugs/import-stalled-installation-locks-tables.md)
 - [A cutover during a standby's outage blocked both systems](bugs/import-standby-outage.md)
 - [A cutover starved its own feed](bugs/import-starved-feed.md)
 - [A cutover was `verified` although columns were not compared](bugs/import-unchecked-columns.md)
@@ -195,6 +206,10 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [`@Internal` on an interface was ignored](bugs/internal-interface-is-ignored.md)
 - [An interrupted reset left signals finally refused](bugs/interrupted-reset-refuses-signals.md)
 - [An interrupted restore left its own revoked token valid](bugs/interrupted-restore-revived-token.md)
+- [A JDBC projection merged keys with unpaired surrogates](bugs/jdbc-projection-merges-unpaired-surrogates.md)
+- [A JDBC projection that missed a deletion blamed a restore](bugs/jdbc-projection-returns-after-notice-period.md)
+- [A JDBC reader got a new watermark with an old table](bugs/jdbc-reader-gets-new-watermark-with-old-table.md)
+- [A JDBC projection does not start again for a user that can read a stale catalog](bugs/jdbc-user-with-stale-catalog.md)
 - [A node with a JVM cache exited at every start](bugs/jvm-cache-initializes-native-class.md)
 - [An effect ran again although its result should have been kept](bugs/kept-effect-result-is-discarded.md)
 - [Large reads delayed another application's large signal](bugs/large-reads-fill-the-queue.md)
@@ -213,19 +228,26 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A migration that dropped a set of enum constants or a variant passed](bugs/migration-drops-enum-set-or-variant.md)
 - [A migration that read a field and discarded it passed](bugs/migration-drops-field-it-reads.md)
 - [A migration that dropped a date or an enum passed](bugs/migration-drops-typed-field.md)
+- [A migration stored a faulty takeover's renamed field](bugs/migration-keeps-renamed-takeover-field.md)
 - [A migration stored a faulty takeover's `Optional` or variant](bugs/migration-keeps-takeover-optional.md)
 - [A migration stored the wrong state of an unfinalized takeover](bugs/migration-keeps-takeover-state.md)
 - [The step after a migration or reset read the whole history](bugs/migration-reads-whole-history.md)
 - [A migration that renamed a set of enum constants was refused](bugs/migration-refuses-renamed-enum-set.md)
+- [A migration that gives a validated null field its default is refused](bugs/migration-refuses-validated-default.md)
+- [A migration that reset an empty value passed](bugs/migration-resets-empty-value.md)
 - [A migration under a shadow was not compared](bugs/migration-skips-shadow.md)
 - [A moved secure local cluster used the original's keys](bugs/moved-secure-cluster.md)
 - [A node of 0.1.0 skipped the checks of migrations and takeovers](bugs/old-node-skips-checks.md)
 - [An older supplier replaced a stream's fixed handler](bugs/older-supplier-replaces-fixed-handler.md)
 - [One refusal made a backlog commit one signal per append](bugs/one-append-per-signal.md)
+- [An oversized state did not revert a takeover](bugs/oversized-state-keeps-takeover.md)
+- [After `rollback --park`, an event of a later projector was skipped](bugs/parked-rollback-skips-event-of-later-projector.md)
 - [After `rollback --park`, a projection skipped records](bugs/parked-rollback-skips-events.md)
 - [The effect result that parked a stream was discarded](bugs/parking-discards-effect-result.md)
 - [Unrelated deploys used up a parked effect's attempts](bugs/parking-uses-up-effect-attempts.md)
 - [A reversal left the faulty release current](bugs/partial-reversal.md)
+- [A paused ramp ignored a handler's hotfix](bugs/paused-ramp-ignored-hotfix.md)
+- [`--ramp 0` moved a version's workflows to an older handler](bugs/paused-ramp-runs-older-handler.md)
 - [`Map<Period, V>` failed each step](bugs/period-key-fails-steps.md)
 - [A plus sign in a filter was read as a space](bugs/plus-in-filter.md)
 - [A purge by a client of 0.2.0 skips the preparation](bugs/previous-client-skips-purge-preparation.md)
@@ -235,11 +257,16 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [`projection wait` succeeded for an unapplied record during a change of type](bugs/projection-wait-uses-previous-type.md)
 - [A purge hung on a full disk after the removal of a projection](bugs/purge-hung-on-full-disk.md)
 - [A purge hung on a flipped bit or a nearly full disk](bugs/purge-hung.md)
+- [A purge kept the refusals of feature level 1](bugs/purge-kept-first-level-refusal.md)
 - [A purge kept payloads in rollout reports and in a removed projection's rows](bugs/purge-kept-reports-and-removed-rows.md)
+- [A purge kept the report of a reversal during a handoff](bugs/purge-kept-reversal-during-handoff.md)
 - [A purge kept a deleted row in the status of its abandoned import](bugs/purge-kept-row-in-import-status.md)
 - [A purge missed the runs of a failed copy](bugs/purge-missed-orphan-run.md)
+- [A ramping JAR's fix of a shared handler does not run for a type that the ramp added](bugs/ramp-ignores-fix-of-shared-handler.md)
+- [A handler's fix never ran for a stream type that a ramp had added](bugs/ramp-ignores-handler-fix-of-added-type.md)
 - [A handler's fix that was deployed during a ramp never ran](bugs/ramp-ignores-handler-fix.md)
 - [A read-only backup could be neither verified nor restored](bugs/read-only-backup.md)
+- [A projection rebuild failed while a leadership moved](bugs/rebuild-failed-during-leadership-transfer.md)
 - [A rebuild after deletions changed totals silently](bugs/rebuild-omits-deleted-streams.md)
 - [A keyed rebuild stalled while clients appended](bugs/rebuild-stalls-under-appends.md)
 - [A refused build blocked deletions and purges](bugs/refused-build-blocks-erasure.md)
@@ -262,6 +289,8 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A reset paid one invoice twice and another never](bugs/reset-pairs-different-effects.md)
 - [A reset was refused for an effect of the undone signal's timer](bugs/reset-refused-for-discarded-outcome.md)
 - [A reset reversed two signals to one receiver](bugs/reset-reorders-signals.md)
+- [A reset applies timers with equal due times out of start order](bugs/reset-reorders-tied-timers.md)
+- [A reset fired timers out of due order](bugs/reset-reorders-timers.md)
 - [A reset repeated an effect that moved to another step](bugs/reset-repeats-moved-effect.md)
 - [The summary of a reset was incomplete](bugs/reset-summary-is-incomplete.md)
 - [A cutover hung after a restore, and a divided bucket blocked deletions](bugs/restore-from-cutover.md)
@@ -270,9 +299,11 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A restore lost effect attempts and level 1 refusals](bugs/restore-loses-worker-state.md)
 - [A restored cluster kept contacting the source of an import](bugs/restore-probes-import-source.md)
 - [After a restore, the newest rollout outcomes could be deleted](bugs/restore-reorders-rollout-outcomes.md)
+- [A restore reported success on a cluster in use](bugs/restore-reported-success-on-used-cluster.md)
 - [A restore revived revoked tokens](bugs/restore-revives-tokens.md)
 - [A restore revoked tokens of another key](bugs/restore-revoked-tokens-of-another-key.md)
 - [A restore revoked its own token](bugs/restore-revokes-own-token.md)
+- [A purge kept a deleted row in the status of a restored import](bugs/restored-import-kept-deleted-row.md)
 - [A JDBC projection that returned lacked the streams deleted meanwhile](bugs/returning-tables-omit-deleted-streams.md)
 - [A fix under a withdrawn version number kept the faulty rows](bugs/reused-projection-version-keeps-withdrawn-rows.md)
 - [A reversal gave every new stream to a release that had a ramp](bugs/reversal-ends-ramp.md)
@@ -282,13 +313,18 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A node without revocations served revoked tokens](bugs/revoked-token-without-revocations.md)
 - [Aborting a retirement undid a deploy](bugs/rollback-during-retirement.md)
 - [`rollback --to` kept the withdrawn release as a shadow](bugs/rollback-keeps-withdrawn-shadow.md)
+- [`rollback --to` kept the faulty takeover that it withdrew](bugs/rollback-kept-withdrawn-takeover.md)
 - [A rollback named a retired release as a supplier](bugs/rollback-names-retired-supplier.md)
 - [`rollback --to` resumed a release that `--park` had withdrawn](bugs/rollback-resumes-parked-release.md)
+- [`rollback --to` gives a fixed version back to its faulty release](bugs/rollback-returns-version-to-withdrawn-release.md)
+- [Paging through rows repeated a page](bugs/row-paging-misreads-after-key.md)
 - [A deletion left versions in an S3 archive](bugs/s3-deletion-stops-at-delete-markers.md)
+- [The scan accepted every `==` in `equals` and between a comparator's parameters](bugs/scan-accepts-identity-comparisons.md)
 - [The scan accepted a stored text if it was logged, and `==` on records with an enum](bugs/scan-accepts-logged-text.md)
 - [The scan missed two documented cases](bugs/scan-misses-accessors-and-reductions.md)
 - [The scan missed the default `toString` of elements and components](bugs/scan-misses-printed-elements.md)
 - [The scan missed `==` between parts of a state](bugs/scan-misses-reference-comparisons.md)
+- [The scan refuses a deterministic `equals`](bugs/scan-refuses-equals-shortcut.md)
 - [New rules of the scan refused deterministic code](bugs/scan-refuses-ordinary-code.md)
 - [A scrub missed damage under cached blocks](bugs/scrub-reads-page-cache.md)
 - [A second database user could not run a projection](bugs/second-database-user.md)
@@ -296,11 +332,14 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A second ramp made a projection skip emitted events](bugs/second-ramp-skips-emitted-events.md)
 - [A hung database hid the watermarks, and slow statements never committed](bugs/slow-projection-database.md)
 - [The Java client took a slow transfer for silence](bugs/slow-transfer-counts-as-silence.md)
-- [A split during a refused change of version discards the live rows](bugs/split-during-refused-version-change.md)
+- [A split during a refused change of version discarded the live rows](bugs/split-during-refused-version-change.md)
 - [A split lowered a JDBC projection's watermark to 0](bugs/split-lowers-jdbc-watermark.md)
+- [A split makes row reads fail if the live version has stopped at a record](bugs/split-with-stopped-live-version.md)
+- [A stale catalog made a JDBC projection apply records twice](bugs/stale-catalog-applies-records-twice.md)
 - [Connected nodes with old maps never asked their seeds](bugs/stale-nodes-never-asked-seeds.md)
 - [A prepared statement outlived its build, and rounded values](bugs/stale-prepared-statement-rounds-values.md)
 - [A client waited for a connection attempt from an outage](bugs/stale-probe-connection.md)
+- [A stalled JDBC session was not ended under `SET role` or after a rotation](bugs/stalled-jdbc-session-of-another-role.md)
 - [A leader that stalled in a split kept its leadership](bugs/stalled-split-keeps-leadership.md)
 - [A stalled upload stopped all expiry in a partition](bugs/stalled-upload-stopped-expiry.md)
 - [Requests got another client's mismatch](bugs/start-mismatch-fails-other-requests.md)

@@ -275,3 +275,19 @@ That build included a change to the return of partitions, daca4137, which was th
 
 That worker's `RuntimeCheck` failed on a stream while others of its type were parking after a rollback. Probably the stream had diverged but was not parked yet:
 the check replays it on the serving release, and the owner on the withdrawn one. This is open.
+
+## The audit of a 0.3.0 candidate
+
+One run of `scripts/audit --seed 20270108` at a69bc2f3, on 8 cores that it had to itself for most of the run, **failed** two time limits. The other 15 promises held,
+over 25 faults and 482,574 requests. The waits were not traced.
+
+| Promise | Violations | Worst |
+|---|---|---|
+| P6, a write within 2 s | 39 of 34,039 | 2,783 ms, at the start of a drain |
+| P6, a write to an imported entity | 1 of 27,109 | 2,079 ms, after a power failure of all nodes |
+| P13, timers of other applications | 1 of 8 probes | 1,355 ms late, beside large states |
+
+## An unexplained failure of `StoredDataTest`
+
+It had one error in a full run at 07eb106c, whose log was lost. At 9487cbea it passed 30 of 30 runs alone, most on overloaded cores, and one full run.
+Its fixtures need fixed ports, and other clusters were running on that machine, but the cause is not known.
