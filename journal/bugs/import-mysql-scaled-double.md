@@ -12,7 +12,7 @@ The server rounds the fraction and adds the floor, so it stores 1.35999999999999
 
 ## Fix
 
-From feature level 3, a fingerprint replaces a double with its rounding to 15 digits if the server would store that rounding as exactly this double. Rounding every double would hide real differences. That leaves the false gap at the marker, and at an update of more than 15 digits. Omitting the column's checksum was tried, and undone because it [hid missing updates](import-double-without-checksum.md).
+From feature level 3, a fingerprint replaces a double with its rounding to 15 digits if the server would store that rounding as exactly this double. Rounding every double would hide real differences. That leaves the false gap at the marker, and at an update of more than 15 digits, decimal places included. A model tester showed that an operator who accepts the column also accepts a real gap in it. Omitting the column's checksum was tried, and undone because it [hid missing updates](import-double-without-checksum.md).
 
 ## Cost
 
