@@ -6,7 +6,7 @@ Found by a model tester of power failures.
 
 **Cause.** Initialization asked only the other seeds, and there were none.
 
-**Fix.** A node records a refused handshake in which a cluster expects another node at its address, and initialization refuses such a node. Members that are down or cut off cannot be detected.
+**Fix.** A node records a refused handshake in which a cluster expects another node at its address, and initialization refuses such a node. No fix is possible while all members are down or cut off: the node then has the disk, options and messages of a first installation, in which `init` must succeed.
 
 **Cost.** Initializing a node without another seed waits 2 s for a dial.
 

@@ -36,7 +36,7 @@ record LostNodeCheck(
               .filter(report -> report.getGroupId() == group.getGroupId())
               .filter(report -> hostIds.containsAll(report.getVoterNodeIdsList()))
               .toList();
-      List<Long> statelessIds = listStatelessNodeIds(group);
+      List<Long> statelessIds = hostIds.stream().filter(id -> !reportsState(id, group)).toList();
       // The target of a move has no state until the current voters have copied it.
       checkVoters(group, group.getReplicaNodeIdsList(), group.getReplicaNodeIdsCount(), List.of());
       if (groupReports.isEmpty()) {
@@ -57,16 +57,17 @@ record LostNodeCheck(
     }
   }
 
-  /** A replica without a configuration cannot vote until a leader has sent it the state. */
-  private List<Long> listStatelessNodeIds(GroupInfo group) {
+  /**
+   * A replica without a configuration cannot vote until a leader has sent it the state. One without
+   * a report may have no state either, or may have been declared lost through another node.
+   */
+  private boolean reportsState(long nodeId, GroupInfo group) {
     return streamIncludedStatuses()
-        .filter(
-            status ->
-                status.getReplicasList().stream()
-                    .filter(report -> report.getGroupId() == group.getGroupId())
-                    .anyMatch(report -> report.getVoterNodeIdsCount() == 0))
-        .map(status -> status.getNode().getNodeId())
-        .toList();
+        .filter(status -> status.getNode().getNodeId() == nodeId)
+        .flatMap(status -> status.getReplicasList().stream())
+        .anyMatch(
+            report ->
+                report.getGroupId() == group.getGroupId() && report.getVoterNodeIdsCount() > 0);
   }
 
   /** Checks every choice of {@code voterCount} voters from {@code candidateIds}. */
@@ -95,12 +96,19 @@ record LostNodeCheck(
   }
 
   private String describeAbsence(long nodeId) {
-    return ". Node %s %s"
-        .formatted(
-            ClusterMaps.formatNodeId(nodeId),
-            isDeclared(nodeId)
-                ? "was declared lost, or is being declared"
-                : isReplaced(nodeId) ? "has been replaced" : "has no data of this group");
+    String cause;
+    if (isDeclared(nodeId)) {
+      cause = "was declared lost, or is being declared";
+    } else if (isRunning(nodeId)) {
+      cause = "has no data of this group";
+    } else {
+      cause = isReplaced(nodeId) ? "has been replaced" : "does not answer; start it first";
+    }
+    return ". Node %s %s".formatted(ClusterMaps.describeNode(map, nodeId), cause);
+  }
+
+  private boolean isRunning(long nodeId) {
+    return statuses.stream().anyMatch(status -> status.getNode().getNodeId() == nodeId);
   }
 
   /** Another node may know a declaration that has not reached this one, or is still pending. */
@@ -113,7 +121,7 @@ record LostNodeCheck(
   /** Returns whether the node does not answer, and another ID has taken its address. */
   private boolean isReplaced(long nodeId) {
     List<NodeInfo> runningNodes = statuses.stream().map(NodeStatus::getNode).toList();
-    return runningNodes.stream().noneMatch(node -> node.getNodeId() == nodeId)
+    return !isRunning(nodeId)
         && ClusterMaps.findNode(map, nodeId)
             .map(NodeInfo::getAddress)
             .map(

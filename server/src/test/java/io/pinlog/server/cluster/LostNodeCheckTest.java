@@ -47,13 +47,13 @@ final class LostNodeCheckTest {
 
   @Test
   void unknownVotersMayIncludeTheRetiringNode() {
-    assertThatThrownBy(() -> checkLoss(1, createReport())).hasMessageContaining(REFUSAL);
+    assertThatThrownBy(() -> checkLoss(1, createReport(1L, 2L, 5L))).hasMessageContaining(REFUSAL);
   }
 
   @Test
   void aVoterThatTheMapNoLongerListsAsANodeCountsOnlyWhileItAnswers() {
     NodeStatus status = NodeStatus.newBuilder().addReplicas(createReport(1L, 2L, 3L)).build();
-    NodeStatus formerDisk = NodeStatus.newBuilder().setNode(createNode(3)).build();
+    NodeStatus formerDisk = status.toBuilder().setNode(createNode(3)).build();
 
     assertThatThrownBy(() -> checkLoss(1, status)).hasMessageContainingAll(REFUSAL, "replaced");
     assertThatCode(() -> checkLoss(3, status)).doesNotThrowAnyException();
@@ -81,6 +81,22 @@ final class LostNodeCheckTest {
   }
 
   @Test
+  void aVoterCountsOnlyWhileItReportsItsState() {
+    NodeStatus second =
+        NodeStatus.newBuilder()
+            .setNode(createNode(2))
+            .addReplicas(createReport(1L, 2L, 4L))
+            .build();
+    NodeStatus fourth = second.toBuilder().setNode(createNode(4)).build();
+
+    assertThatThrownBy(() -> checkLoss(1, second))
+        .hasMessageContainingAll(REFUSAL, "does not answer");
+    assertThatThrownBy(() -> checkLoss(1, second, fourth.toBuilder().clearReplicas().build()))
+        .hasMessageContainingAll(REFUSAL, "has no data");
+    assertThatCode(() -> checkLoss(1, second, fourth)).doesNotThrowAnyException();
+  }
+
+  @Test
   void aLearnerWithoutStateDoesNotPreventADeclaration() {
     NodeStatus status =
         NodeStatus.newBuilder()
@@ -88,8 +104,11 @@ final class LostNodeCheckTest {
             .addReplicas(createReport(1L, 2L, 3L))
             .build();
 
-    assertThatCode(() -> checkLoss(1, status, createStatusWithoutState(4)))
+    NodeStatus second = status.toBuilder().setNode(createNode(2)).build();
+
+    assertThatCode(() -> checkLoss(1, status, second, createStatusWithoutState(4)))
         .doesNotThrowAnyException();
+    assertThatCode(() -> checkLoss(1, status, second)).doesNotThrowAnyException();
   }
 
   private static NodeStatus createStatusWithoutState(long nodeId) {
@@ -105,15 +124,29 @@ final class LostNodeCheckTest {
   }
 
   private static void checkLoss(long nodeId, ReplicaReport.Builder report) {
-    new LostNodeCheck(
-            MAP,
-            nodeId,
-            id -> id == 3,
-            List.of(NodeStatus.newBuilder().addReplicas(report).build()))
+    NodeStatus status = NodeStatus.newBuilder().addReplicas(report).build();
+    new LostNodeCheck(MAP, nodeId, id -> id == 3, listStatuses(nodeId, status))
         .checkMajoritiesRemain();
   }
 
   private static void checkLoss(long nodeId, NodeStatus... statuses) {
-    new LostNodeCheck(MAP, nodeId, _ -> false, List.of(statuses)).checkMajoritiesRemain();
+    new LostNodeCheck(MAP, nodeId, _ -> false, listStatuses(nodeId, statuses))
+        .checkMajoritiesRemain();
+  }
+
+  /** A status without a node stands for every other member that has no status of its own. */
+  private static List<NodeStatus> listStatuses(long lostNodeId, NodeStatus... statuses) {
+    List<NodeInfo> otherNodes =
+        MAP.getNodesList().stream()
+            .filter(node -> node.getNodeId() != lostNodeId)
+            .filter(node -> Stream.of(statuses).map(NodeStatus::getNode).noneMatch(node::equals))
+            .toList();
+    return Stream.of(statuses)
+        .flatMap(
+            status ->
+                status.hasNode()
+                    ? Stream.of(status)
+                    : otherNodes.stream().map(node -> status.toBuilder().setNode(node).build()))
+        .toList();
   }
 }
