@@ -1,13 +1,23 @@
-# A purge by a client of 0.2.0 skips the preparation
+# A purge by a client of 0.2.0 skipped the preparation
 
 Found by a model tester of erasure.
 
-**How it showed.** At level 3, `cluster purge` of 0.2.0 succeeded while `release history` still quoted a deleted workflow.
+## How it showed
 
-**Cause.** Only the client prepares the groups, and `ClusterPurge` accepts a request that was not prepared.
+At level 3, `cluster purge` of 0.2.0 succeeded while `release history` still quoted a deleted workflow.
 
-**Fix.** Not fixed, and no change was tried. A refusal would break programs of 0.2.0. The node has to prepare the groups itself, which needs a field in `PurgeRequest` and request routing in `ClusterPurge`.
+## Cause
 
-**Cost and limits.** None.
+Only the client prepares the groups, and `ClusterPurge` accepted a request that was not prepared.
 
-**Test.** `verification/known-issues/erasure/previous-client-skips-purge-preparation.py`, which is expected to fail.
+## Fix
+
+At level 3 a node refuses a purge that was not prepared, before anything changes. A preparation by the node would not be enough, because the old client does not wait for stale rows either.
+
+## Cost
+
+Programs that purge with the Java client or command of 0.2.0 need an upgrade; HTTP and gRPC callers do not. A purge that spans `finalize-upgrade` must be repeated.
+
+## Test
+
+`PurgeTest.erasesDeletedPayloadsFromEveryFile`, which failed before the fix.

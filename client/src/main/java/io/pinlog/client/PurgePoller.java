@@ -44,7 +44,7 @@ final class PurgePoller {
   private record Target(String projectionName, GroupInfo partition, long logIndex) {}
 
   private final RequestExecutor executor;
-  private final Request request;
+  private final PurgeRequest.Builder request;
   private final Consumer<PurgeReport> listener;
   private final CompletableFuture<PurgeReport> result = new CompletableFuture<>();
   private final Set<Target> pendingTargets = ConcurrentHashMap.newKeySet();
@@ -61,18 +61,16 @@ final class PurgePoller {
   PurgePoller(RequestExecutor executor, String requestId, Consumer<PurgeReport> listener) {
     this.executor = executor;
     this.listener = listener;
-    request =
-        Request.newBuilder()
-            .setCluster(
-                ClusterRequest.newBuilder()
-                    .setPurge(PurgeRequest.newBuilder().setRequestId(requestId)))
-            .build();
+    request = PurgeRequest.newBuilder().setRequestId(requestId);
   }
 
   CompletableFuture<PurgeReport> runPurge() {
     continueWith(
         listProjectionNames().thenCompose(this::addTargets).thenCompose(added -> addGroups()),
-        added -> pollProgress());
+        hasGroups -> {
+          request.setPrepared(hasGroups);
+          pollProgress();
+        });
     return result;
   }
 
@@ -132,11 +130,16 @@ final class PurgePoller {
   private void pollProgress() {
     if (!result.isDone()) {
       continueWith(
-          pendingTargets.isEmpty() && unpreparedGroups.isEmpty()
-              ? executor.execute(request).thenApply(response -> response.getCluster().getPurge())
-              : pollWorkers(),
+          pendingTargets.isEmpty() && unpreparedGroups.isEmpty() ? pollNodes() : pollWorkers(),
           this::handleReport);
     }
+  }
+
+  private CompletableFuture<PurgeReport> pollNodes() {
+    return executor
+        .execute(
+            Request.newBuilder().setCluster(ClusterRequest.newBuilder().setPurge(request)).build())
+        .thenApply(response -> response.getCluster().getPurge());
   }
 
   private CompletableFuture<PurgeReport> pollWorkers() {

@@ -56,6 +56,11 @@ public final class ClusterPurge {
           ErrorCode.UNKNOWN_VERSION,
           "A purge needs feature level 2; run `pinlog cluster finalize-upgrade`");
     }
+    if (!request.getPrepared() && FeatureLevels.getActiveLevel(map) >= FeatureLevels.THIRD_LEVEL) {
+      throw new PinlogException(
+          ErrorCode.UNKNOWN_VERSION,
+          "This purge would keep data that feature level 3 removes. Purge again with a pinlog command or client of release 0.3.0 or later");
+    }
   }
 
   public PurgeReport pollNodes() {

@@ -10,6 +10,7 @@ import com.google.common.primitives.Bytes;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.GenerationList;
+import io.pinlog.api.v1.Request;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.RetentionClient;
@@ -92,6 +93,11 @@ final class PurgeTest {
         true);
     assertThat(findLocations(secrets.get(childIndex))).contains("wal", "compressed records.run");
     assertThat(findLocations(secrets.get(parentIndex))).contains("wal", "state.run");
+
+    Request.Builder unprepared = Request.newBuilder();
+    unprepared.getClusterBuilder().getPurgeBuilder().setRequestId("client of 0.2.0");
+    assertThatThrownBy(() -> await(extension.getClient().execute(unprepared.build())))
+        .hasMessageContaining("Purge again with");
 
     extension.runCommand("cluster", "purge").requireSuccess();
 
