@@ -15,6 +15,9 @@ public final class StateParts {
   /** Leaves room in the message for a page of tasks. */
   private static final int MAX_PART_BYTES = 24 << 20;
 
+  /** Leaves room in the message for the envelope. */
+  private static final int MAX_WORKFLOW_BYTES = Protocol.MAX_MESSAGE_BYTES - 4096;
+
   private static final int MAX_ATTEMPT_COUNT = 5;
 
   private final GetWorkflowRequest request;
@@ -29,36 +32,49 @@ public final class StateParts {
   }
 
   /** Returns {@code workflow} with the part of its state that starts at {@code offset}. */
-  public static GetWorkflowResponse selectPart(GetWorkflowResponse workflow, int offset) {
+  public static GetWorkflowResponse selectPart(
+      GetWorkflowResponse workflow, ByteString stateHash, int offset) {
     ByteString state = workflow.getState();
     int start = Math.max(0, Math.min(offset, state.size()));
     return workflow.toBuilder()
         .setState(state.substring(start, start + Math.min(MAX_PART_BYTES, state.size() - start)))
         .setStateSize(state.size())
-        .setStateHash(Hashes.computeSha256(state.toByteArray()))
+        .setStateHash(stateHash)
         .build();
+  }
+
+  /** Replaces a state that needs several parts by its size. */
+  public static GetWorkflowResponse omitLargeState(GetWorkflowResponse workflow) {
+    return workflow.getSerializedSize() <= MAX_WORKFLOW_BYTES
+        ? workflow
+        : workflow.toBuilder().clearState().setStateSize(workflow.getState().size()).build();
   }
 
   /** Executes {@code request} through {@code query}, once for each part of the state. */
   public static CompletableFuture<GetWorkflowResponse> readParts(
       GetWorkflowRequest request,
       Function<GetWorkflowRequest, CompletableFuture<GetWorkflowResponse>> query) {
-    return new StateParts(request, query).readAfter(ByteString.EMPTY, ByteString.EMPTY);
+    return new StateParts(request, query).readAfter(GetWorkflowResponse.getDefaultInstance());
   }
 
-  private CompletableFuture<GetWorkflowResponse> readAfter(ByteString prefix, ByteString hash) {
+  /** {@code prefix} is the first response, with the parts that have been read so far. */
+  private CompletableFuture<GetWorkflowResponse> readAfter(GetWorkflowResponse prefix) {
+    int offset = prefix.getState().size();
     return query
-        .apply(request.toBuilder().setStateOffset(prefix.size()).build())
+        .apply(
+            request.toBuilder().setStateOffset(offset).setStateHash(prefix.getStateHash()).build())
         .thenCompose(
             part -> {
-              if (!prefix.isEmpty() && !part.getStateHash().equals(hash)) {
+              if (offset > 0 && !part.getStateHash().equals(prefix.getStateHash())) {
                 return restartRead();
               }
-              ByteString state = prefix.concat(part.getState());
-              return state.size() < part.getStateSize()
-                  ? readAfter(state, part.getStateHash())
+              GetWorkflowResponse.Builder joined =
+                  (offset == 0 ? part : prefix)
+                      .toBuilder().setState(prefix.getState().concat(part.getState()));
+              return joined.getState().size() < part.getStateSize()
+                  ? readAfter(joined.build())
                   : CompletableFuture.completedFuture(
-                      part.toBuilder().setState(state).clearStateSize().clearStateHash().build());
+                      joined.clearStateSize().clearStateHash().build());
             });
   }
 
@@ -69,6 +85,6 @@ public final class StateParts {
           "Stream %s: its state needs several messages, and changed during each of %d reads"
               .formatted(request.getStreamId(), MAX_ATTEMPT_COUNT));
     }
-    return readAfter(ByteString.EMPTY, ByteString.EMPTY);
+    return readAfter(GetWorkflowResponse.getDefaultInstance());
   }
 }

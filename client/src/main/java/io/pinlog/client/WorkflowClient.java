@@ -85,8 +85,7 @@ public final class WorkflowClient {
   /** Resumes a parked workflow, or fails with {@code STREAM_PARKED} if it still cannot replay. */
   public CompletableFuture<GetWorkflowResponse> unparkWorkflow(String streamId) {
     var request = UnparkWorkflowRequest.newBuilder().setStreamId(streamId);
-    return execute(streamId, WorkflowRequest.newBuilder().setUnpark(request))
-        .thenApply(WorkflowResponse::getWorkflow);
+    return executeRepair(streamId, WorkflowRequest.newBuilder().setUnpark(request));
   }
 
   /** Appends a record that restores an earlier state of an open, parked or closed workflow. */
@@ -97,14 +96,31 @@ public final class WorkflowClient {
 
   /** Starts the next attempt at a pending effect or signal now. It does not await the attempt. */
   public CompletableFuture<GetWorkflowResponse> retryTask(RetryTaskRequest request) {
-    return execute(request.getStreamId(), WorkflowRequest.newBuilder().setRetryTask(request))
-        .thenApply(WorkflowResponse::getWorkflow);
+    return executeRepair(request.getStreamId(), WorkflowRequest.newBuilder().setRetryTask(request));
   }
 
   /** Ends a pending timer, effect or signal. */
   public CompletableFuture<GetWorkflowResponse> cancelTask(CancelTaskRequest request) {
-    return execute(request.getStreamId(), WorkflowRequest.newBuilder().setCancelTask(request))
-        .thenApply(WorkflowResponse::getWorkflow);
+    return executeRepair(
+        request.getStreamId(), WorkflowRequest.newBuilder().setCancelTask(request));
+  }
+
+  /** Queries a state that the response omits. The repair has succeeded even if that fails. */
+  private CompletableFuture<GetWorkflowResponse> executeRepair(
+      String streamId, WorkflowRequest.Builder request) {
+    return execute(streamId, request)
+        .thenApply(WorkflowResponse::getWorkflow)
+        .thenCompose(
+            workflow ->
+                workflow.getStateSize() == 0
+                    ? CompletableFuture.completedFuture(workflow)
+                    : StateParts.readParts(
+                            GetWorkflowRequest.newBuilder()
+                                .setStreamId(streamId)
+                                .setIncludeTasks(workflow.hasTasks())
+                                .build(),
+                            this::executeQuery)
+                        .exceptionally(error -> workflow));
   }
 
   private CompletableFuture<WorkflowResponse> execute(

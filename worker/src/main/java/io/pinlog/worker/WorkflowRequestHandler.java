@@ -2,6 +2,7 @@ package io.pinlog.worker;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StateParts;
+import io.pinlog.api.v1.GetWorkflowRequest;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SignalResponse;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes the workflow requests that the store has validated to the queues of their streams. */
 final class WorkflowRequestHandler {
+  private final StatePartCache stateParts = new StatePartCache();
 
   private final AssignedPartitions partitions;
   private final StreamService streams;
@@ -76,17 +78,11 @@ final class WorkflowRequestHandler {
               .cancelWorkflow(partition, workflow.getCancel())
               .thenApply(WorkflowRequestHandler::wrapSignal);
       case GET -> {
-        String streamId = workflow.getGet().getStreamId();
-        CompletableFuture<GetWorkflowResponse> query =
-            importedStreams.recoverQuery(streamId, streams.getWorkflow(partition, streamId));
-        if (workflow.getGet().getIncludeTasks()) {
-          query = tasks.addTasks(query, streamId, workflow.getGet().getFirstTaskId());
-        }
-        if (workflow.getGet().hasStateOffset()) {
-          int offset = workflow.getGet().getStateOffset();
-          query = query.thenApply(whole -> StateParts.selectPart(whole, offset));
-        }
-        yield query.thenApply(WorkflowRequestHandler::wrapWorkflow);
+        GetWorkflowRequest query = workflow.getGet();
+        yield (query.hasStateOffset()
+                ? stateParts.readPart(query, () -> queryWorkflow(partition, query))
+                : queryWorkflow(partition, query))
+            .thenApply(WorkflowRequestHandler::wrapWorkflow);
       }
       case RESET ->
           streams
@@ -99,23 +95,38 @@ final class WorkflowRequestHandler {
       case RETRY_TASK ->
           tasks
               .retryTask(partition, workflow.getRetryTask())
-              .thenApply(WorkflowRequestHandler::wrapWorkflow);
+              .thenApply(WorkflowRequestHandler::wrapRepair);
       case CANCEL_TASK ->
           tasks
               .cancelTask(partition, workflow.getCancelTask())
-              .thenApply(WorkflowRequestHandler::wrapWorkflow);
+              .thenApply(WorkflowRequestHandler::wrapRepair);
       case UNPARK ->
           streams
               .unparkWorkflow(partition, workflow.getUnpark().getStreamId())
-              .thenApply(WorkflowRequestHandler::wrapWorkflow);
+              .thenApply(WorkflowRequestHandler::wrapRepair);
       case OPERATION_NOT_SET -> throw new IllegalStateException("A valid request has an operation");
     };
+  }
+
+  private CompletableFuture<GetWorkflowResponse> queryWorkflow(
+      OwnedPartition partition, GetWorkflowRequest request) {
+    String streamId = request.getStreamId();
+    CompletableFuture<GetWorkflowResponse> query =
+        importedStreams.recoverQuery(streamId, streams.getWorkflow(partition, streamId));
+    return request.getIncludeTasks()
+        ? tasks.addTasks(query, streamId, request.getFirstTaskId())
+        : query;
   }
 
   private static Response wrapSignal(SignalResponse signal) {
     return Response.newBuilder()
         .setWorkflow(WorkflowResponse.newBuilder().setSignal(signal))
         .build();
+  }
+
+  /** The repair is stored, so the size of its response must not make it fail. */
+  private static Response wrapRepair(GetWorkflowResponse workflow) {
+    return wrapWorkflow(StateParts.omitLargeState(workflow));
   }
 
   private static Response wrapWorkflow(GetWorkflowResponse workflow) {

@@ -10,7 +10,10 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.GetWorkflowRequest;
 import io.pinlog.api.v1.GetWorkflowResponse;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.client.Futures;
 import io.pinlog.client.WorkflowClient;
@@ -207,28 +210,55 @@ class LogicIsolationTest extends WorkerTestBase {
                 + " this(balance, String.valueOf((char) 1).repeat((int) balance)); } }");
     partition.deployVersions(assignVersion(1, AccountReleases.compileRelease(source)));
     worker.sendDeposit(STREAM, 5_600_000);
-    AtomicInteger responseCount = new AtomicInteger();
-    WorkflowClient client =
+    WorkflowClient client = new WorkflowClient(this::executeWithinMessageLimit);
+    WorkflowClient racingClient =
         new WorkflowClient(
             request ->
-                worker
-                    .host
-                    .handleRequest(request)
-                    .thenApplyAsync(
+                executeWithinMessageLimit(request)
+                    .thenApply(
                         response -> {
-                          if (response.getSerializedSize() > Protocol.MAX_MESSAGE_BYTES) {
-                            throw new PinlogException(ErrorCode.LIMIT_EXCEEDED, "Too large");
-                          } else if (responseCount.incrementAndGet() == 1) {
-                            worker.sendDeposit(STREAM, 1);
-                          }
+                          worker.sendDeposit(STREAM, 1);
                           return response;
                         }));
+    AtomicInteger partCount = new AtomicInteger();
+    // Without the hash, the worker answers like a new owner, which has not kept the state.
+    WorkflowClient failoverClient =
+        new WorkflowClient(
+            request -> {
+              Request.Builder uncached = request.toBuilder();
+              GetWorkflowRequest.Builder query =
+                  uncached.getWorkflowBuilder().getGetBuilder().clearStateHash();
+              if (query.hasStateOffset() && partCount.incrementAndGet() == 2) {
+                worker.sendDeposit(STREAM, 1);
+              }
+              return executeWithinMessageLimit(uncached.build());
+            });
 
-    GetWorkflowResponse workflow = Futures.await(client.getWorkflow(STREAM));
+    assertPaddedState(racingClient.getWorkflow(STREAM), 5_600_000, 1);
+    assertPaddedState(failoverClient.getWorkflow(STREAM), 5_600_003, 4);
+    assertPaddedState(client.unparkWorkflow(STREAM), 5_600_003, 4);
+  }
 
-    String expected = "{\"balance\":5600001,\"padding\":\"" + "\\u0001".repeat(5_600_001) + "\"}";
+  private CompletableFuture<Response> executeWithinMessageLimit(Request request) {
+    return worker
+        .host
+        .handleRequest(request)
+        .thenApplyAsync(
+            response -> {
+              if (response.getSerializedSize() > Protocol.MAX_MESSAGE_BYTES) {
+                throw new PinlogException(ErrorCode.LIMIT_EXCEEDED, "Too large");
+              }
+              return response;
+            });
+  }
+
+  private static void assertPaddedState(
+      CompletableFuture<GetWorkflowResponse> response, int balance, long nextPosition) {
+    GetWorkflowResponse workflow = Futures.await(response);
+    String expected =
+        "{\"balance\":%d,\"padding\":\"%s\"}".formatted(balance, "\\u0001".repeat(balance));
+    assertThat(workflow.getHead().getNextPosition()).isEqualTo(nextPosition);
     assertThat(workflow.getState().equals(ByteString.copyFromUtf8(expected))).isTrue();
-    assertThat(workflow.getHead().getNextPosition()).isEqualTo(2);
   }
 
   @Test
