@@ -15,8 +15,8 @@ voids the log's markers and renews the importer epoch. A repeated request or a r
 cutover that stopped at a gap. The importer's session restarts once more, and the fence lasts one metadata write longer.
 The importer and the `pinlog` that starts the cutover must both be of this release.
 
-**Still open.** A marker that arrives after the next cutover has started, or that no importer asked for, counts as new.
-`sources/marker-during-next-cutover-loses-updates.py` shows it. These options were considered and not built:
+**Left open.** A marker that arrived after the next cutover had started counted as new, until [cutover IDs](import-marker-of-another-cutover.md)
+replaced this fix. These options were first rejected:
 
 | Option | Why not |
 |---|---|

@@ -31,9 +31,7 @@ def check_import():
         "INSERT INTO claims SELECT generate_series(1, %d), 0" % KEY_COUNT,
         "id",
     )
-    marker_sql = cluster.run_checked("import", "marker-sql", fixture.configuration, "--dialect", "postgres")
     if os.environ.get("SKIP_VERIFICATION"):
-        marker_sql = """SELECT '{"pinlog":"fence"}'"""
         with open(fixture.configuration, "a") as file:
             file.write("verification: {enabled: false}\n")
         fixture.wait_until_verified = lambda _: wait_until(fixture.get_import_status, 40, "an import")
@@ -48,9 +46,15 @@ def check_import():
             ";".join("UPDATE claims SET total = %d WHERE id = %d" % (total, key) for key, total in totals.items())
         )
 
-    def write_marker():
+    def compute_marker():
+        if os.environ.get("SKIP_VERIFICATION"):
+            return json.dumps({"pinlog": "fence", "cutoverId": read_status(cluster).get("cutoverId")})
+        sql = cluster.run_checked("import", "marker-sql", fixture.configuration, "--dialect", "postgres")
+        return fixture.postgres.execute_sql(sql)[-1][0]
+
+    def write_marker(marker=None):
         with open(fixture.log_path, "a") as file:
-            file.write(fixture.postgres.execute_sql(marker_sql)[-1][0] + "\n")
+            file.write((marker or compute_marker()) + "\n")
 
     def request_marker():
         command = cluster.start_command("import", "cutover")
@@ -63,9 +67,10 @@ def check_import():
     for _ in range(int(os.environ.get("ROUND_COUNT", 6))):
         write_updates()
         command = request_marker()
+        marker = compute_marker()
         action = cluster.start_command("import", random.choice(["abort", "rollback"]))
         time.sleep(random.uniform(0.2, 1.3))
-        write_marker()
+        write_marker(marker)
         log_message(action.args[2], action.communicate()[0].strip()[-200:])
         if os.environ.get("ENDING") == "continue" and fixture.get_import_status()["liveBucketCount"]:
             cluster.start_command("import", "cutover")

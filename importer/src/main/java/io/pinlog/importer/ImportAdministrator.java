@@ -168,7 +168,7 @@ public final class ImportAdministrator {
           progress -> {
             if (progress.getPhase() != ImportPhase.IMPORT_PHASE_COMPLETED) {
               requireInProgress(progress.getPhase());
-              VoidMarkers.withdrawLateMarkers(progress, source);
+              VoidMarkers.assignCutoverId(progress, source);
               recordAction(progress, "cutover", environment)
                   .setPhase(ImportPhase.IMPORT_PHASE_CUTTING_OVER)
                   .setCutoverBucketCount(Math.max(bucketCount, progress.getCutoverBucketCount()));

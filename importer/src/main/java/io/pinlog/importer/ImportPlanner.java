@@ -146,7 +146,7 @@ public final class ImportPlanner {
             progress
                 .clear()
                 .addAllActions(ended.getActionsList())
-                .setMarkerPending(ended.getMarkerPending())
+                .setCutoverId(ended.getCutoverId())
                 .setImporterEpoch(ended.getImporterEpoch() + 1)
                 .setGeneration(namespace.getGeneration())
                 .setCheckpoint(next.getSource().getStartOffset());

@@ -168,13 +168,6 @@ final class ImportSession implements CutoverContext, AutoCloseable {
     ownership.updateProgress(progress -> VoidMarkers.raiseMinMarkerOffset(progress, source));
   }
 
-  @Override
-  public void setMarkerPending(boolean pending) {
-    if (readProgress().getMarkerPending() != pending) {
-      ownership.updateProgress(progress -> progress.setMarkerPending(pending));
-    }
-  }
-
   private void startWriters() throws InterruptedException {
     // The checksum of the first checkpoint lets the next session detect a restored source.
     storeProgress();

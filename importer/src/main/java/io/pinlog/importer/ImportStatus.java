@@ -7,6 +7,7 @@ import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.api.v1.ImportPhase;
 import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.api.v1.VerificationProgress;
 import java.util.List;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  *     before its cutover if it is live
  * @param mappingFailure why a cutover would be refused
  * @param maxFenceMs the longest time for which any bucket was writable in neither system
+ * @param cutoverId what the fence marker of the current cutover must contain; null if it needs none
  * @param failure why the last importer stopped
  * @param actions what operators have requested, oldest first
  */
@@ -49,6 +51,7 @@ public record ImportStatus(
     boolean verified,
     @Nullable FailureReport mappingFailure,
     @Nullable String waitingFor,
+    @Nullable String cutoverId,
     @Nullable FailureReport failure,
     List<Action> actions) {
   private static final long REPORT_TIMEOUT_MS = 5_000;
@@ -160,12 +163,20 @@ public record ImportStatus(
             ? new FailureReport(verification.getMappingFailure())
             : null,
         !running || progress.getWaitingFor().isEmpty() ? null : progress.getWaitingFor(),
+        findCutoverId(progress).orElse(null),
         progress.hasFailure() ? new FailureReport(progress.getFailure()) : null,
         progress.getActionsList().stream()
             .map(
                 action ->
                     new Action(action.getAction(), action.getTimeMs(), action.getRequestedBy()))
             .toList());
+  }
+
+  /** Returns empty unless a cutover is in progress whose fence marker needs an ID. */
+  public static Optional<String> findCutoverId(ImportProgress progress) {
+    return Optional.of(progress.getCutoverId())
+        .filter(
+            id -> !id.isEmpty() && progress.getPhase() == ImportPhase.IMPORT_PHASE_CUTTING_OVER);
   }
 
   static PinlogException createRefusal(ErrorCode code, String mappingMessage) {

@@ -7,6 +7,7 @@ import io.pinlog.api.v1.ImportProgressOrBuilder;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.Fence;
 import io.pinlog.importer.source.LogOffsets;
+import java.util.UUID;
 
 /** Records which markers of a change log are void, because the legacy writers may have resumed. */
 final class VoidMarkers {
@@ -25,14 +26,18 @@ final class VoidMarkers {
   }
 
   /**
-   * Must precede a request for a cutover, in the same write. The marker that an ended cutover asked
-   * for may have reached the log since, and nothing distinguishes it from a new one.
+   * Must precede a request for a cutover, in the same write. The marker of an ended cutover can
+   * reach the log at any time, so each later cutover accepts only a marker with its own ID. The
+   * first needs none, which lets a log have its marker before the import starts.
    */
-  static void withdrawLateMarkers(ImportProgress.Builder progress, ChangeSource source) {
-    if (progress.getMarkerPending()
-        && progress.getPhase() != ImportPhase.IMPORT_PHASE_CUTTING_OVER) {
-      withdrawMarkers(progress, source);
-      // Until it has raised the offset, the running session would also skip later markers.
+  static void assignCutoverId(ImportProgress.Builder progress, ChangeSource source) {
+    if (source.getFence() instanceof Fence.Manual
+        && progress.getPhase() != ImportPhase.IMPORT_PHASE_CUTTING_OVER
+        && (!progress.getCutoverId().isEmpty()
+            || progress.getActionsList().stream()
+                .anyMatch(action -> !action.getAction().equals("resync")))) {
+      progress.setCutoverId(UUID.randomUUID().toString());
+      // The running session may hold a marker that it accepted under the previous ID.
       ImporterEpochs.renewEpoch(progress);
     }
   }

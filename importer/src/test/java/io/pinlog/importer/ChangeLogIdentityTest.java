@@ -151,7 +151,7 @@ final class ChangeLogIdentityTest extends ChangeLogTestBase {
     editConfiguration("name: " + name, "name: 'freight.public.\"claims\"'");
     resynchronizeImport();
     administrator.requestCutover(256);
-    appendText(MARKER);
+    appendText(formatCurrentMarker());
     completeImport();
     assertThat(readNotes()).isEqualTo("a-a");
   }

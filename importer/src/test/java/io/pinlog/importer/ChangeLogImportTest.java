@@ -190,7 +190,7 @@ final class ChangeLogImportTest extends ChangeLogTestBase {
     resynchronizeImport();
     // The resynchronization has ended the cutover before it received its marker.
     administrator.requestCutover(256);
-    appendText(MARKER);
+    appendText(formatCurrentMarker());
     startImporter();
     administrator.cutOverImport(_ -> {});
     assertVerified();

@@ -47,6 +47,11 @@ abstract class ChangeLogTestBase extends ImportTestBase {
     return new ImportRegistry(cluster).getProgress("test");
   }
 
+  /** Returns a marker for the last requested cutover. */
+  String formatCurrentMarker() {
+    return "{\"pinlog\":\"fence\",\"cutoverId\":\"" + readProgress().getCutoverId() + "\"}\n";
+  }
+
   void appendText(String text) throws IOException {
     Files.writeString(logFile, text, StandardOpenOption.APPEND);
   }

@@ -60,9 +60,9 @@ final class DelayedMarkerTest extends ChangeLogTestBase {
   void newMarkerIsVerifiedAlthoughABucketIsLive() throws Exception {
     delayMarkers(1).stopImporter();
     administrator.abortCutover();
-    appendText("{\"pinlog\":\"fence\",\"tables\":{\"public.claims\":{\"rows\":2}}}\n");
-    RunningImporter importer = startImporter();
     administrator.requestCutover(256);
+    appendText(formatCurrentMarker().replace("}", ",\"tables\":{\"public.claims\":{\"rows\":2}}}"));
+    RunningImporter importer = startImporter();
     assertFails(ErrorCode.IMPORT_GAP, "do not match the fence marker", importer::awaitExit);
     assertThat(administrator.getStatus().liveBucketCount()).isOne();
   }
@@ -151,7 +151,7 @@ final class DelayedMarkerTest extends ChangeLogTestBase {
       administrator.abortCutover();
       administrator.requestCutover(256);
     }
-    appendText(MARKER);
+    appendText(formatCurrentMarker());
     administrator.requestCutover(256);
     startImporter().awaitExit();
   }
@@ -163,20 +163,49 @@ final class DelayedMarkerTest extends ChangeLogTestBase {
     await().forever().until(() -> !delayedRequests.isEmpty());
     importer.stopImporter();
     administrator.rollBackCutover();
-    appendText(UPDATE + MARKER);
     administrator.requestCutover(256);
+    appendText(UPDATE + formatCurrentMarker());
     startImporter().awaitExit();
     assertThat(readField("1", "/after/note")).containsExactly("a", "b");
   }
 
   @Test
-  void markerThatDirectlyFollowsAnAbortServesTheNextCutover() throws Exception {
+  void unrequestedMarkerThatFollowsAnAbortIsVoid() throws Exception {
     appendText(INSERT);
     RunningImporter importer = startStreaming();
     administrator.abortCutover();
     appendText(MARKER);
-    administrator.cutOverImport(_ -> {});
+    assertNewMarkerIsNeeded(0);
     importer.awaitExit();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"abort", "rollback", "resync"})
+  void markersThatArriveDuringALaterCutoverAreVoid(String action) throws Exception {
+    awaitMarkerRequest().stopImporter();
+    runAction(action);
+    administrator.requestCutover(256);
+    String secondMarker = formatCurrentMarker();
+    runAction(action);
+    administrator.requestCutover(256);
+    startImporter();
+    awaitMarkerPrompt();
+    appendText(MARKER + secondMarker);
+    assertNewMarkerIsNeeded(0);
+  }
+
+  @Test
+  void markerOfAnEndedCutoverDoesNotSupersedeTheCurrentOne() throws Exception {
+    RunningImporter importer = awaitMarkerRequest();
+    assertThat(administrator.getStatus().cutoverId()).isNull();
+    administrator.abortCutover();
+    administrator.requestCutover(256);
+    administrator.awaitStatus(
+        status ->
+            String.valueOf(status.waitingFor()).contains("--cutover-id " + status.cutoverId()));
+    importer.stopImporter();
+    appendText(formatCurrentMarker() + MARKER);
+    startImporter().awaitExit();
   }
 
   @Test
@@ -207,9 +236,13 @@ final class DelayedMarkerTest extends ChangeLogTestBase {
     appendText(INSERT);
     RunningImporter importer = startImporter(this::executeOrDelay);
     administrator.requestCutover(256);
+    awaitMarkerPrompt();
+    return importer;
+  }
+
+  private void awaitMarkerPrompt() throws InterruptedException {
     administrator.awaitStatus(
         status -> String.valueOf(status.waitingFor()).contains("fence marker:"));
-    return importer;
   }
 
   private CompletableFuture<Response> executeOrDelay(Request request) {
@@ -245,7 +278,7 @@ final class DelayedMarkerTest extends ChangeLogTestBase {
                     || (Long.parseLong(status.watermark()) == logSize
                         && String.valueOf(status.waitingFor()).contains("fence marker:")));
     assertThat(waiting.liveBucketCount()).isEqualTo(liveBucketCount);
-    appendText(UPDATE + MARKER);
+    appendText(UPDATE + formatCurrentMarker());
     administrator.cutOverImport(_ -> {}).requireNoQuarantine();
     assertThat(readField("1", "/after/note")).endsWith("a", "b");
   }

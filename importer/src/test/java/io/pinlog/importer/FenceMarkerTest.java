@@ -68,8 +68,8 @@ final class FenceMarkerTest extends ChangeLogTestBase {
   @Test
   void markerThatIsAppendedAfterAnAbortNeedsNoRunningImporter() throws Exception {
     abortCutoverAtMarker();
-    appendText(UPDATE + MARKER);
     administrator.requestCutover(256);
+    appendText(UPDATE + formatCurrentMarker());
     startImporter();
     await().forever().until(() -> !readProgress().getMarkerWithdrawn());
     assertThat(readProgress().getMinMarkerOffset()).isEqualTo((INSERT + MARKER).length());
@@ -96,7 +96,7 @@ final class FenceMarkerTest extends ChangeLogTestBase {
     administrator.requestCutover(256);
     startImporter();
     assertMarkersAreSkipped();
-    appendText(UPDATE + MARKER);
+    appendText(UPDATE + formatCurrentMarker());
     administrator.cutOverImport(_ -> {}).requireNoQuarantine();
     assertThat(readField("1", "/after/note")).containsExactly("a", "b");
   }
@@ -208,7 +208,7 @@ final class FenceMarkerTest extends ChangeLogTestBase {
     startImporter();
     administrator.requestCutover(256);
     assertMarkersAreSkipped();
-    appendText(MARKER);
+    appendText(formatCurrentMarker());
     ImportStatus status = administrator.cutOverImport(_ -> {});
     assertThat(readField("1", "/after/note")).endsWith("a", "b");
     if (level == FeatureLevels.THIRD_LEVEL) {
@@ -239,7 +239,7 @@ final class FenceMarkerTest extends ChangeLogTestBase {
   /** The feed must pass the log's markers, and apply a change that follows them. */
   private void assertNewMarkerIsNeeded() throws Exception {
     assertMarkersAreSkipped();
-    appendText(UPDATE + MARKER);
+    appendText(UPDATE + formatCurrentMarker());
     administrator.cutOverImport(_ -> {}).requireNoQuarantine();
     assertThat(readField("1", "/after/note")).containsExactly("a", "b");
   }

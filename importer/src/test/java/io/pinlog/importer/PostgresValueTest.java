@@ -141,6 +141,12 @@ final class PostgresValueTest extends PostgresTestBase {
   }
 
   @Test
+  void markerNamesItsCutover() throws Exception {
+    assertThat(computeMarker("[{name: claims, streamKey: id}]").path("cutoverId").asText())
+        .isEqualTo("cutover's ID");
+  }
+
+  @Test
   void markerCountsTheValuesOfEveryColumn() throws Exception {
     executeSql(
         "CREATE TABLE visits (id int PRIMARY KEY, due date DEFAULT now(), duration interval); INSERT INTO visits VALUES (1, NULL, '1 h'), (2, 'epoch', '2 h')");
@@ -294,7 +300,9 @@ final class PostgresValueTest extends PostgresTestBase {
                 + "}");
     String sql =
         MarkerSql.generateSql(
-            ConfigurationParser.parseFile(file).mapping(), MarkerSql.Dialect.POSTGRES);
+            ConfigurationParser.parseFile(file).mapping(),
+            MarkerSql.Dialect.POSTGRES,
+            "cutover's ID");
     try (Statement statement = openSession("SELECT").createStatement()) {
       boolean hasRows = statement.execute(sql);
       while (!hasRows) {

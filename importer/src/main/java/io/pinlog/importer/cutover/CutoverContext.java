@@ -18,7 +18,4 @@ public interface CutoverContext {
 
   /** Makes every fence marker that the change log holds now void. */
   void voidMarkers();
-
-  /** Records whether the operator was asked for a marker that has not been received. */
-  void setMarkerPending(boolean pending);
 }

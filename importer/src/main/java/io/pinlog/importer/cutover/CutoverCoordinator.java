@@ -253,15 +253,17 @@ public final class CutoverCoordinator {
       throws InterruptedException {
     if (catchUpBuckets(pending).size() == pending.size() && !gate.isHoldingManualMarker()) {
       verifier.checkBeforeMarker(pending);
-      context.setMarkerPending(true);
+      String cutoverId = context.readProgress().getCutoverId();
       manualFence.setMarkerRequested(true);
       waitDescription =
-          "the fence marker: stop the legacy writers, then append the line that the SQL of pinlog import marker-sql prints to the change log"
-              + (manualFence.hasPartialLine() ? ", whose last line is incomplete" : "");
+          "the fence marker: stop the legacy writers, then append the line that the SQL of pinlog import marker-sql"
+              + (cutoverId.isEmpty() ? "" : " --cutover-id " + cutoverId)
+              + " prints to the change log"
+              + (manualFence.hasPartialLine() ? ", whose last line is incomplete" : "")
+              + (cutoverId.isEmpty() ? "" : ". A marker without this cutoverId is skipped");
       waitUntil(gate::isHoldingManualMarker, IDLE_INTERVAL);
     }
     if (gate.isHoldingManualMarker() && awaitAppliedChanges(pending, GATE_TIMEOUT)) {
-      context.setMarkerPending(false);
       verifier.checkAtMarker(pending);
       // The check can fold whole buckets, during which the operator may have aborted.
       if (readRequestedBucketCount() > 0) {

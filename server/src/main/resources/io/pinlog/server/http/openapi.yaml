@@ -1032,6 +1032,7 @@ components:
               retainedSourceBytes: {type: [integer, "null"], format: int64, description: Null if no importer reports it and the node cannot reach the source.}
               verificationPercent: {type: integer}
               verified: {type: boolean}
+              cutoverId: {type: [string, "null"], description: The ID that the fence marker of the current cutover must contain.}
               mappingFailure: {type: [object, "null"], description: The code and message of the error that refuses a cutover.}
               lagMs: {type: integer, format: int64}
               maxFenceMs: {type: integer, format: int64}

@@ -65,8 +65,7 @@ final class EnvelopeDecoder {
     }
     String operation = event.path("op").asText().toLowerCase(Locale.ROOT);
     if (event.path("pinlog").asText().equalsIgnoreCase("fence")) {
-      return new LogEvent.Marker(
-          getTimeMs(event), event.path("tables"), event.path("ambiguousKey"));
+      return decodeMarker(event, getTimeMs(event));
     }
     if (operation.equals("m")) {
       return event.path("message").path("prefix").asText().equals(FENCE_MESSAGE_PREFIX)
@@ -114,8 +113,13 @@ final class EnvelopeDecoder {
         content.toStringUtf8().strip().startsWith("{")
             ? EnvelopeParser.parseJson(content)
             : MissingNode.getInstance();
+    return decodeMarker(marker, marker.path("ts_ms").asLong(getTimeMs(event)));
+  }
+
+  private static LogEvent decodeMarker(JsonNode marker, long timeMs) {
     return new LogEvent.Marker(
-        marker.path("ts_ms").asLong(getTimeMs(event)),
+        timeMs,
+        marker.path("cutoverId").asText(""),
         marker.path("tables"),
         marker.path("ambiguousKey"));
   }

@@ -43,10 +43,12 @@ sealed interface LogEvent {
   /**
    * The fence marker: the source accepts no more writes.
    *
+   * @param cutoverId empty if the marker names no cutover
    * @param tables the source's row counts and checksums, or a missing node
    * @param ambiguousKey text if the source has equal stream keys in different spellings
    */
-  record Marker(long timeMs, JsonNode tables, JsonNode ambiguousKey) implements LogEvent {}
+  record Marker(long timeMs, String cutoverId, JsonNode tables, JsonNode ambiguousKey)
+      implements LogEvent {}
 
   /** A row change in a table that is not imported. */
   record Unmapped(LoggedTable origin, String positionGroup) implements LogEvent {}

@@ -215,12 +215,13 @@ final class LogFeed {
     boolean isNeeded = live.size() < states.size();
     boolean accepted =
         isNeeded
-            && !check.isVoid(feedOffset)
+            && !check.isVoid(feedOffset, marker)
             && (wasAccepted || acceptMarker(check, target, entry, marker));
     if (isNeeded && !accepted) {
       LOG.warn(
-          "Skipping the fence marker at offset {} of the change log: a change or another marker follows it, or its cutover was refused or aborted",
-          entry.offset());
+          "Skipping the fence marker at offset {} of the change log: a change or another marker follows it, its cutover was refused or aborted, or its cutoverId \"{}\" is not that of pinlog import status",
+          entry.offset(),
+          marker.cutoverId());
     }
     FeedTransaction transaction =
         startTransaction(entry.offset(), /* transactionId= */ 0, marker.timeMs());
@@ -240,6 +241,7 @@ final class LogFeed {
       throws InterruptedException {
     if (!check.awaitCutover(
         passStart + entry.offset(),
+        marker,
         new LogReader(file, decoder, entry.endOffset()),
         change ->
             target.containsChange(

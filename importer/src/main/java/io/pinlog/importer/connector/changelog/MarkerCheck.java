@@ -26,20 +26,23 @@ final class MarkerCheck {
   }
 
   /** Returns whether the legacy writers may have resumed since the marker at {@code feedOffset}. */
-  boolean isVoid(long feedOffset) {
+  boolean isVoid(long feedOffset, LogEvent.Marker marker) {
     ImportProgress progress = target.readProgress();
-    return progress.getMarkerWithdrawn() || feedOffset < progress.getMinMarkerOffset();
+    return progress.getMarkerWithdrawn()
+        || feedOffset < progress.getMinMarkerOffset()
+        || !marker.cutoverId().equals(progress.getCutoverId());
   }
 
   /**
    * Waits for the cutover to reach the marker. Returns false if the marker is void, or if a later
-   * marker supersedes it.
+   * marker of the same cutover supersedes it.
    *
    * @param followingLines starts after the marker
    * @param isRedelivery tests whether a change is already stored
    */
   boolean awaitCutover(
       long feedOffset,
+      LogEvent.Marker marker,
       LogReader followingLines,
       Predicate<LogEvent.Change> isRedelivery,
       FeedListener listener)
@@ -50,10 +53,12 @@ final class MarkerCheck {
       if (entry == null) {
         listener.onHeartbeat(readTimeMs);
         if (target.isReadyForMarker(feedOffset)) {
-          return !isVoid(feedOffset);
+          return !isVoid(feedOffset, marker);
         }
         Thread.sleep(POLL_INTERVAL_MS);
-      } else if (entry.event() instanceof LogEvent.Marker && format != LogFormat.VERSION_1) {
+      } else if (entry.event() instanceof LogEvent.Marker laterMarker
+          && laterMarker.cutoverId().equals(marker.cutoverId())
+          && format != LogFormat.VERSION_1) {
         voidMarker(feedOffset);
         return false;
       } else if (entry.event() instanceof LogEvent.Change change) {

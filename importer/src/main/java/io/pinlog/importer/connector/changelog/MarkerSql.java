@@ -22,7 +22,8 @@ public final class MarkerSql {
 
   private MarkerSql() {}
 
-  public static String generateSql(ImportMapping mapping, Dialect dialect) {
+  /** {@code cutoverId} is empty for a cutover that has no ID. */
+  public static String generateSql(ImportMapping mapping, Dialect dialect, String cutoverId) {
     if (!(mapping.source() instanceof ImportMapping.ChangeLog)) {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT,
@@ -36,6 +37,8 @@ public final class MarkerSql {
               MarkerSql.class,
               "marker-postgres.sql",
               Map.of(
+                  "cutoverId",
+                  quoteLiteral(cutoverId),
                   "tables",
                   mapping.tables().stream()
                       .map(
@@ -52,6 +55,8 @@ public final class MarkerSql {
               MarkerSql.class,
               "marker-mysql.sql",
               Map.of(
+                  "cutoverId",
+                  quoteLiteral(cutoverId),
                   "tables",
                   mapping.tables().stream()
                       .map(MarkerSql::generateMysqlTable)

@@ -9,5 +9,5 @@ SET @pinlog_query = CONCAT('SELECT CONVERT(MIN(spelling) USING utf8mb4) INTO @pi
   @pinlog_keys, ') AS spellings GROUP BY weight HAVING COUNT(DISTINCT spelling) > 1 LIMIT 1');
 PREPARE pinlog_statement FROM @pinlog_query;
 EXECUTE pinlog_statement;
-SELECT CONCAT('{"pinlog":"fence","ts_ms":', @pinlog_time_ms,
+SELECT CONCAT('{"pinlog":"fence","ts_ms":', @pinlog_time_ms, ',"cutoverId":', CONVERT(JSON_QUOTE(${cutoverId}) USING utf8mb4),
   ',"ambiguousKey":', COALESCE(CONVERT(JSON_QUOTE(@pinlog_ambiguous_key) USING utf8mb4), 'null'), ',"tables":{', CONVERT(@pinlog_tables USING utf8mb4), '}}');

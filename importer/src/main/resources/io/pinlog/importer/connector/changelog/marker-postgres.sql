@@ -161,6 +161,7 @@ END
 $function$;
 SELECT jsonb_build_object(
   'pinlog', 'fence',
+  'cutoverId', ${cutoverId},
   'ambiguousKey', pg_temp.pinlog_find_ambiguous_key(jsonb_object_agg(relation::text, stream_key)),
   'ts_ms', (extract(epoch FROM statement_timestamp()) * 1000)::bigint,
   'tables', jsonb_object_agg(name, pg_temp.pinlog_compute_totals(relation, stream_key)))

@@ -178,7 +178,7 @@ final class MappingVerificationTest {
     String lines =
         """
         {"op":"c","after":{"id":1,"amount":1},"source":{"table":"aborted"}}
-        {"pinlog":"fence"}
+        {"pinlog":"fence","cutoverId":"ID"}
         """;
     Path logFile = Files.writeString(directory.resolve("log"), "");
     writeConfiguration("{type: changelog, path: log, fenceRequestPath: request}");
@@ -204,7 +204,11 @@ final class MappingVerificationTest {
     await().forever().until(() -> Files.notExists(directory.resolve("request")));
     assertThat(administrator.getStatus().liveBucketCount()).isZero();
 
-    Files.writeString(logFile, lines, StandardOpenOption.APPEND);
+    administrator.requestCutover(256);
+    Files.writeString(
+        logFile,
+        lines.replace("ID", administrator.getStatus().cutoverId()),
+        StandardOpenOption.APPEND);
     assertThat(administrator.cutOverImport(_ -> {}).requireNoQuarantine().appliedChangeCount())
         .isEqualTo(1);
   }
