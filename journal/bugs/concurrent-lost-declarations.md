@@ -8,6 +8,6 @@ Found by a model tester of membership, by reading.
 
 **Fix.** A node lists a declaration in its status before it reads the other statuses, and the check counts every listed declaration. So at least one of two sees the other. A lock in the metadata group was rejected, because the command must work without a quorum.
 
-**Cost and limits.** Both commands can be refused. Nodes that cannot reach each other refuse both, because [a stopped voter does not count](lost-node-beside-voter-without-state.md). A node of an earlier release can still accept both.
+**Cost and limits.** Both commands can be refused. Two nodes that cannot reach each other, or a node of an earlier release, can still accept both. [A fix was tried and undone](lost-node-beside-voter-without-state.md).
 
 **Test.** `ClusterMembershipTest.concurrentDeclarationsDoNotTakeAMajority`.

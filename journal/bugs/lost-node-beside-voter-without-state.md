@@ -6,8 +6,8 @@ Found by a model tester of membership.
 
 **Cause.** `LostNodeCheck` ignored the reports without voters, which show that a running replica has no state and cannot vote.
 
-**Fix.** A current voter counts only if it reports its state, so neither a stopped one nor one that has not opened its replica does. It is not subtracted from the map's target of a move: a learner has no state either, and the declaration may be what lets its copy proceed.
+**Fix.** A running voter counts only if it reports its state, which it does not before it has opened its replica. It is not subtracted from the map's target of a move: a learner has no state either, and the declaration may be what lets its copy proceed.
 
-**Cost and limits.** A declaration is refused while a second voter of one of its groups is down. That group could not serve either way, but the lost node's other groups may have to wait too.
+**Cost and limits.** A voter without state still counts while it is stopped. Counting only the voters that answer was built and undone: it refused a correct declaration while a second voter was merely stopped, and the group stayed down after that voter had returned. No node can tell the two cases apart. If the declared node has really lost its data, the group has no majority with or without the declaration.
 
-**Test.** `LostNodeCheckTest.aVoterWithoutStateDoesNotCountTowardsTheMajority` and `aVoterCountsOnlyWhileItReportsItsState`.
+**Test.** `LostNodeCheckTest.aVoterWithoutStateDoesNotCountTowardsTheMajority` and `aRunningVoterCountsOnlyWhileItReportsItsState`. `verification/known-issues/membership/lost-declarations-through-separate-nodes.py` shows the limit.

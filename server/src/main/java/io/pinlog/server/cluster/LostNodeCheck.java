@@ -36,7 +36,8 @@ record LostNodeCheck(
               .filter(report -> report.getGroupId() == group.getGroupId())
               .filter(report -> hostIds.containsAll(report.getVoterNodeIdsList()))
               .toList();
-      List<Long> statelessIds = hostIds.stream().filter(id -> !reportsState(id, group)).toList();
+      List<Long> statelessIds =
+          hostIds.stream().filter(id -> isRunning(id) && !reportsState(id, group)).toList();
       // The target of a move has no state until the current voters have copied it.
       checkVoters(group, group.getReplicaNodeIdsList(), group.getReplicaNodeIdsCount(), List.of());
       if (groupReports.isEmpty()) {
@@ -57,10 +58,7 @@ record LostNodeCheck(
     }
   }
 
-  /**
-   * A replica without a configuration cannot vote until a leader has sent it the state. One without
-   * a report may have no state either, or may have been declared lost through another node.
-   */
+  /** A replica without a configuration cannot vote until a leader has sent it the state. */
   private boolean reportsState(long nodeId, GroupInfo group) {
     return streamIncludedStatuses()
         .filter(status -> status.getNode().getNodeId() == nodeId)
@@ -102,7 +100,7 @@ record LostNodeCheck(
     } else if (isRunning(nodeId)) {
       cause = "has no data of this group";
     } else {
-      cause = isReplaced(nodeId) ? "has been replaced" : "does not answer; start it first";
+      cause = "has been replaced";
     }
     return ". Node %s %s".formatted(ClusterMaps.describeNode(map, nodeId), cause);
   }

@@ -81,7 +81,7 @@ final class LostNodeCheckTest {
   }
 
   @Test
-  void aVoterCountsOnlyWhileItReportsItsState() {
+  void aRunningVoterCountsOnlyWhileItReportsItsState() {
     NodeStatus second =
         NodeStatus.newBuilder()
             .setNode(createNode(2))
@@ -89,8 +89,7 @@ final class LostNodeCheckTest {
             .build();
     NodeStatus fourth = second.toBuilder().setNode(createNode(4)).build();
 
-    assertThatThrownBy(() -> checkLoss(1, second))
-        .hasMessageContainingAll(REFUSAL, "does not answer");
+    assertThatCode(() -> checkLoss(1, second)).doesNotThrowAnyException();
     assertThatThrownBy(() -> checkLoss(1, second, fourth.toBuilder().clearReplicas().build()))
         .hasMessageContainingAll(REFUSAL, "has no data");
     assertThatCode(() -> checkLoss(1, second, fourth)).doesNotThrowAnyException();
