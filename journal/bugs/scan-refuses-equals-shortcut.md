@@ -6,6 +6,8 @@ Found by a model tester of the scan. It is a regression of 90e4479f.
 
 **Cause.** `EqualityShortcuts` counts a call as a use of the member, but not a read of its fields.
 
-**Fix.** Not fixed, and no change was tried. The earlier change stays, because the bug that it fixes stored histories that do not replay.
+**Fix.** A read of the member's fields or a cast counts too, also in a method that `equals` calls. A getter stands for its field.
 
-**Test.** `verification/known-issues/handlers/scan-refuses-deterministic-equals.py`, which is expected to fail.
+**Cost and limits.** An `==` that decides the result passes if `equals` also reads that member's content.
+
+**Test.** `DeterminismScanTest`, the cases of `createEqualsCase`.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A migration checks an IBAN and then discards it. It throws on each altered value, so the field counts as used, and the
-workflow loses it without --drop-field.
+"""A migration checks a non-empty IBAN and then discards it. It throws on altered values, so the field counts as used,
+and the workflow loses it without --drop-field.
 
 CONTROL=1 omits the check, so the migration is refused.
 """
@@ -29,6 +29,7 @@ MIGRATION = """
   }
   @Migration(from = 1)
   static Claim migrateState(JsonValue old) {
+    String iban = old.getField("iban").asString();
     %s
     return new Claim(old.getField("cents").asLong(), "");
   }"""
@@ -39,7 +40,7 @@ def reproduce():
     cluster = Cluster().start_cluster(1)
     cluster.run_checked("deploy", build_jar("first", SOURCE % (1, "")))
     cluster.send_signal("claim/a", "Report", **STATE)
-    statement = "" if IS_CONTROL else 'checkIban(old.getField("iban").asString());'
+    statement = "" if IS_CONTROL else "if (!iban.isEmpty()) checkIban(iban);"
     cluster.run_checked("deploy", build_jar("second", SOURCE % (2, MIGRATION % statement)))
     exit_code, output = cluster.run_logged("workflow", "migrate", "claim", "--from", 1, "--to", 2)
     assert exit_code == 0 or "--drop-field" in output, "Expected exit code 0 or a dropped field: " + output

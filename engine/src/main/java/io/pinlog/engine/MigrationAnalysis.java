@@ -13,6 +13,7 @@ import io.pinlog.engine.json.JsonField;
 import io.pinlog.engine.json.JsonValueCodec;
 import io.pinlog.engine.loading.InterruptChecks;
 import io.pinlog.sdk.JsonValue;
+import java.lang.reflect.Method;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,13 +24,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds what a migration does to one state. A comparison cannot tell a dropped field from one that
  * was renamed or converted, so the migration, which is pure, runs again with that field altered: if
- * the result stays the same, the value is lost.
+ * the result stays the same, the value is lost. {@link FieldUsage} decides where no run can.
  */
 final class MigrationAnalysis {
   private static final Set<String> EMPTY_VALUES =
@@ -65,15 +68,20 @@ final class MigrationAnalysis {
 
   private final WorkflowDefinition target;
   private final int sourceVersion;
+  private final Function<String, FieldUsage> usagesByPath;
   private final JsonField root;
   private final JsonValue oldState;
   private final ByteString newState;
 
-  MigrationAnalysis(WorkflowInstance source, WorkflowDefinition target)
+  MigrationAnalysis(
+      WorkflowInstance source,
+      WorkflowDefinition target,
+      BiFunction<Method, String, FieldUsage> usages)
       throws ReflectiveOperationException {
     Codec codec = source.getDefinition().getStateCodec();
     this.target = target;
     sourceVersion = source.getPin().getLogicVersion();
+    usagesByPath = path -> usages.apply(target.getMigrationMethod(sourceVersion), path);
     root = JsonField.createRoot(codec);
     oldState = parseJson(codec.encodeJson(source.getState()));
     newState = migrateState(oldState);
@@ -207,7 +215,8 @@ final class MigrationAnalysis {
   /** Returns whether the migration gives the same result for every variant of the sealed type. */
   private boolean ignoresVariant(EmptyVariant variant) throws ReflectiveOperationException {
     for (JsonValue replacement : variant.field().listSampleVariants()) {
-      if (probeVariant(variant, replacement) != ProbeResult.UNCHANGED) {
+      if (resolveFailure(variant.field().path(), probeVariant(variant, replacement))
+          != ProbeResult.UNCHANGED) {
         return false;
       }
     }
@@ -231,6 +240,7 @@ final class MigrationAnalysis {
    */
   private boolean ignoresEmptyValues(FieldChange reset) throws ReflectiveOperationException {
     String path = reset.getPath();
+    boolean altered = false;
     if (!EMPTY_VALUES.contains(reset.getOldValue())) {
       JsonValue state =
           root.replaceValues(
@@ -242,11 +252,11 @@ final class MigrationAnalysis {
       if (state.equals(oldState) || probeState(state) != ProbeResult.UNCHANGED) {
         return false;
       }
-    } else if (EMPTY_VALUES.contains(reset.getNewValue())) {
+      altered = !isTested(path);
+    } else if (EMPTY_VALUES.contains(reset.getNewValue()) || isTested(path)) {
       return false;
     }
     Map<JsonField, List<JsonValue>> samplesByField = new HashMap<>();
-    boolean altered = false;
     for (int count = 0; ; count++) {
       int index = count;
       JsonValue state =
@@ -260,7 +270,7 @@ final class MigrationAnalysis {
       if (state.equals(oldState)) {
         return altered;
       }
-      ProbeResult result = probeState(state);
+      ProbeResult result = resolveFailure(path, probeState(state));
       if (result == ProbeResult.CHANGED || result == ProbeResult.THROWN) {
         return false;
       }
@@ -311,7 +321,9 @@ final class MigrationAnalysis {
         ProbeResult result = probeState(state);
         // Any read can throw on null, even one whose result is discarded.
         if (result == ProbeResult.CHANGED
-            || (result == ProbeResult.THROWN && !alteration.equals(NULL_ALTERATION))) {
+            || (result == ProbeResult.THROWN
+                && !alteration.equals(NULL_ALTERATION)
+                && !isUnused(path))) {
           return false;
         }
         altered |= result == ProbeResult.UNCHANGED;
@@ -328,7 +340,7 @@ final class MigrationAnalysis {
       int index = count;
       JsonValue allAltered = alterField(path, (field, value) -> field.getOtherValue(value, index));
       if (allAltered.equals(oldState)) {
-        return altered || (hasOtherValues && ignoresElements(path));
+        return altered || (hasOtherValues && ignoresElements(path)) || isUnused(path);
       }
       hasOtherValues = true;
       // Altering all the elements of a set mostly gives duplicates.
@@ -379,18 +391,42 @@ final class MigrationAnalysis {
             FieldChanges.coversPath(path, field.path()) ? alteration.apply(field, value) : value);
   }
 
+  private boolean isTested(String path) {
+    return usagesByPath.apply(path) == FieldUsage.TESTED;
+  }
+
+  private boolean isUnused(String path) {
+    return usagesByPath.apply(path) == FieldUsage.UNUSED;
+  }
+
+  /** A probe that fails is no evidence of a dependency if the field cannot reach the result. */
+  private ProbeResult resolveFailure(String path, ProbeResult result) {
+    boolean hasFailed = result == ProbeResult.INVALID || result == ProbeResult.THROWN;
+    return hasFailed && isUnused(path) ? ProbeResult.UNCHANGED : result;
+  }
+
   private ProbeResult probeState(JsonValue state) throws ReflectiveOperationException {
     try {
       return migrateState(state).equals(newState) ? ProbeResult.UNCHANGED : ProbeResult.CHANGED;
     } catch (JsonException e) {
       return ProbeResult.INVALID;
     } catch (ReflectiveOperationException | PinlogException e) {
-      if (e.getCause() instanceof InterruptChecks.DeadlineExceededError
-          || e.getCause() instanceof VirtualMachineError) {
+      if (isResourceError(e.getCause())) {
         throw e;
       }
       return ProbeResult.THROWN;
+    } catch (Error e) {
+      // A codec does not wrap the error of a constructor, such as an AssertionError.
+      if (isResourceError(e)) {
+        throw e;
+      }
+      return ProbeResult.INVALID;
     }
+  }
+
+  private static boolean isResourceError(@Nullable Throwable error) {
+    return error instanceof InterruptChecks.DeadlineExceededError
+        || error instanceof VirtualMachineError;
   }
 
   private ByteString migrateState(JsonValue state) throws ReflectiveOperationException {

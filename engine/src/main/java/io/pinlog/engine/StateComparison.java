@@ -10,8 +10,10 @@ import io.pinlog.engine.json.JsonField;
 import io.pinlog.engine.loading.InterruptChecks;
 import io.pinlog.engine.loading.UserCode;
 import io.pinlog.sdk.JsonValue;
+import java.lang.reflect.Method;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -96,14 +98,20 @@ public final class StateComparison {
     return parseJson(json);
   }
 
-  /** Compares the states before and after a migration, and finds the fields that it drops. */
+  /**
+   * Compares the states before and after a migration, and finds the fields that it drops.
+   *
+   * @param usages returns how a migration method uses the field at a path
+   */
   public static List<FieldChange> compareMigration(
-      WorkflowInstance source, WorkflowInstance migrated) {
+      WorkflowInstance source,
+      WorkflowInstance migrated,
+      BiFunction<Method, String, FieldUsage> usages) {
     try {
       return addStream(
           source,
           UserCode.callLogic(
-              () -> new MigrationAnalysis(source, migrated.getDefinition()).listChanges()));
+              () -> new MigrationAnalysis(source, migrated.getDefinition(), usages).listChanges()));
     } catch (PinlogException e) {
       throw UserCode.addLocation(source.getStreamId(), source.getNextPosition(), e);
     }

@@ -27,6 +27,7 @@ import io.pinlog.sdk.Migration;
 import io.pinlog.sdk.Upcaster;
 import io.pinlog.sdk.Workflow;
 import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -301,10 +302,19 @@ public final class WorkflowDefinition {
 
   /** Returns the payload of a {@code MIGRATED} record. */
   Payload migrateState(int fromVersion, ByteString stateJson) throws ReflectiveOperationException {
+    MigrationRange migration = getMigration(fromVersion);
+    Object oldState = requireNonNull(migration.source().decodeJson(stateJson));
+    return stateCodec.encodePayload(migration.converter().convertValue(oldState));
+  }
+
+  Method getMigrationMethod(int fromVersion) {
+    return getMigration(fromVersion).converter().method();
+  }
+
+  private MigrationRange getMigration(int fromVersion) {
     for (MigrationRange migration : migrations) {
       if (migration.from() <= fromVersion && fromVersion <= migration.through()) {
-        Object oldState = requireNonNull(migration.source().decodeJson(stateJson));
-        return stateCodec.encodePayload(migration.converter().convertValue(oldState));
+        return migration;
       }
     }
     throw new PinlogException(

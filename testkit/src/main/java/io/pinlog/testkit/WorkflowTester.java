@@ -33,10 +33,10 @@ import io.pinlog.engine.Release;
 import io.pinlog.engine.ResetPlanner;
 import io.pinlog.engine.ResetTarget;
 import io.pinlog.engine.RowStore;
-import io.pinlog.engine.StateComparison;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.engine.check.MigrationChecks;
 import io.pinlog.engine.check.ReleaseChecks;
 import io.pinlog.engine.json.Codecs;
 import io.pinlog.sdk.NonRetryableException;
@@ -172,7 +172,7 @@ public final class WorkflowTester implements AutoCloseable {
         source.migrateTo(target, createRequestId(), timeMs).requireAccepted();
     List<FieldChange> drops =
         FieldChanges.listUnacceptedDrops(
-            StateComparison.compareMigration(source, migration.instance()), droppedFields);
+            MigrationChecks.compareMigration(source, migration.instance()), droppedFields);
     if (!drops.isEmpty()) {
       throw new PinlogException(
           ErrorCode.CONFLICT,

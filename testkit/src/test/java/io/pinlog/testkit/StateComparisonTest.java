@@ -8,6 +8,7 @@ import io.pinlog.engine.StateComparison;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.engine.check.MigrationChecks;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
@@ -186,6 +187,17 @@ class StateComparisonTest {
           String                  | null                   | "voucher"         | INITIAL                                     | true
           String                  | null                   | "voucher"         | order.code == null ? INITIAL : order.code   | false
           String                  | null                   | null              | INITIAL                                     | false
+          String                  | null                   | "none"            | order.code != null && order.code.matches(".+@.+") ? order.code : INITIAL | false
+          Integer                 | null                   | 3                 | order.code != null && order.code >= 3 ? order.code : INITIAL | false
+          Optional<Long>          | Optional.empty()       | Optional.of(9L)   | order.code.filter(value -> value > 9).or(() -> INITIAL) | false
+          String                  | null                   | "none"            | new Target().code                           | true
+          Quantity                | null                   | new Quantity(9)   | order.code == null ? INITIAL : order.code   | false
+          Quantity                | null                   | new Quantity(9)   | INITIAL                                     | true
+          Quantity                | new Quantity(5)        | null              | INITIAL                                     | true
+          LocalDate               | null                   | LocalDate.EPOCH   | INITIAL                                     | true
+          LocalDate               | null                   | LocalDate.EPOCH   | Objects.requireNonNullElse(order.code, INITIAL) | false
+          Map<String, Line>       | Map.of("a", new Line(0)) | Map.of()        | INITIAL                                     | true
+          Map<String, Line>       | Map.of("a", new Line(0)) | Map.of()        | order.code.values().stream().allMatch(line -> line.cost() == 0) ? INITIAL : order.code | false
           Status                  | null                   | Status.NEW        | INITIAL                                     | true
           Status                  | null                   | Status.NEW        | order.code == Status.PAID ? Status.PAID : INITIAL | false
           Stage                   | new Rejected("", 0, false) | new Draft()       | INITIAL                                     | true
@@ -207,6 +219,65 @@ class StateComparisonTest {
             .formatted(type, initialValue, newValue);
     String changes =
         migrateOrder(startOrder(field, ""), compileLogic(field, 2, "OrderLogic.Target", methods));
+    assertThat(changes.contains("DROPPED code")).as(changes).isEqualTo(isDropped);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Review          | new Waived() | new Pending()                                       | true
+          Review          | new Waived() | box.value() instanceof Failed ? box.value() : new Pending() | false
+          UUID            | null         | new UUID(7, 7)                                      | true
+          UUID            | null         | box.value() == null ? new UUID(7, 7) : box.value()  | false
+          String          | null         | box.value() != null && box.value().contains("@") ? box.value() : "none" | false
+          Map<Side, Long> | Map.of()     | Map.of(Side.RIGHT, 7L)                              | true
+          """)
+  void migrationDropsAnEmptyValueOfAnElementOnlyIfItsResultIsIndependent(
+      String type, String oldValue, String newValue, boolean isDropped) {
+    String field = "List<Box<%s>> code = List.of(new Box<>(%s, 1));".formatted(type, oldValue);
+    String methods =
+        """
+        record Target(List<Box<%1$s>> code) {}
+        public Target createInitialState() { return migrateState(new Order()); }
+        public Target applyEvent(Target state, Start start, Context context) { return state; }
+        @Migration(from = 1) static Target migrateState(Order order) {
+          return new Target(order.code.stream().map(box -> new Box<%1$s>(%2$s, box.count())).toList());
+        }
+        """
+            .formatted(type, newValue);
+    String changes =
+        migrateOrder(startOrder(field, ""), compileLogic(field, 2, "OrderLogic.Target", methods));
+    assertThat(changes.contains("DROPPED code")).as(changes).isEqualTo(isDropped);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Order     | Ibans.checkIban(old.code);                                                    | true
+          Order     | Ibans.checkIban(old.code); old.code = null; order = old;                      | true
+          JsonValue | Ibans.checkIban(old.getField("code").asString());                             | true
+          JsonValue | order.total = Long.parseLong(Ibans.checkIban(old.getField("code").asString()).substring(4)); | false
+          JsonValue | order.note = Optional.of(Ibans.checkIban(old.asMap().get("code").asString())); | false
+          Order     | order.note = Optional.of(old).map(value -> value.code).map(Ibans::checkIban); | false
+          Order     | Ibans.checkIban(old.code); order.note = Optional.of(new Wrapper(old).order().code); | false
+          Order     | var text = new StringBuilder(); text.append(Ibans.checkIban(old.code)); order.note = Optional.of(text.toString()); | false
+          Order     | char[] text = new char[4]; Ibans.checkIban(old.code).getChars(4, 8, text, 0); order.total = text[0]; | false
+          Order     | int bank = Ibans.checkIban(old.code).charAt(4); bank++; order.total = bank;   | false
+          Order     | if (Ibans.checkIban(old.code).endsWith("7")) order.total = 1;                 | false
+          """)
+  void migrationDropsAFieldThatItOnlyValidates(String type, String statements, boolean isDropped) {
+    String methods =
+        ORDER_METHODS.formatted("")
+            + "@Migration(from = 1) static Order migrateState(%s old) { Order order = new Order(); %s return order; }"
+                .formatted(type, statements);
+    String changes =
+        migrateOrder(
+            startOrder("String code = \"NO9386011117947\";", ""),
+            compileLogic("String code;", 2, "Order", methods));
     assertThat(changes.contains("DROPPED code")).as(changes).isEqualTo(isDropped);
   }
 
@@ -249,7 +320,7 @@ class StateComparisonTest {
 
   private static String migrateOrder(WorkflowInstance source, WorkflowDefinition target) {
     var migration = (StepResult.Accepted) source.migrateTo(target, "migration", 0);
-    return formatChanges(StateComparison.compareMigration(source, migration.instance()));
+    return formatChanges(MigrationChecks.compareMigration(source, migration.instance()));
   }
 
   private static WorkflowInstance startOrder(String field, String statement) {
@@ -278,6 +349,21 @@ class StateComparisonTest {
       record Rejected(String reason, long cents, boolean isFinal) implements Stage {}
       record Iban(String text) { Iban { if (text.length() < 2) throw new IllegalArgumentException(); } }
       record Line(long cost) {}
+      record Quantity(int count) { Quantity { if (count < 5) throw new AssertionError(); } }
+      sealed interface Review {}
+      record Pending() implements Review {}
+      record Waived() implements Review {}
+      record Failed(List<String> reasons, Instant time, Map<UUID, Item> items, Review previous) implements Review {}
+      record Box<T>(T value, long count) {}
+      class Ibans {
+        static String checkIban(String iban) {
+          if (!iban.startsWith("NO") || new java.math.BigInteger(iban.substring(4) + "2324" + iban.substring(2, 4)).mod(java.math.BigInteger.valueOf(97)).intValue() != 1) {
+            throw new IllegalArgumentException("Invalid " + iban);
+          }
+          for (char digit : iban.toCharArray()) if (digit == ' ') throw new IllegalArgumentException();
+          return iban;
+        }
+      }
       record Invoice(long cents, Status stage, long dueMs, List<Line> lines, Map<String, Long> fees) {}
       record Wrapper(Order order) {}
       class Order {

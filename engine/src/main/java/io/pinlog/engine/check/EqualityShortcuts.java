@@ -1,10 +1,12 @@
 package io.pinlog.engine.check;
 
+import io.pinlog.engine.check.ClassHierarchy.MethodBody;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
@@ -19,21 +21,69 @@ import org.objectweb.asm.tree.MethodNode;
 final class EqualityShortcuts {
   private EqualityShortcuts() {}
 
-  /** Returns whether an operand is a parameter, or the method also passes an operand to a call. */
+  /**
+   * Returns whether an operand is a parameter, or a member whose content the method or one of its
+   * callees also reads.
+   */
   static boolean isShortcutInEquals(
-      MethodNode method, MethodFlow flow, Set<AbstractInsnNode> sources) {
+      ClassHierarchy hierarchy,
+      Map<MethodBody, MethodFlow> flows,
+      MethodBody method,
+      Set<AbstractInsnNode> sources) {
     if (sources.stream().anyMatch(MethodFlow.ParameterSource.class::isInstance)) {
       return true;
     }
     Set<String> memberNames =
-        sources.stream().map(EqualityShortcuts::getMemberName).collect(Collectors.toSet());
-    return streamInstructions(method)
+        sources.stream()
+            .flatMap(source -> listMemberNames(hierarchy, source))
+            .collect(Collectors.toSet());
+    Stream<AbstractInsnNode> readsOfCallees =
+        streamInstructions(method.node())
+            .flatMap(call -> findCallee(hierarchy, call))
+            .flatMap(callee -> listReadValues(callee, flows.get(callee)))
+            .filter(EqualityShortcuts::readsMember);
+    return Stream.concat(listReadValues(method, flows.get(method)), readsOfCallees)
+        .flatMap(value -> listMemberNames(hierarchy, value))
+        .anyMatch(memberNames::contains);
+  }
+
+  /** Returns the arguments of calls, and the members that are cast or have a field read. */
+  private static Stream<AbstractInsnNode> listReadValues(
+      MethodBody method, @Nullable MethodFlow flow) {
+    if (flow == null) {
+      return Stream.empty();
+    }
+    return streamInstructions(method.node())
         .flatMap(
-            call ->
-                IntStream.range(0, MethodFlow.countArguments(call))
-                    .boxed()
-                    .flatMap(index -> flow.getArgumentSources(call, index).stream()))
-        .anyMatch(argument -> memberNames.contains(getMemberName(argument)));
+            reader ->
+                flow.listInputSources(reader).stream()
+                    .flatMap(Set::stream)
+                    .filter(
+                        value ->
+                            MethodFlow.countArguments(reader) > 0
+                                || (readsMember(value)
+                                    && (reader.getOpcode() == Opcodes.GETFIELD
+                                        || reader.getOpcode() == Opcodes.CHECKCAST))));
+  }
+
+  /** The call of a getter also has the name of its field. */
+  private static Stream<String> listMemberNames(ClassHierarchy hierarchy, AbstractInsnNode source) {
+    return Stream.concat(
+            Stream.of(source),
+            findCallee(hierarchy, source)
+                .flatMap(callee -> streamInstructions(callee.node()))
+                .filter(
+                    load ->
+                        load.getOpcode() == Opcodes.GETFIELD
+                            && skipLabels(load.getNext()).getOpcode() == Opcodes.ARETURN))
+        .map(EqualityShortcuts::getMemberName);
+  }
+
+  private static Stream<MethodBody> findCallee(
+      ClassHierarchy hierarchy, AbstractInsnNode instruction) {
+    return instruction instanceof MethodInsnNode call
+        ? Stream.ofNullable(hierarchy.resolveMethod(call.owner, call.name, call.desc))
+        : Stream.empty();
   }
 
   /** Returns false if identical operands give a result other than 0, or only they give 0. */

@@ -9,10 +9,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.IincInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.MethodInsnNode;
@@ -110,6 +112,14 @@ final class MethodFlow {
         .anyMatch(opcode -> opcode >= Opcodes.IRETURN && opcode <= Opcodes.RETURN);
   }
 
+  /** Returns whether {@code instruction} is a branch that decides more than whether to throw. */
+  boolean hasSeveralReturningSuccessors(AbstractInsnNode instruction) {
+    return successors.getOrDefault(method.instructions.indexOf(instruction), Set.of()).stream()
+            .filter(successor -> canReturn(method.instructions.get(successor)))
+            .count()
+        > 1;
+  }
+
   /** Returns whether {@code source} can produce several values in one call of the method. */
   boolean isInLoop(AbstractInsnNode source) {
     if (source instanceof ParameterSource) {
@@ -147,6 +157,55 @@ final class MethodFlow {
   /** Returns the sources of a call's argument. A receiver has index 0. */
   Set<AbstractInsnNode> getArgumentSources(AbstractInsnNode call, int index) {
     return getOperandSources(call, countArguments(call) - 1 - index);
+  }
+
+  /** Returns the source that stands for a parameter; none if the method has no such parameter. */
+  List<AbstractInsnNode> getParameterSources(int index) {
+    return frames.length == 0
+        ? List.of()
+        : IntStream.range(0, frames[0].getLocals())
+            .boxed()
+            .flatMap(local -> frames[0].getLocal(local).insns.stream())
+            .filter(
+                source ->
+                    source instanceof ParameterSource parameter
+                        && parameter.parameterIndex == index)
+            .toList();
+  }
+
+  /** Returns the sources of each value that {@code instruction} uses, and does not only copy. */
+  List<Set<AbstractInsnNode>> listInputSources(AbstractInsnNode instruction) {
+    Frame<SourceValue> frame = frames[method.instructions.indexOf(instruction)];
+    if (frame != null && instruction instanceof IincInsnNode increment) {
+      return List.of(frame.getLocal(increment.var).insns);
+    }
+    int operandCount = countOperands(instruction);
+    return IntStream.range(0, operandCount)
+        .mapToObj(index -> getOperandSources(instruction, operandCount - 1 - index))
+        .toList();
+  }
+
+  private static int countOperands(AbstractInsnNode instruction) {
+    int opcode = instruction.getOpcode();
+    if (opcode >= Opcodes.IASTORE && opcode <= Opcodes.SASTORE) {
+      return 3;
+    }
+    if ((opcode >= Opcodes.IALOAD && opcode <= Opcodes.SALOAD)
+        || (opcode >= Opcodes.IADD && opcode <= Opcodes.DREM)
+        || (opcode >= Opcodes.ISHL && opcode <= Opcodes.LXOR)
+        || (opcode >= Opcodes.LCMP && opcode <= Opcodes.DCMPG)
+        || (opcode >= Opcodes.IF_ICMPEQ && opcode <= Opcodes.IF_ACMPNE)
+        || opcode == Opcodes.PUTFIELD) {
+      return 2;
+    }
+    if ((opcode >= Opcodes.INEG && opcode <= Opcodes.DNEG)
+        || (opcode >= Opcodes.I2L && opcode <= Opcodes.IFLE)
+        || (opcode >= Opcodes.TABLESWITCH && opcode <= Opcodes.ARETURN)
+        || (opcode >= Opcodes.PUTSTATIC && opcode <= Opcodes.GETFIELD)
+        || opcode >= Opcodes.NEWARRAY) {
+      return 1;
+    }
+    return countArguments(instruction);
   }
 
   /** Returns the number of a call's arguments, including a receiver. */

@@ -69,7 +69,7 @@ final class ReferenceComparisons {
     Set<AbstractInsnNode> sources = new HashSet<>(flow.getOperandSources(instruction, 0));
     sources.addAll(flow.getOperandSources(instruction, 1));
     if (method.node().name.equals("equals")
-        && EqualityShortcuts.isShortcutInEquals(method.node(), flow, sources)) {
+        && EqualityShortcuts.isShortcutInEquals(hierarchy, flows, method, sources)) {
       return false;
     }
     if (sources.stream().anyMatch(source -> isConstant(source) && hasCopiedType(flow, source))) {

@@ -125,14 +125,14 @@ public abstract class Codec {
     return List.of();
   }
 
-  /** For a sealed type: returns a value of each variant, which is null if it has no sample. */
+  /** For a sealed type: returns a sample of each variant. */
   List<JsonValue> listSampleVariants() {
     return List.of();
   }
 
-  /** For a class or record: returns a sample. Returns JSON null if the type has none. */
-  JsonValue createSampleJson() {
-    return JsonValue.NULL;
+  /** Returns a sample, whose parts below {@code maxDepth} containers and objects are empty. */
+  JsonValue createSampleJson(int maxDepth) {
+    return SampleValues.listScalars(this).stream().findFirst().orElse(JsonValue.NULL);
   }
 
   /** Returns whether the names in the JSON object are data instead of field names. */

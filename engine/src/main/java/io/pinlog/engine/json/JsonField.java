@@ -169,7 +169,7 @@ public record JsonField(String path, @Nullable Codec codec) {
     return replacer.apply(this, value);
   }
 
-  /** Returns valid values of this type; none for some types, such as dates. */
+  /** Returns values of this type. A constructor may refuse some. */
   public List<JsonValue> listSamples() {
     return SampleValues.listSamples(codec);
   }

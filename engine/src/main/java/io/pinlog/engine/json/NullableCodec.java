@@ -64,8 +64,8 @@ final class NullableCodec extends Codec {
   }
 
   @Override
-  JsonValue createSampleJson() {
-    return delegate.createSampleJson();
+  JsonValue createSampleJson(int maxDepth) {
+    return delegate.createSampleJson(maxDepth);
   }
 
   @Override

@@ -258,21 +258,16 @@ final class ObjectCodec extends Codec {
     return property == null ? null : property.codec();
   }
 
-  /** Returns an object with 1, true or "1" in each field, or null if a field admits none. */
   @Override
-  JsonValue createSampleJson() {
-    Map<String, JsonValue> values = new HashMap<>();
-    for (Property property : properties) {
-      for (JsonValue sample : List.of(JsonValue.of(1), JsonValue.of(true), JsonValue.of("1"))) {
-        try {
-          property.codec().decodeJson(JsonValueCodec.INSTANCE.encodeJson(sample));
-          values.put(property.name(), sample);
-        } catch (JsonException e) {
-          // The field's type has no such value.
-        }
-      }
-    }
-    return values.size() == properties.size() ? JsonValue.of(values) : JsonValue.NULL;
+  JsonValue createSampleJson(int maxDepth) {
+    return maxDepth == 0
+        ? JsonValue.NULL
+        : JsonValue.of(
+            properties.stream()
+                .collect(
+                    Collectors.toMap(
+                        Property::name,
+                        property -> property.codec().createSampleJson(maxDepth - 1))));
   }
 
   @Override

@@ -57,8 +57,8 @@ final class OptionalCodec extends Codec {
   }
 
   @Override
-  JsonValue createSampleJson() {
-    return content.createSampleJson();
+  JsonValue createSampleJson(int maxDepth) {
+    return content.createSampleJson(maxDepth);
   }
 
   @Override

@@ -95,15 +95,19 @@ final class UnionCodec extends Codec {
   @Override
   List<JsonValue> listSampleVariants() {
     return codecsByName.entrySet().stream()
-        .map(
-            entry ->
-                JsonValue.of(
-                    Map.of(
-                        entry.getKey(),
-                        entry.getValue() instanceof ObjectCodec object
-                            ? object.createSampleJson()
-                            : JsonValue.NULL)))
+        .map(variant -> createSampleVariant(variant, SampleValues.MAX_DEPTH))
         .toList();
+  }
+
+  @Override
+  JsonValue createSampleJson(int maxDepth) {
+    return maxDepth == 0
+        ? JsonValue.NULL
+        : createSampleVariant(codecsByName.entrySet().iterator().next(), maxDepth);
+  }
+
+  private static JsonValue createSampleVariant(Map.Entry<String, Codec> variant, int maxDepth) {
+    return JsonValue.of(Map.of(variant.getKey(), variant.getValue().createSampleJson(maxDepth)));
   }
 
   @Override

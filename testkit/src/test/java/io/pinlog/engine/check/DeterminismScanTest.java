@@ -18,6 +18,18 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class DeterminismScanTest {
+  private static final String EQUALS_STATEMENTS =
+      "context.emitEvent(new Owner(1)); return new Key(new Owner(1)).equals(new Key(new Owner(1)));";
+  private static final String EQUALS_MEMBERS =
+      """
+      record Owner(long amount) {}
+      record Key(Owner owner) {
+        Owner getOwner() { return owner; }
+        long getAmount() { return owner.amount; }
+        public boolean equals(Object other) { return other instanceof Key key && (EXPRESSION); }
+        public int hashCode() { return 1; }
+      }
+      """;
   static final String SOURCE =
       """
       import io.pinlog.sdk.*;
@@ -62,6 +74,10 @@ class DeterminismScanTest {
             Hazard.REFERENCE_COMPARISON,
             "return add == NONE;",
             "static final Add NONE = new Add(0);"),
+        arguments(
+            Hazard.REFERENCE_COMPARISON,
+            EQUALS_STATEMENTS,
+            EQUALS_MEMBERS.replace("EXPRESSION", "getOwner() != null && owner == key.getOwner()")),
         arguments(Hazard.REFERENCE_COMPARISON, "return context.getKey() != \"none\";", ""),
         arguments(
             Hazard.REFERENCE_COMPARISON,
@@ -373,8 +389,18 @@ class DeterminismScanTest {
             ""));
   }
 
+  private static Arguments createEqualsCase(String expression) {
+    return arguments(EQUALS_STATEMENTS, EQUALS_MEMBERS.replace("EXPRESSION", expression));
+  }
+
   static Stream<Arguments> listDeterministicCode() {
     return Stream.of(
+        createEqualsCase("owner == key.owner || owner.amount == key.owner.amount"),
+        createEqualsCase(
+            "owner == null || key.owner == null ? owner == key.owner : owner.amount == key.owner.amount"),
+        createEqualsCase("getOwner() == key.getOwner() || owner.amount == key.owner.amount"),
+        createEqualsCase("owner == key.owner || getOwner().equals(key.getOwner())"),
+        createEqualsCase("owner == key.owner || getAmount() == key.getAmount()"),
         arguments(
             "return new Key(context.getKey()).equals(new Key(context.getKey()));",
             "record Key(String name) { public boolean equals(Object other) { return this == other || other instanceof Key key && (name == key.name || name != null && name.equals(key.name)); } public int hashCode() { return 1; } }"),

@@ -12,6 +12,7 @@ import io.pinlog.engine.StateComparison;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.engine.check.MigrationChecks;
 import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.LogicWatchdog;
 import java.util.List;
@@ -106,7 +107,7 @@ final class StreamMigration {
         };
     StreamRecord record = migration.record();
     changeCheck.accept(
-        watchdog.runLogic(() -> StateComparison.compareMigration(source, migration.instance())));
+        watchdog.runLogic(() -> MigrationChecks.compareMigration(source, migration.instance())));
     checkSourceShadow(session, source, migration);
     if (!target.getShadowRelease().isEmpty()) {
       WorkflowDefinition shadow =
