@@ -83,6 +83,7 @@ public final class ResetPlanner {
   private final InputExecutor executor;
   private final ResetSummary.Builder summary;
   private final TaskTable storedTasks = new TaskTable();
+  private final TimerOrder storedTimerOrder = new TimerOrder(storedTasks);
   private final TaskTable restoredTasks = new TaskTable();
   private final TimerOrder timerOrder = new TimerOrder(restoredTasks);
 
@@ -145,7 +146,14 @@ public final class ResetPlanner {
   public void addRecord(StreamRecord record) {
     lastRecord = record;
     Task finished = storedTasks.findTask(record.getTaskId());
+    boolean endsFirstTimer =
+        finished != null
+            && TaskTable.isTimer(finished)
+            && storedTimerOrder.getFirstTimer().getTaskId().equals(finished.getTaskId());
     Tasks.deriveChanges(request.getStreamId(), record, storedTasks);
+    TaskTable.listCreatedTasks(request.getStreamId(), List.of(record)).stream()
+        .filter(TaskTable::isTimer)
+        .forEach(storedTimerOrder::addTimer);
     if (record.getPosition() > target.position() && !request.getExact()) {
       updateUnpairedTasks(record);
       if (finished != null
@@ -161,7 +169,7 @@ public final class ResetPlanner {
         restoredTasks.listTasks().stream().filter(TaskTable::isTimer).forEach(timerOrder::addTimer);
       }
     } else if (record.getTaskId().startsWith(Tasks.TIMER_ID_PREFIX)) {
-      addTimerOutcome(record, finished);
+      addTimerOutcome(record, finished, endsFirstTimer);
       // A deferred timer, or one that it starts, would repeat these decisions as new ones.
       if (record.getDecisionsList().stream().anyMatch(ResetPlanner::isOutput)) {
         checkNoDeferral(record);
@@ -232,7 +240,8 @@ public final class ResetPlanner {
    * in place of the restored one, its end must not drop that. Its firing only stands for the
    * restored timer's, if that was due too, so that the effects of the two steps are paired.
    */
-  private void addTimerOutcome(StreamRecord record, @Nullable Task finished) {
+  private void addTimerOutcome(
+      StreamRecord record, @Nullable Task finished, boolean endsFirstTimer) {
     Task timer = restoredTasks.findTask(record.getTaskId());
     if (timer == null) {
       return;
@@ -250,7 +259,7 @@ public final class ResetPlanner {
       // Otherwise no position would reopen a workflow that has expired.
       boolean isReapplied =
           !request.getExact() && !(request.hasToPosition() && ResetTarget.closesWorkflow(record));
-      if (isReapplied && tryDeferTimer(record)) {
+      if (isReapplied && tryDeferTimer(record, endsFirstTimer)) {
         return;
       }
       if (isSameTimer || isReapplied) {
@@ -263,7 +272,7 @@ public final class ResetPlanner {
   }
 
   /** Returns whether the timer of {@code firing} stays pending, behind an earlier timer. */
-  private boolean tryDeferTimer(StreamRecord firing) {
+  private boolean tryDeferTimer(StreamRecord firing, boolean wasStoredInOrder) {
     if (completed || target.undonePositions().contains(firing.getPosition())) {
       return false;
     }
@@ -271,7 +280,9 @@ public final class ResetPlanner {
     Task storedTimer = storedTasks.findTask(firstTimer.getTaskId());
     // Earlier releases have stored firings out of due order, and a reset keeps that order.
     if (firstTimer.getTaskId().equals(firing.getTaskId())
-        || (storedTimer != null && storedTimer.getDueTimeMs() == firstTimer.getDueTimeMs())) {
+        || (!wasStoredInOrder
+            && storedTimer != null
+            && storedTimer.getDueTimeMs() == firstTimer.getDueTimeMs())) {
       return false;
     }
     if (firstDeferral == null) {

@@ -144,6 +144,25 @@ class ResetPlannerTest {
   }
 
   @Test
+  void firedTimerIsRestoredBehindATiedTimerThatTheUndoneSignalRestarted() {
+    String source =
+        TIMER_SOURCE
+            .formatted(15, "")
+            .replace(
+                "cancelTimer(\"pay\")", "startTimer(\"pay\", Duration.ofSeconds(15), new Pay())");
+    assertThat(planUndo(source, "Open Hold closed").getDecisionsList())
+        .extracting(Decision::getName)
+        .containsExactly("pay", "close");
+  }
+
+  @Test
+  void firingThatWasStoredOutOfOrderKeepsThatOrder() {
+    assertThat(planUndo(TIMER_SOURCE.formatted(5, ""), "Open Note closed").getDecisionsList())
+        .extracting(Decision::getName)
+        .containsExactly("pay");
+  }
+
+  @Test
   void firedTimerIsReappliedBeforeALaterTimer() {
     assertThat(planUndo(TIMER_SOURCE.formatted(16, ""), "Open Hold closed Note").getDecisionsList())
         .extracting(Decision::getName)
