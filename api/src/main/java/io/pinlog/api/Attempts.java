@@ -18,7 +18,20 @@ public final class Attempts {
           .setMessage("The attempt may be older than a refusal of the same request; send it again")
           .build();
 
+  /** A sender that still waits repeats the attempt with the time that accompanies this failure. */
+  public static final Failure OUTDATED_FAILURE =
+      Failure.newBuilder()
+          .setCode(ErrorCode.NOT_LEADER)
+          .setReason("ATTEMPT_OUTDATED")
+          .setMessage("Expected a later echoed_time_nanos; send the request again")
+          .build();
+
   private Attempts() {}
+
+  public static boolean isOutdated(Failure failure) {
+    return failure.getCode() == OUTDATED_FAILURE.getCode()
+        && failure.getReason().equals(OUTDATED_FAILURE.getReason());
+  }
 
   public static boolean isSuperseded(Failure failure) {
     return failure.getReason().equals(SUPERSEDED_FAILURE.getReason());

@@ -47,6 +47,7 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
   private final AtomicInteger inFlightCount;
   private final AtomicBoolean closed;
   private final UnaryOperator<RequestExecutor> interceptor;
+  private final Consumer<Request.Builder> attemptDecorator;
 
   private PinlogClient(Builder builder) {
     loops =
@@ -67,9 +68,14 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
     inFlightCount = new AtomicInteger();
     closed = new AtomicBoolean();
     interceptor = UnaryOperator.identity();
+    attemptDecorator = attempt -> {};
   }
 
-  private PinlogClient(PinlogClient parent, UnaryOperator<RequestExecutor> interceptor) {
+  private PinlogClient(
+      PinlogClient parent,
+      UnaryOperator<RequestExecutor> interceptor,
+      Consumer<Request.Builder> attemptDecorator) {
+    this.attemptDecorator = attemptDecorator;
     loops = parent.loops;
     router = parent.router;
     requestTimeout = parent.requestTimeout;
@@ -116,7 +122,14 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
 
   /** Returns a view of this client whose requests first pass through {@code interceptor}. */
   public PinlogClient withInterceptor(UnaryOperator<RequestExecutor> interceptor) {
-    return new PinlogClient(this, interceptor);
+    return new PinlogClient(this, interceptor, attemptDecorator);
+  }
+
+  /**
+   * Returns a view of this client that passes each attempt to {@code decorator}, on an I/O thread.
+   */
+  public PinlogClient withAttemptDecorator(Consumer<Request.Builder> decorator) {
+    return new PinlogClient(this, UnaryOperator.identity(), decorator);
   }
 
   /** Sends {@code request} once to the node at {@code address}, without routing or retries. */
@@ -173,6 +186,7 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
   private CompletableFuture<Response> sendCall(
       Request request, Duration timeout, Consumer<Call> sender) {
     Call call = router.createCall(request, timeout);
+    call.attemptDecorator = attemptDecorator;
     int requestCount = inFlightCount.incrementAndGet();
     // A separate future, so that the count falls before the caller's callbacks send more requests.
     CompletableFuture<Response> result = new CompletableFuture<>();

@@ -13,9 +13,11 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.Response;
 import io.pinlog.client.internal.routing.MessageBatcher;
+import io.pinlog.core.step.Leadership;
 import io.pinlog.core.step.StepDriver;
 import io.pinlog.core.step.WorkerCall;
 import io.pinlog.server.cluster.ClusterNode;
+import io.pinlog.server.dispatch.RefusalFence.PendingAttempts;
 import io.pinlog.server.forward.FanOutRelay;
 import io.pinlog.server.group.LocalGroup;
 import io.pinlog.server.limits.MemoryBudget;
@@ -34,6 +36,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers each request to a local replica, the worker or the node itself. It never forwards: a
@@ -52,8 +55,7 @@ public final class Dispatcher {
 
   private final AppendAdmission appendAdmission = new AppendAdmission();
   private final RefusalFence refusalFence =
-      new RefusalFence(
-          () -> System.nanoTime() / 1_000_000, PauseDetector.getInstance()::getMaxDelayMs);
+      new RefusalFence(System::nanoTime, PauseDetector.getInstance()::getMaxDelayMs);
   private final ClusterNode node;
   private final WorkerLink workerLink;
   private final ReleaseStore releases;
@@ -99,7 +101,9 @@ public final class Dispatcher {
 
   /** Sends exactly one response for each request of {@code batch}. Does not block. */
   public void dispatchBatch(Identity caller, RequestBatch batch, ResponseSink sink) {
-    BatchDispatch dispatch = new BatchDispatch(caller, sink);
+    BatchDispatch dispatch =
+        new BatchDispatch(
+            caller, sink, batch.hasEchoedTimeNanos() ? batch.getEchoedTimeNanos() : Long.MAX_VALUE);
     List<Request> authorizedRequests = new ArrayList<>(batch.getRequestsCount());
     for (Request request : batch.getRequestsList()) {
       CompletableFuture<Request> decision = access.authorizeRequest(caller, request);
@@ -121,7 +125,7 @@ public final class Dispatcher {
   }
 
   private void dispatchRequests(int formatVersion, List<Request> requests, BatchDispatch dispatch) {
-    Map<LocalGroup, List<Request>> commands = new HashMap<>();
+    Map<LocalGroup, List<AdmittedCommand>> commands = new HashMap<>();
     Map<LocalGroup, List<Request>> queries = new HashMap<>();
     Map<LocalGroup, List<Request>> scans = new HashMap<>();
     List<WorkerCall> workerCalls = new ArrayList<>();
@@ -135,14 +139,13 @@ public final class Dispatcher {
         checkFormatVersion(formatVersion);
         RequestValidator.checkRecordCount(request.getStoreCommand().getAppend());
         RequestValidator.validateRequest(request);
-        refusalFence.checkAttempt(request);
         switch (request.getOperationCase()) {
           case STORE_COMMAND, IMPORT_COMMAND, METADATA_COMMAND, RESTORE_COMMAND ->
-              dispatch.addToGroup(request, commands);
+              dispatch.addCommand(request, commands);
           case STORE_QUERY, IMPORT_QUERY, METADATA_QUERY, BACKUP_QUERY ->
               dispatch.addToGroup(request, LocalGroup.isScan(request) ? scans : queries);
           case WORKFLOW, DELIVERY, RETENTION, DEPLOY, PROJECTION, UPCAST_QUERY, CHECK_MAPPING ->
-              workerCalls.add(dispatch.createWorkerCall(request));
+              dispatch.addWorkerCall(request, workerCalls);
           case CLUSTER, BLOB, TOKEN, FAN_OUT -> dispatch.executeOnNode(request);
           case OPERATION_NOT_SET ->
               throw new PinlogException(
@@ -176,12 +179,25 @@ public final class Dispatcher {
     return MemoryBudget.computeRequestCost(request.getSerializedSize());
   }
 
+  private record AdmittedCommand(Request request, long term, @Nullable PendingAttempts attempts) {
+    CompletableFuture<Response> endAttempt(Response response) {
+      if (attempts == null) {
+        return CompletableFuture.completedFuture(response);
+      }
+      CompletableFuture<Response> confirmed = attempts.confirmResponse(response);
+      attempts.endAttempt();
+      return confirmed;
+    }
+  }
+
   private final class BatchDispatch {
     private final Identity caller;
     private final ResponseSink sink;
     private final long startNanos = System.nanoTime();
+    private final long echoedNanos;
 
-    BatchDispatch(Identity caller, ResponseSink sink) {
+    BatchDispatch(Identity caller, ResponseSink sink, long echoedNanos) {
+      this.echoedNanos = echoedNanos;
       this.caller = caller;
       this.sink = sink;
     }
@@ -195,17 +211,42 @@ public final class Dispatcher {
       }
     }
 
-    WorkerCall createWorkerCall(Request request) {
-      var _ = getGroup(request);
-      List<?> key = Attempts.findKey(request);
+    void addCommand(Request request, Map<LocalGroup, List<AdmittedCommand>> commandsByGroup) {
+      LocalGroup group = getGroup(request);
+      Leadership leadership = group.findLeadership();
+      if (leadership == null) {
+        sendResponse(request, group.createNotLeaderResponse());
+      } else if (admitRequest(request)) {
+        PendingAttempts attempts;
+        try {
+          attempts = refusalFence.admitAttempt(request, echoedNanos, leadership);
+        } catch (PinlogException e) {
+          storeBudget.releaseBytes(computeCost(request));
+          throw e;
+        }
+        commandsByGroup
+            .computeIfAbsent(group, _ -> new ArrayList<>())
+            .add(new AdmittedCommand(request, leadership.term(), attempts));
+      }
+    }
+
+    void addWorkerCall(Request request, List<WorkerCall> calls) {
+      LocalGroup group = getGroup(request);
       Consumer<Response> callback = createCallback(request);
-      return new WorkerCall(
-          request,
-          startNanos,
-          response -> {
-            refusalFence.recordResponse(key, response);
-            callback.accept(response);
-          });
+      WorkerCall call = new WorkerCall(request, startNanos, callback);
+      Leadership leadership = group.findLeadership();
+      if (leadership == null) {
+        sendResponse(request, group.createNotLeaderResponse());
+        return;
+      }
+      PendingAttempts attempts = refusalFence.admitAttempt(request, echoedNanos, leadership);
+      if (attempts != null) {
+        call.bindToLeadership(
+            leadership,
+            response -> attempts.confirmResponse(response).thenAccept(callback),
+            attempts::endAttempt);
+      }
+      calls.add(call);
     }
 
     void executeOnNode(Request request) {
@@ -224,18 +265,24 @@ public final class Dispatcher {
       }
     }
 
-    void executeCommands(LocalGroup group, List<Request> commands) {
+    void executeCommands(LocalGroup group, List<AdmittedCommand> admitted) {
+      List<Request> commands = admitted.stream().map(AdmittedCommand::request).toList();
       appendAdmission.chargeRequests(commands);
       group
-          .executeCommands(commands)
+          .executeCommands(commands, admitted.getFirst().term())
           .thenAccept(
               responses -> {
                 appendAdmission.releaseRequests(commands);
+                List<CompletableFuture<Response>> confirmed = new ArrayList<>(commands.size());
                 for (int index = 0; index < commands.size(); index++) {
-                  refusalFence.recordResponse(
-                      Attempts.findKey(commands.get(index)), responses.get(index));
+                  confirmed.add(admitted.get(index).endAttempt(responses.get(index)));
                 }
-                finishRequests(commands, responses);
+                CompletableFuture.allOf(confirmed.toArray(CompletableFuture<?>[]::new))
+                    .thenRun(
+                        () ->
+                            finishRequests(
+                                commands,
+                                confirmed.stream().map(CompletableFuture::join).toList()));
               });
     }
 
@@ -341,7 +388,9 @@ public final class Dispatcher {
                   ErrorCode.LIMIT_EXCEEDED,
                   "Expected a response of at most %d bytes, found %d"
                       .formatted(MessageBatcher.MAX_ITEM_BYTES, result.getSerializedSize()));
-      metrics.recordResponse(operation, response, elapsedNanos);
+      if (!Attempts.isOutdated(response.getFailure())) {
+        metrics.recordResponse(operation, response, elapsedNanos);
+      }
       return ResponseFilter.filterResponse(caller, response).toBuilder().setCallId(callId).build();
     }
   }

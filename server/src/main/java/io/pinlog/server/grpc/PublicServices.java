@@ -1,6 +1,7 @@
 package io.pinlog.server.grpc;
 
 import com.google.protobuf.Message;
+import io.grpc.Context;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -22,6 +23,7 @@ import io.pinlog.api.v1.SubscribeRequest;
 import io.pinlog.api.v1.SubscriptionPage;
 import io.pinlog.api.v1.WorkflowServiceGrpc;
 import io.pinlog.client.RetentionClient;
+import io.pinlog.server.forward.CallerConnection;
 import io.pinlog.server.forward.Forwarder;
 import io.pinlog.server.forward.ForwarderFactory;
 import io.pinlog.server.forward.SubscriptionReader;
@@ -160,7 +162,10 @@ public final class PublicServices {
       BiFunction<Forwarder, Q, R> operation) {
     return ServerCalls.asyncUnaryCall(
         (request, observer) -> {
-          Forwarder forwarder = forwarders.getForwarder(CallAuthenticator.getCaller());
+          Forwarder forwarder =
+              forwarders.getForwarder(
+                  CallAuthenticator.getCaller(),
+                  new CallerConnection(Context.current()::isCancelled, 0));
           startCall(
               request,
               (ServerCallStreamObserver<R>) observer,

@@ -10,6 +10,7 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One request across all its attempts. One thread at a time owns the mutable fields. */
@@ -27,6 +28,9 @@ public final class Call implements SendWindow.Item {
 
   /** Set unless the caller has chosen the timeout. */
   public boolean usesConnectTimeout;
+
+  /** Runs on an event loop, just before each attempt is sent. */
+  public Consumer<Request.Builder> attemptDecorator = attempt -> {};
 
   int retryCount;
   int redirectCount;
@@ -69,6 +73,7 @@ public final class Call implements SendWindow.Item {
     if (request.hasWorkflow()) {
       attempt.setTimeoutMs(Ints.saturatedCast(Math.max(1, timeoutNanos / 1_000_000 - ageMs)));
     }
+    attemptDecorator.accept(attempt);
     return attempt.build();
   }
 

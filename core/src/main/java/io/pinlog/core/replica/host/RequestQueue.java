@@ -23,10 +23,12 @@ final class RequestQueue<R> {
   static final class Proposal<R> {
     final CompletableFuture<R> future = new CompletableFuture<>();
     private final byte[] command;
+    private final long maxTerm;
     private long index;
     private long term;
 
-    private Proposal(byte[] command) {
+    private Proposal(byte[] command, long maxTerm) {
+      this.maxTerm = maxTerm;
       this.command = command;
     }
   }
@@ -48,7 +50,7 @@ final class RequestQueue<R> {
     this.group = group;
   }
 
-  CompletableFuture<R> submitProposal(byte[] command) {
+  CompletableFuture<R> submitProposal(byte[] command, long maxTerm) {
     if (command.length > Entry.MAX_DATA_BYTES) {
       return CompletableFuture.failedFuture(
           new ReplicaException(
@@ -57,7 +59,7 @@ final class RequestQueue<R> {
               "Expected a command of at most %d bytes, found %d"
                   .formatted(Entry.MAX_DATA_BYTES, command.length)));
     }
-    Proposal<R> proposal = new Proposal<>(command);
+    Proposal<R> proposal = new Proposal<>(command, maxTerm);
     admitRequest(newProposals, proposal, proposal.future, command.length);
     return proposal.future;
   }
@@ -181,7 +183,17 @@ final class RequestQueue<R> {
   }
 
   private void appendProposals(Leader leader) {
-    List<Proposal<R>> proposals = drainQueue(newProposals);
+    List<Proposal<R>> proposals = new ArrayList<>();
+    for (Proposal<R> proposal : drainQueue(newProposals)) {
+      if (group.node.getTerm() <= proposal.maxTerm) {
+        proposals.add(proposal);
+      } else {
+        refuseRequest(proposal.future);
+      }
+    }
+    if (proposals.isEmpty()) {
+      return;
+    }
     List<byte[]> commands = new ArrayList<>(proposals.size());
     proposals.forEach(proposal -> commands.add(proposal.command));
     long index = leader.appendCommands(commands);
