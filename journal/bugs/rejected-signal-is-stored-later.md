@@ -22,7 +22,7 @@ A thread that wakes every 250 ms, and up to 65,536 hashes. A refused request tha
 
 Storing refusals would end the guarantee that a rejected ID can succeed later. Failing every request after a pause would fail unrelated ones. Returning the remembered refusal is wrong if another leader has since accepted the ID.
 
-Still open: a delay in the network, a pause below 1 s, an attempt that the leader had already admitted, and a change of leader between the refusal and the attempt. The first cannot be told from a new request unless the caller sends a time.
+Left for a [second fix](delayed-attempt-outlives-refusal.md): a delay in the network, a pause below 1 s, an attempt that the leader had already admitted, and a change of leader between the refusal and the attempt. The first cannot be told from a new request unless the caller sends a time.
 
 ## Test
 
