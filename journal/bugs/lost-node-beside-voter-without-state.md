@@ -10,4 +10,4 @@ Found by a model tester of membership.
 
 **Cost and limits.** A voter without state still counts while it is stopped. Counting only the voters that answer was built and undone: it refused a correct declaration while a second voter was merely stopped, and the group stayed down after that voter had returned. No node can tell the two cases apart. If the declared node has really lost its data, the group has no majority with or without the declaration.
 
-**Test.** `LostNodeCheckTest.aVoterWithoutStateDoesNotCountTowardsTheMajority` and `aRunningVoterCountsOnlyWhileItReportsItsState`. `verification/known-issues/membership/lost-declarations-through-separate-nodes.py` shows the limit.
+**Test.** `LostNodeCheckTest.aVoterWithoutStateDoesNotCountTowardsTheMajority` and `aRunningVoterCountsOnlyWhileItReportsItsState`. `verification/known-issues/membership/lost-node-beside-stopped-empty-voter.py` shows the limit.
