@@ -1,0 +1,75 @@
+#!/usr/bin/env python3
+"""A live projection silently skips events of a withdrawn version's open workflows.
+
+Versions 2 and 3 accept Tip and emit Fee, and their projectors sum both. Only version 2 has a workflow. Both are rolled
+back, and version 4 has neither event.
+MODE=retire (default): tips are skipped after the unused release of version 3 is retired. CONTROL=1 does not retire it.
+MODE=deploy: fees are skipped from the deploy of version 4 on. CONTROL=1 never deploys version 3.
+"""
+import hashlib, os, sys
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "lib"))
+from patching import *
+
+MODE = os.environ.get("MODE", "retire")
+SOURCE = """
+import io.pinlog.sdk.*;
+sealed interface Event { long amount(); }
+sealed interface Revenue { long amount(); }
+record Pay(long amount) implements Event, Revenue {}
+record Total(long amount) {}
+%s
+@Workflow(type = "account", version = %d, startsOn = Pay.class)
+class AccountLogic implements Logic<Total, Event> {
+  public Total createInitialState() { return new Total(0); }
+  public Total applyEvent(Total total, Event event, Context context) {
+    %s
+    return new Total(total.amount() + event.amount());
+  }
+}
+@Projection(type = "account", name = "revenue", version = 1)
+class RevenueTotals implements Projector<Revenue, Total> {
+  public void applyEvent(Revenue event, RecordInfo record, Rows<Total> rows) {
+    rows.mergeRow("all", new Total(event.amount()));
+  }
+  public Total mergeRows(Total left, Total right) { return new Total(left.amount() + right.amount()); }
+}"""
+NEW_CLASSES = "record Tip(long amount) implements Event, Revenue {} record Fee(long amount) implements Revenue {}"
+NEW_STATEMENT = "if (event instanceof Pay) context.emitEvent(new Fee(7));"
+
+
+def build_version(version):
+    values = (NEW_CLASSES, version, NEW_STATEMENT) if version in (2, 3) else ("", version, "")
+    return build_jar("account%d" % version, SOURCE % values)
+
+
+def send_and_read_total(cluster, event_type):
+    cluster.send_signal("account/1", event_type, amount=100)
+    cluster.call_checked("/v1/projections/revenue/applied/account/1")
+    return cluster.read_rows("revenue")["all"]["amount"]
+
+
+def reproduce():
+    jars = {version: build_version(version) for version in (1, 2, 3, 4)}
+    cluster = Cluster(1).start_cluster(1)
+    cluster.run_checked("deploy", jars[1])
+    cluster.run_checked("deploy", jars[2])
+    totals = [send_and_read_total(cluster, "Pay")]
+    if MODE == "retire" or not IS_CONTROL:
+        cluster.run_checked("deploy", jars[3])
+    cluster.run_checked("rollback", "account", "--to", 1)
+    totals.append(send_and_read_total(cluster, "Pay"))
+    log_message(cluster.run_checked("deploy", jars[4]))
+    if MODE == "retire":
+        totals.append(send_and_read_total(cluster, "Tip"))
+        if not IS_CONTROL:
+            with open(jars[3], "rb") as file:
+                cluster.run_logged("release", "retire", hashlib.sha256(file.read()).hexdigest())
+    totals.append(send_and_read_total(cluster, "Tip" if MODE == "retire" else "Pay"))
+    log_message(cluster.call_checked("/v1/projections/revenue/rows")["partitions"])
+    expected = [107, 214, 314, 414] if MODE == "retire" else [107, 214, 321]
+    return totals == expected, "the totals %s" % expected, totals
+
+
+run_reproduction(reproduce)
