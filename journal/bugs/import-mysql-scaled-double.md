@@ -12,12 +12,14 @@ The server rounds the fraction and adds the floor, so it stores 1.35999999999999
 
 ## Fix
 
-From feature level 3, a fingerprint replaces a double with its rounding to 15 digits if the server would store that rounding as exactly this double. Rounding every double would hide real differences. That leaves the false gap at the marker, and at an update of more than 15 digits, decimal places included. A model tester showed that an operator who accepts the column also accepts a real gap in it. Omitting the column's checksum was tried, and undone because it [hid missing updates](import-double-without-checksum.md).
+From feature level 3, a fingerprint replaces a double with its rounding to 15 digits if the server would store that rounding as exactly this double. Rounding every double would hide real differences. That left the false gap at the marker, and at an update of more than 15 digits, decimal places included. A model tester showed that an operator who accepts the column also accepts a real gap in it. Omitting the column's checksum was tried, and undone because it [hid missing updates](import-double-without-checksum.md).
+
+Now a fingerprint first replaces a queried value with the stored one, at any number of digits, and the marker has an [exact checksum](import-inexact-float-checksums.md) in which both are equal. Through Debezium, 3,000 random rows with 16 scales from 0 to 22 passed on MySQL 8.4, MySQL 9.6 and MariaDB 10.11, although 2,467 values differed between the snapshot and the binlog. A run with the scales 23, 25 and 30 still gave a false gap: there 10^D is inexact, so the stored value depends on D, which a row's event does not show.
 
 ## Cost
 
-Fingerprints are stored, so an import that began below level 3 needs `import resync` at level 3.
+Fingerprints are stored, so an import that began below level 3 needs `import resync` at level 3. The SQL took 3.5 s instead of 1.4 s for 300,000 rows with one such column (one run).
 
 ## Test
 
-`FenceMarkerTest#beforeImageMayHaveTheStoredValueOfAScaledDouble`. The cases `markers/mysql-scaled-double-gives-false-gap.py` and `catalogs/scaled-double-gives-false-gap.py` show what remains.
+`FenceMarkerTest#beforeImageMayHaveTheStoredValueOfAScaledDouble` and `#floatingPointColumnIsComparedExactly`. The case `catalogs/scaled-double-gives-false-gap.py` shows what remains.

@@ -9,8 +9,8 @@ sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "lib"))
 from binlog import *
 
-COLUMN_TYPE = "DOUBLE" if IS_CONTROL else os.environ.get("COLUMN_TYPE", "DOUBLE(18,15)")
-VALUES = os.environ.get("VALUES", "-1.163759243702042,-1.68818680010152").split(",")
+COLUMN_TYPE = "DOUBLE" if IS_CONTROL else os.environ.get("COLUMN_TYPE", "DOUBLE(30,25)")
+VALUES = os.environ.get("VALUES", "1e-10,1e-15").split(",")
 
 
 def check_cutover():

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ErrorCode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -43,6 +44,21 @@ final class DebeziumLogTest extends ChangeLogTestBase {
         .filteredOn(amount -> !amount.isEmpty())
         .containsExactly("100", "150", "100", "150");
     assertThat(readField("1", "/after/price")).containsOnly("-12.50", "");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"postgres, ratio", "postgres, distance", "mysql, distance", "mariadb, distance"})
+  void floatChecksumAloneVerifiesItsColumn(String server, String column) throws Exception {
+    cluster.setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    List<String> lines = readLog(server, 1);
+    JsonNode marker = parseJson(lines.removeLast());
+    marker.withObject("/tables/claims/outOfRange").removeAll();
+    marker.withObject("/tables/claims/checksums").remove(column + ":float");
+    assertThat(marker.withObject("/tables/claims/values").retain(column).get(column).asInt())
+        .isPositive();
+    lines.add(marker.toString());
+    Files.write(logFile, lines);
+    assertCutoverIsVerified();
   }
 
   @Test
@@ -152,6 +168,7 @@ final class DebeziumLogTest extends ChangeLogTestBase {
     JsonNode marker = parseJson(lines.removeLast());
     for (JsonNode table : marker.get("tables")) {
       table.withObjectProperty("outOfRange").removeAll();
+      table.withObjectProperty("floatChecksums").removeAll();
       table
           .withObjectProperty("values")
           .retain(

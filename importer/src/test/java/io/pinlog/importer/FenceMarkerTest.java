@@ -148,6 +148,9 @@ final class FenceMarkerTest extends ChangeLogTestBase {
     "1.36, 1.3599999999999999, true",
     "-1.0E-4, -9.999999999998899E-5, true",
     "-0.123456789, -0.12345678900000001, true",
+    "-1.163759243702042, -1.1637592437020419, true",
+    "-0.1799999999999999, -0.17999999999999994, true",
+    "-1.0E-20, -2.0E-20, false",
     "1.36, 1.3600000000000003, false",
     "1.0E-20, 2.0E-20, false"
   })
@@ -165,6 +168,59 @@ final class FenceMarkerTest extends ChangeLogTestBase {
     } else {
       assertCutoverFails("before-image");
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "double, 1.0E-9, 1.0E-9, true",
+    "double, 1.0E-9, 2.0E-9, false",
+    "double, 1.36, 1.3599999999999999, false",
+    "double, 1.7E12, 1.7E12, true",
+    "double, 1.7E12, 1.8E12, false",
+    "real, 0.1, 0.10000000149011612, true",
+    "real, 10.0, 20.0, false",
+    "scaled, 1.36, 1.3599999999999999, true",
+    "scaled, 1.3599999999999999, 1.3599999999999999, true",
+    "scaled, 19.99, 2500, false"
+  })
+  void floatingPointColumnIsComparedExactly(
+      String encoding, String loggedValue, double storedValue, boolean isSameValue)
+      throws Exception {
+    cluster.setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    appendPriceAndMarker(encoding, loggedValue, storedValue);
+    if (isSameValue) {
+      completeImport();
+      assertThat(readProgress().getMarkerVerified()).isTrue();
+    } else {
+      assertCutoverFails("the checksums of the columns [price] differ");
+    }
+  }
+
+  @Test
+  void roundedChecksumAloneLeavesTheCutoverUnverified() throws Exception {
+    cluster.setFeatureLevel(FeatureLevels.SECOND_LEVEL);
+    appendPriceAndMarker("double", "1.0E-9", 2e-9);
+    completeImport();
+    assertThat(readProgress().getMarkerVerified()).isFalse();
+  }
+
+  private void appendPriceAndMarker(String encoding, String loggedValue, double storedValue)
+      throws Exception {
+    String change = formatChange("r", 1, "null", "{\"id\":1,\"price\":" + loggedValue + "}");
+    String roundedChecksum =
+        ",\"price:float\":"
+            + (storedValue < 1e12 ? computeChecksum("1|1|" + (long) (storedValue * 1e6)) : 0);
+    appendText(
+        (encoding.equals("scaled")
+                ? change.replace("\"lsn\"", "\"file\":\"binlog\",\"pos\"")
+                : change)
+            + formatMarker(
+                "\"checksums\":{\"id\":%d%s},\"floatChecksums\":{\"price:%s\":%d},\"values\":{\"price\":1}"
+                    .formatted(
+                        computeChecksum("1|1|1"),
+                        encoding.equals("real") ? "" : roundedChecksum,
+                        encoding,
+                        computeChecksum("1|1|" + Double.doubleToLongBits(storedValue)))));
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.importer.config.ConfigurationParser;
 import io.pinlog.importer.connector.changelog.MarkerSql;
+import io.pinlog.importer.source.RowSet;
 import io.pinlog.importer.state.ImportRegistry;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -263,6 +264,65 @@ final class PostgresValueTest extends PostgresTestBase {
         .isTrue();
     assertThat(computeMarker("[{name: scans, streamKey: code}]").get("ambiguousKey").asText())
         .isEqualTo("ABC");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "char(3), char(5), true",
+    "char(3), varchar(5), true",
+    "bpchar, bpchar, true",
+    "char(5), char(5), false",
+    "text, varchar(5), false"
+  })
+  void markerNamesAKeyWhoseSpellingsDifferInPadding(
+      String parentType, String childType, boolean isAmbiguous) throws Exception {
+    executeSql(
+        "CREATE TABLE codes AS SELECT 'abc'::%s AS code; CREATE TABLE scans AS SELECT 'abc '::%s AS code"
+            .formatted(parentType, childType));
+    JsonNode marker =
+        computeMarker("[{name: codes, streamKey: code}, {name: scans, streamKey: code}]");
+    assertThat(marker.get("ambiguousKey").textValue()).isEqualTo(isAmbiguous ? "abc" : null);
+  }
+
+  @Test
+  void markerFollowsAChainOfForeignKeys() throws Exception {
+    executeSql(
+        """
+        CREATE TABLE codes (code char(3) PRIMARY KEY REFERENCES codes);
+        CREATE TABLE labels (code varchar(5) PRIMARY KEY REFERENCES codes);
+        CREATE TABLE scans (code varchar(5) REFERENCES labels);
+        INSERT INTO codes VALUES ('abc');
+        INSERT INTO labels VALUES ('abc'), ('abc ');
+        INSERT INTO scans TABLE labels
+        """);
+    assertThat(computeMarker("[{name: scans, streamKey: code}]").get("ambiguousKey").asText())
+        .isEqualTo("abc");
+  }
+
+  @Test
+  void markerIsComputedInAReadOnlyDatabase() throws Exception {
+    executeSql("ALTER DATABASE legacy SET default_transaction_read_only = on");
+    assertThat(computeMarker("[{name: claims, streamKey: id}]").at("/tables/claims/rows").asInt())
+        .isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "float8, double, 1e-9",
+    "float8, double, -1.7e300",
+    "float4, real, -0.25",
+    "float8, double, -0"
+  })
+  void markerHasTheBitsOfAFloatingPointColumn(String type, String encoding, double value)
+      throws Exception {
+    executeSql(
+        "CREATE TABLE visits AS SELECT 1 AS id, '%s'::%s AS distance".formatted(value, type));
+    long bits = (long) Math.signum(value) * Double.doubleToLongBits(Math.abs(value));
+    assertThat(
+            computeMarker("[{name: visits, streamKey: id}]")
+                .at("/tables/visits/floatChecksums/distance:" + encoding)
+                .asLong())
+        .isEqualTo(RowSet.computeFingerprint("1|1|" + bits) >>> 4);
   }
 
   @Test

@@ -38,14 +38,38 @@ public final class BinlogValues {
     return normalized;
   }
 
-  /** Replaces each stored value of a DOUBLE(M,D) with the one that a query returns. */
+  /** Gives the stored and the queried value of each DOUBLE(M,D) one spelling. */
   public static JsonNode roundScaledDoubles(JsonNode row) {
     ObjectNode rounded = JsonNodeFactory.instance.objectNode();
-    row.forEachEntry((column, value) -> rounded.set(column, roundScaledDouble(value)));
+    row.forEachEntry(
+        (column, value) -> rounded.set(column, roundScaledDouble(restoreScaledDouble(value))));
     return rounded;
   }
 
   /** The server rounds the fraction and adds the floor, so it stores 1.36 as 1.3599999999999999. */
+  public static double computeStoredDouble(BigDecimal value) {
+    BigDecimal floor = value.setScale(0, RoundingMode.FLOOR);
+    return floor.doubleValue() + value.subtract(floor).doubleValue();
+  }
+
+  /** Returns the stored double that a query prints as {@code value}, if that is another one. */
+  private static JsonNode restoreScaledDouble(JsonNode value) {
+    double number = value.doubleValue();
+    if (!value.isFloatingPointNumber() || !Double.isFinite(number)) {
+      return value;
+    }
+    BigDecimal queried = BigDecimal.valueOf(number).stripTrailingZeros();
+    double stored = computeStoredDouble(queried);
+    return stored != number
+            && new BigDecimal(stored)
+                    .setScale(queried.scale(), RoundingMode.HALF_EVEN)
+                    .compareTo(queried)
+                == 0
+        ? DecimalNode.valueOf(BigDecimal.valueOf(stored))
+        : value;
+  }
+
+  /** Returns the decimal of up to 15 digits that is stored as {@code value}, if there is one. */
   private static JsonNode roundScaledDouble(JsonNode value) {
     double number = value.doubleValue();
     if (!value.isFloatingPointNumber() || !Double.isFinite(number)) {
@@ -55,9 +79,7 @@ public final class BinlogValues {
     int integerDigitCount = Math.max(0, exact.precision() - exact.scale());
     BigDecimal rounded =
         exact.setScale(DOUBLE_DIGIT_COUNT - integerDigitCount, RoundingMode.HALF_EVEN);
-    BigDecimal floor = rounded.setScale(0, RoundingMode.FLOOR);
-    double stored = floor.doubleValue() + rounded.subtract(floor).doubleValue();
-    return stored == number && rounded.doubleValue() != number
+    return computeStoredDouble(rounded) == number && rounded.doubleValue() != number
         ? DecimalNode.valueOf(rounded.stripTrailingZeros())
         : value;
   }

@@ -31,7 +31,11 @@ final class GapChecks {
       boolean replacesRow = before != null || change.operation() == RowChange.Operation.UPDATE;
       RowTotals.Builder deltas =
           TableTotals.computeDeltas(
-              change, before, after, replacesRow && !record.hasBeforeFingerprint());
+              change,
+              before,
+              after,
+              replacesRow && !record.hasBeforeFingerprint(),
+              FloatEncoding.listEncodings(format, fromBinlog));
       if (format != LogFormat.VERSION_2) {
         TableTotals.addValueCounts(deltas, change.table(), before, after);
       }

@@ -12,8 +12,8 @@ enum LogFormat {
   VERSION_1,
   VERSION_2,
   /**
-   * The totals also count the values of each column that are not NULL, and fingerprints allow for
-   * the rounding of a DOUBLE(M,D).
+   * The totals also count the values of each column that are not NULL and have exact checksums of
+   * floating-point numbers, and fingerprints allow for the rounding of a DOUBLE(M,D).
    */
   VERSION_3;
 

@@ -6,9 +6,9 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.importer.config.ImportMapping;
 import io.pinlog.importer.source.Templates;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /**
  * Generates the SQL that prints a fence marker with the totals that {@link TableTotals} defines.
@@ -74,11 +74,6 @@ public final class MarkerSql {
             "database", parts.size() == 1 ? "DATABASE()" : quoteLiteral(parts.getFirst()),
             "table", quoteLiteral(parts.getLast()),
             "keySelect", quoteLiteral(generateMysqlKeySelect(table)),
-            "keyCondition",
-                quoteLiteral(
-                    table.streamKey().stream()
-                        .map(MarkerSql::formatMysqlTextCondition)
-                        .collect(joining(" OR ", " WHERE ", ""))),
             "keyNames",
                 table.streamKey().stream()
                     .map(column -> "LOWER(" + quoteLiteral(column) + ")")
@@ -90,32 +85,19 @@ public final class MarkerSql {
                         .collect(joining(", ")))));
   }
 
-  /**
-   * Selects each textual key's spelling, and a weight that equal keys share under their collation.
-   */
+  /** Selects each key's spelling and its parts. */
   private static String generateMysqlKeySelect(ImportMapping.Table table) {
-    List<String> weights = new ArrayList<>();
-    for (String column : table.streamKey()) {
-      // Without CONCAT, the weight of an ENUM is its index.
-      weights.add(
-          "IF(%s, WEIGHT_STRING(CONCAT(%s)), CAST(%s AS BINARY))"
-              .formatted(
-                  formatMysqlTextCondition(column),
-                  quoteMysqlName(column),
-                  formatMysqlKey(column)));
-    }
-    return "SELECT CAST(CONCAT_WS(':', %s) AS BINARY) AS spelling, SHA2(CONCAT_WS(':', %s), 256) AS weight FROM "
+    List<String> parts = table.streamKey().stream().map(MarkerSql::formatMysqlKey).toList();
+    return "SELECT CAST(CONCAT_WS(':', %s) AS BINARY) AS spelling, %s"
         .formatted(
-            table.streamKey().stream().map(MarkerSql::formatMysqlKey).collect(joining(", ")),
-            String.join(", ", weights));
+            String.join(", ", parts),
+            IntStream.range(0, parts.size())
+                .mapToObj(index -> "%s AS part_%d, ".formatted(parts.get(index), index + 1))
+                .collect(joining()));
   }
 
   private static List<String> splitMysqlName(ImportMapping.Table table) {
     return List.of(TableNames.removeQuotes(table.name()).split("\\.", 2));
-  }
-
-  private static String formatMysqlTextCondition(String column) {
-    return "CHARSET(%s) <> 'binary'".formatted(quoteMysqlName(column));
   }
 
   /** A binary stream key is imported in hexadecimal. The collation of a number is binary too. */

@@ -17,6 +17,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -77,7 +78,11 @@ final class TableTotals {
 
   /** {@code unchecked} means that the replaced row's other values are not known to be logged. */
   static RowTotals.Builder computeDeltas(
-      RowChange change, @Nullable LoggedRow before, @Nullable LoggedRow after, boolean unchecked) {
+      RowChange change,
+      @Nullable LoggedRow before,
+      @Nullable LoggedRow after,
+      boolean unchecked,
+      List<FloatEncoding> floatEncodings) {
     String table = change.table();
     RowTotals.Builder deltas = RowTotals.newBuilder();
     if (unchecked) {
@@ -91,10 +96,10 @@ final class TableTotals {
     boolean sameRow =
         before != null && after != null && formatRowId(before).equals(formatRowId(after));
     if (before != null) {
-      addColumns(deltas, table, before, sameRow ? after : null, -1);
+      addColumns(deltas, table, before, sameRow ? after : null, -1, floatEncodings);
     }
     if (after != null) {
-      addColumns(deltas, table, after, sameRow ? before : null, 1);
+      addColumns(deltas, table, after, sameRow ? before : null, 1, floatEncodings);
     }
     return deltas;
   }
@@ -170,25 +175,21 @@ final class TableTotals {
               (name, checksum) -> {
                 String column = removeEncodingSuffix(name);
                 long found = imported.applyAsLong(name);
-                // Without the schema wrapper, or with other connector settings, the encoding
-                // differs.
-                boolean comparable =
-                    found != 0
-                        || Stream.of(Encoding.values())
-                            .allMatch(
-                                encoding -> imported.applyAsLong(column + encoding.suffix) == 0);
+                boolean comparable = found != 0 || !hasChecksum(imported, column);
                 if (comparable && !hasValuesOutOfRange(table.name(), expected, column)) {
                   uncheckedColumns.remove(column);
                 } else {
                   uncheckedColumns.add(column);
                 }
                 if (parseTotal(checksum, table.name() + ".checksums." + name) != found
-                    && comparable
-                    && (!unchecked
-                        || table.streamKey().stream().anyMatch(column::equalsIgnoreCase))) {
+                    && comparable) {
                   columns.add(column);
                 }
               });
+      compareFloatChecksums(table.name(), expected, imported, columns, uncheckedColumns);
+      if (unchecked) {
+        columns.removeIf(column -> table.streamKey().stream().noneMatch(column::equalsIgnoreCase));
+      }
       uncheckedColumns.forEach(column -> comparison.unchecked().add(table.name() + "." + column));
       if (!columns.isEmpty()) {
         comparison
@@ -199,6 +200,41 @@ final class TableTotals {
       }
     }
     return comparison;
+  }
+
+  /** Without the schema wrapper, or with other connector settings, it has another encoding. */
+  private static boolean hasChecksum(ToLongFunction<String> imported, String column) {
+    return Stream.of(Encoding.values())
+        .anyMatch(encoding -> imported.applyAsLong(column + encoding.suffix) != 0);
+  }
+
+  /** An exact checksum overrides the rounded one, which alone verifies no column. */
+  private static void compareFloatChecksums(
+      String table,
+      JsonNode expected,
+      ToLongFunction<String> imported,
+      List<String> differingColumns,
+      Set<String> uncheckedColumns) {
+    for (Map.Entry<String, JsonNode> checksum : expected.path("floatChecksums").properties()) {
+      String name = checksum.getKey();
+      String column = name.substring(0, Math.max(0, name.lastIndexOf(':')));
+      // An operator accepts a column by deleting it from values.
+      if (!expected.path("values").has(column)) {
+        continue;
+      }
+      long found = imported.applyAsLong(name);
+      boolean matches = parseTotal(checksum.getValue(), table + ".floatChecksums." + name) == found;
+      // The log has NaN as text, and an earlier log format has no exact checksums.
+      if (found != 0 && imported.applyAsLong(column + Encoding.TEXT.suffix) == 0) {
+        uncheckedColumns.remove(column);
+        differingColumns.remove(column);
+        if (!matches) {
+          differingColumns.add(column);
+        }
+      } else if (!matches) {
+        uncheckedColumns.add(column);
+      }
+    }
   }
 
   /** No checksum reveals that rows with the same {@code KEY|ID} have exchanged their values. */
@@ -247,20 +283,27 @@ final class TableTotals {
       String table,
       LoggedRow row,
       @Nullable LoggedRow otherImage,
-      int sign) {
+      int sign,
+      List<FloatEncoding> floatEncodings) {
     String rowId = formatRowId(row);
     for (Map.Entry<String, JsonNode> column : row.values().properties()) {
       JsonNode value = column.getValue();
       if (!value.isNull()
           && (otherImage == null || !value.equals(otherImage.values().get(column.getKey())))) {
         EncodedValue encoded = encodeValue(row.schema().getType(column.getKey()), value);
-        if (encoded.equals(EncodedValue.OUT_OF_RANGE)) {
-          continue;
+        BiConsumer<String, String> addChecksum =
+            (suffix, text) ->
+                deltas
+                    .addIds(computeId(table, column.getKey() + suffix))
+                    .addValues(sign * (RowSet.computeFingerprint(rowId + "|" + text) >>> 4));
+        if (!encoded.equals(EncodedValue.OUT_OF_RANGE)) {
+          addChecksum.accept(encoded.encoding().suffix, encoded.text());
         }
-        long hash = RowSet.computeFingerprint(rowId + "|" + encoded.text());
-        deltas
-            .addIds(computeId(table, column.getKey() + encoded.encoding().suffix))
-            .addValues(sign * (hash >>> 4));
+        if (value.isFloatingPointNumber()) {
+          for (FloatEncoding encoding : floatEncodings) {
+            addChecksum.accept(encoding.suffix, encoding.encodeNumber(value.doubleValue()));
+          }
+        }
       }
     }
   }

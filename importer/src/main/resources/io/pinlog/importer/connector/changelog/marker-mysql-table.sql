@@ -6,7 +6,24 @@ WHERE CAST(LOWER(table_schema) AS BINARY) = CAST(LOWER(${database}) AS BINARY)
 ORDER BY CAST(table_schema AS BINARY) = ${database} DESC, CAST(table_name AS BINARY) = ${table} DESC LIMIT 1;
 SET @pinlog_sql_name = CONCAT('`', REPLACE(CONVERT(@pinlog_database USING utf8mb4), '`', '``'),
   '`.`', REPLACE(CONVERT(@pinlog_table USING utf8mb4), '`', '``'), '`');
-SET @pinlog_keys = CONCAT_WS(' UNION ALL ', @pinlog_keys, CONCAT(${keySelect}, @pinlog_sql_name, ${keyCondition}));
+
+-- Groups the keys of all tables under this table's collations, which may ignore trailing spaces.
+-- A part that this table's character set cannot represent equals none of its keys.
+SELECT GROUP_CONCAT(IF(collation_name IS NULL, CONCAT('CAST(', part, ' AS BINARY)'),
+    REPLACE(CONCAT('IF(HEX(CONVERT(? USING utf8mb4)) = HEX(', part, '), SHA2(WEIGHT_STRING(IF(? = RTRIM(?), RTRIM(?), ?)), 256), NULL)'), '?',
+      CONCAT('(CONVERT(', part, ' USING ', character_set_name, ') COLLATE ', collation_name, ')'))) ORDER BY part),
+  COUNT(collation_name) > 0 INTO @pinlog_weights, @pinlog_has_text_key
+FROM (
+  SELECT CONCAT('part_', FIELD(CAST(LOWER(column_name) AS BINARY), ${keyNames})) AS part, character_set_name, collation_name
+  FROM information_schema.columns WHERE table_schema = @pinlog_database AND table_name = @pinlog_table
+) AS key_columns WHERE part <> 'part_0';
+SET @pinlog_equality = CONCAT('''', LEFT(SHA2(@pinlog_weights, 256), 16), '''');
+SET @pinlog_comparison = CONCAT('SELECT MIN(spelling) AS spelling FROM (?) AS spellings GROUP BY ', @pinlog_weights,
+  ' HAVING COUNT(DISTINCT spelling) > 1 AND MAX(equality = ', @pinlog_equality, ')');
+SET @pinlog_keys = IF(@pinlog_has_text_key,
+    CONCAT_WS(' UNION ALL ', @pinlog_keys, CONCAT(${keySelect}, @pinlog_equality, ' AS equality FROM ', @pinlog_sql_name)), @pinlog_keys),
+  @pinlog_comparisons = IF(@pinlog_has_text_key AND LOCATE(@pinlog_comparison, @pinlog_comparisons) = 0,
+    CONCAT(@pinlog_comparisons, ' UNION ALL ', @pinlog_comparison), @pinlog_comparisons);
 
 SELECT CONCAT(${key}, IF(COUNT(*) > 0, ', id + 0', '')) INTO @pinlog_row_id
 FROM information_schema.columns
@@ -32,12 +49,15 @@ SELECT CONCAT(
     REPLACE(CONCAT('COUNT(?) - COUNT(', expression, ')'), '?', CONCAT('`', REPLACE(CONVERT(column_name USING utf8mb4), '`', '``'), '`'))),
     NULL)), ''),
   '), ''checksums'', JSON_OBJECT(',
-  COALESCE(GROUP_CONCAT(CONCAT(
-    '''', REPLACE(CONVERT(column_name USING utf8mb4), '''', ''''''), suffix,
-    ''', CAST(COALESCE(SUM(CAST(CONV(LEFT(SHA2(CONCAT(CONCAT_WS(''|'', ', @pinlog_row_id, '), ''|'', CONVERT(',
-    REPLACE(expression, '?', CONCAT('`', REPLACE(CONVERT(column_name USING utf8mb4), '`', '``'), '`')),
-    ' USING utf8mb4)), 256), 15), 16, 10) AS UNSIGNED)), 0) AS CHAR)')), ''),
+  COALESCE(GROUP_CONCAT(IF(suffix IN (':double', ':scaled'), NULL, checksum_sql)), ''),
+  '), ''floatChecksums'', JSON_OBJECT(',
+  COALESCE(GROUP_CONCAT(IF(suffix IN (':double', ':scaled'), checksum_sql, NULL)), ''),
   ')) INTO @pinlog_totals FROM ', @pinlog_sql_name) INTO @pinlog_query
+FROM (SELECT column_name, suffix, expression, CONCAT(
+  '''', REPLACE(CONVERT(column_name USING utf8mb4), '''', ''''''), suffix,
+  ''', CAST(COALESCE(SUM(CAST(CONV(LEFT(SHA2(CONCAT(CONCAT_WS(''|'', ', @pinlog_row_id, '), ''|'', CONVERT(',
+  REPLACE(expression, '?', CONCAT('`', REPLACE(CONVERT(column_name USING utf8mb4), '`', '``'), '`')),
+  ' USING utf8mb4)), 256), 15), 16, 10) AS UNSIGNED)), 0) AS CHAR)') AS checksum_sql
 FROM information_schema.columns JOIN (
   SELECT 'tinyint,smallint,mediumint,int,bigint' AS types, '' AS suffix, '? + 0' AS expression
   UNION ALL SELECT 'char,varchar,tinytext,text,mediumtext,longtext,enum,set', '', '?'
@@ -45,10 +65,12 @@ FROM information_schema.columns JOIN (
   UNION ALL SELECT 'binary,varbinary,tinyblob,blob,mediumblob,longblob', ':bytes',
     'REPLACE(TO_BASE64(?), CHAR(10), '''')'
   UNION ALL SELECT 'double', ':float', 'IF(ABS(?) < 1e12, CAST(FLOOR(? * 1e6) AS SIGNED), NULL)'
+  UNION ALL SELECT 'double', ':double', @pinlog_double_bits
+  UNION ALL SELECT 'double', ':scaled', REPLACE(@pinlog_double_bits, '?', @pinlog_stored_double)
   UNION ALL SELECT 'date,datetime,timestamp', ':time',
     'IF(CAST(? AS DATETIME(6)) BETWEEN ''1600-01-01'' AND ''9999-01-01'', NULLIF(TIMESTAMPDIFF(MICROSECOND, ''1970-01-01'', ?), 0), NULL)'
-) AS encodings ON FIND_IN_SET(CONVERT(data_type USING utf8mb4), types)
-WHERE table_schema = @pinlog_database AND table_name = @pinlog_table AND extra NOT LIKE '%VIRTUAL%';
+) AS encodings ON FIND_IN_SET(CONVERT(data_type USING utf8mb4), types) AND suffix <> IF(numeric_scale IS NULL, ':scaled', ':double')
+WHERE table_schema = @pinlog_database AND table_name = @pinlog_table AND extra NOT LIKE '%VIRTUAL%') AS encoded_columns;
 PREPARE pinlog_statement FROM @pinlog_query;
 EXECUTE pinlog_statement;
 SET @pinlog_tables = CONCAT_WS(',', @pinlog_tables, CONCAT(JSON_QUOTE(${name}), ':', @pinlog_totals));

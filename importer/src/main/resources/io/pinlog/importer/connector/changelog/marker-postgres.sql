@@ -1,6 +1,8 @@
 -- Prints a fence marker. Run it with psql -qAt after the last write to the mapped tables.
 SET standard_conforming_strings = on;
 SET row_security = off;
+-- Temporary functions count as writes, which default_transaction_read_only may have stopped.
+BEGIN READ WRITE;
 
 -- Matches names as the importer does. Of several tables, it prefers one in the search_path.
 CREATE OR REPLACE FUNCTION pg_temp.pinlog_find_table(table_name text, mapped_names text[])
@@ -48,7 +50,7 @@ BEGIN
     SELECT name, typbasetype, typtypmod
     FROM typed_columns JOIN pg_type ON oid = type_oid AND typtype = 'd'
   ), encoded_columns AS (
-    SELECT name, typname IN ('int2', 'int4', 'int8') AS is_integer, suffix,
+    SELECT name, typname IN ('int2', 'int4', 'int8') AS is_integer, suffix, suffix IN (':real', ':double') AS is_exact_float,
       format(expression, quote_ident(name)) AS expression
     FROM typed_columns JOIN pg_type ON oid = type_oid AND typtype <> 'd',
       LATERAL (VALUES
@@ -61,6 +63,9 @@ BEGIN
         (typname = 'bytea', ':bytes', $$replace(encode(%s, 'base64'), chr(10), '')$$),
         (typname = 'float8', ':float',
           'CASE WHEN abs(%1$s) < 1e12 THEN floor(%1$s * 1e6::float8)::bigint::text END'),
+        (typname IN ('float4', 'float8'), CASE typname WHEN 'float4' THEN ':real' ELSE ':double' END,
+          $$(('x' || encode(float8send(abs(%1$s)::float8), 'hex'))::bit(64)::bigint
+            * CASE WHEN %1$s < 0 THEN -1 ELSE 1 END)::text$$),
         (typname IN ('date', 'timestamp', 'timestamptz'), ':time',
           $$CASE WHEN %1$s BETWEEN '1600-01-01 00:00Z' AND '9999-01-01 00:00Z'
             THEN nullif((extract(epoch FROM %1$s) * 1000000)::bigint, 0)::text END$$)
@@ -68,7 +73,7 @@ BEGIN
     WHERE applies
   ), row_id_parts AS (
     SELECT ordinal, coalesce(
-      (SELECT expression FROM encoded_columns WHERE lower(name) = lower(key_column)
+      (SELECT expression FROM encoded_columns WHERE lower(name) = lower(key_column) AND NOT is_exact_float
         ORDER BY name <> key_column LIMIT 1),
       quote_ident(key_column)) AS expression
     FROM unnest(stream_key) WITH ORDINALITY AS key_columns (key_column, ordinal)
@@ -89,12 +94,10 @@ BEGIN
   )
   SELECT format(
     $$SELECT jsonb_build_object('rows', count(*), 'checksums', jsonb_object(ARRAY[%s]),
-      'outOfRange', jsonb_object(ARRAY[%s]::text[]),
+      'floatChecksums', jsonb_object(ARRAY[%s]::text[]), 'outOfRange', jsonb_object(ARRAY[%s]::text[]),
       'values', jsonb_object(ARRAY[%s]::text[]), 'duplicateRowIds', %s) FROM %s$$,
-    string_agg(format(
-      $$%L, coalesce(sum(('x' || left(encode(sha256(
-        convert_to(concat_ws('|', %s) || '|' || %s, 'UTF8')), 'hex'), 15))
-        ::bit(60)::bigint), 0)::text$$, name || suffix, parts, expression), ', '),
+    string_agg(checksum, ', ') FILTER (WHERE NOT is_exact_float),
+    string_agg(checksum, ', ') FILTER (WHERE is_exact_float),
     string_agg(format('%L, (count(%I) - count(%s))::text', name, name, expression), ', ')
       FILTER (WHERE suffix IN (':float', ':time')),
     (SELECT string_agg(format('%L, count(%I)::text', attname, attname), ', ') FROM pg_attribute
@@ -103,7 +106,10 @@ BEGIN
       $$(SELECT count(*) - count(DISTINCT concat_ws('|', %s) COLLATE "C") FROM %s)$$, parts, scan) END
       FROM table_scan, row_id),
     (SELECT scan FROM table_scan))
-  INTO query FROM encoded_columns, row_id;
+  INTO query FROM encoded_columns, row_id, format(
+    $$%L, coalesce(sum(('x' || left(encode(sha256(
+      convert_to(concat_ws('|', %s) || '|' || %s, 'UTF8')), 'hex'), 15))
+      ::bit(60)::bigint), 0)::text$$, name || suffix, parts, expression) AS checksum;
   EXECUTE query INTO totals;
   RETURN totals;
 END
@@ -117,22 +123,22 @@ DECLARE
   ambiguous_key text;
 BEGIN
   WITH RECURSIVE key_columns AS (
-    SELECT DISTINCT ON (attrelid, ordinal) attrelid, ordinal, attname, attnum, atttypid, attcollation
+    SELECT DISTINCT ON (attrelid, ordinal) attrelid, ordinal, attname, attnum
     FROM jsonb_each(keys_by_table) AS mapped_tables (name, stream_key),
       jsonb_array_elements_text(stream_key) WITH ORDINALITY AS names (key_column, ordinal), pg_attribute
     WHERE attrelid = name::regclass AND lower(attname) = lower(key_column)
     ORDER BY attrelid, ordinal, attname <> key_column
-  ), key_types AS (
-    SELECT ordinal, atttypid, attcollation FROM key_columns
-    UNION ALL
+  ), related_columns AS (
+    SELECT ordinal, attrelid, attnum FROM key_columns
+    UNION
     -- A foreign key has the equality of the column that it references.
-    SELECT ordinal, parent.atttypid, parent.attcollation
-    FROM key_columns AS child JOIN pg_constraint ON conrelid = child.attrelid
-      JOIN pg_attribute AS parent ON parent.attrelid = confrelid
-        AND parent.attnum = confkey[array_position(conkey, child.attnum)]
+    SELECT ordinal, confrelid, confkey[array_position(conkey, attnum)]
+    FROM related_columns JOIN pg_constraint ON conrelid = attrelid AND contype = 'f' AND attnum = ANY (conkey)
+  ), key_types AS (
+    SELECT ordinal, atttypid, atttypmod, attcollation FROM related_columns JOIN pg_attribute USING (attrelid, attnum)
     UNION ALL
     -- A domain has the equality of its base type.
-    SELECT ordinal, typbasetype, attcollation
+    SELECT ordinal, typbasetype, typtypmod, attcollation
     FROM key_types JOIN pg_type ON oid = atttypid AND typtype = 'd'
   ), scans AS (
     SELECT format('SELECT ARRAY[%s] AS parts FROM %s',
@@ -142,7 +148,9 @@ BEGIN
     -- Each part of the key has its own equality: that of a case-insensitive column, if any table has one.
     SELECT ordinal, min(format('::%s COLLATE %s.%I',
         CASE WHEN typname = 'citext' THEN atttypid::regtype ELSE 'text' END, collnamespace::regnamespace, coalesce(collname, '')))
-      FILTER (WHERE typname = 'citext' OR NOT collisdeterministic) AS conversion
+      FILTER (WHERE typname = 'citext' OR NOT collisdeterministic) AS conversion,
+      -- char ignores trailing spaces. Columns of one length pad equal keys alike.
+      bool_or(typname = 'bpchar') AND (count(DISTINCT (atttypid, atttypmod)) > 1 OR min(atttypmod) < 0) AS ignores_padding
     FROM key_types JOIN pg_type ON pg_type.oid = atttypid AND typtype <> 'd'
       LEFT JOIN pg_collation ON pg_collation.oid = attcollation
     GROUP BY ordinal
@@ -151,14 +159,16 @@ BEGIN
     $$SELECT min(array_to_string(parts, ':')) FROM (%s) AS spellings
       GROUP BY %s HAVING count(DISTINCT array_to_string(parts, ':')) > 1 LIMIT 1$$,
     (SELECT string_agg(scan, ' UNION ALL ') FROM scans),
-    string_agg(format('parts[%s]%s', ordinal, conversion), ', '))
-  INTO query FROM comparisons HAVING count(conversion) > 0;
+    string_agg(format(CASE WHEN ignores_padding THEN 'rtrim(parts[%s])%s' ELSE 'parts[%s]%s' END, ordinal, conversion), ', '))
+  INTO query FROM comparisons HAVING count(conversion) > 0 OR bool_or(ignores_padding);
   IF query IS NOT NULL THEN
     EXECUTE query INTO ambiguous_key;
   END IF;
   RETURN ambiguous_key;
 END
 $function$;
+COMMIT;
+
 SELECT jsonb_build_object(
   'pinlog', 'fence',
   'cutoverId', ${cutoverId},

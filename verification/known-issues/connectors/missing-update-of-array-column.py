@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""A change log lacks the last update of a `real` column, which has no checksum. The cutover goes live with the old value.
+"""A change log lacks the last update of an array column, which has no checksum. The cutover goes live with the old value.
 
 CONTROL=1 uses an integer column, so the importer stops with IMPORT_GAP.
 """
@@ -14,11 +14,11 @@ def check_cutover():
     fixture = Fixture()
     log_path = fixture.directory + "/changes.jsonl"
     fixture.start_postgres().execute_sql(
-        "CREATE TABLE claims (id int PRIMARY KEY, weight %s); INSERT INTO claims VALUES (1, 10)"
-        % ("int" if IS_CONTROL else "real")
+        "CREATE TABLE claims (id int PRIMARY KEY, weight %s); INSERT INTO claims VALUES (1, %s)"
+        % (("int", "10") if IS_CONTROL else ("int[]", "ARRAY[10]"))
     )
-    append_change(log_path, "claims", "r", None, {"id": 1, "weight": 10 if IS_CONTROL else 10.0}, 1)
-    fixture.postgres.execute_sql("UPDATE claims SET weight = 20")
+    append_change(log_path, "claims", "r", None, {"id": 1, "weight": 10 if IS_CONTROL else [10]}, 1)
+    fixture.postgres.execute_sql("UPDATE claims SET weight = " + ("20" if IS_CONTROL else "ARRAY[20]"))
     fixture.write_configuration({"claims": "id"}, "{type: changelog, path: changes.jsonl}")
     append_marker(fixture, log_path)
     expected = "IMPORT_GAP, and no live bucket"
