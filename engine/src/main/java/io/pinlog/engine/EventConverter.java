@@ -12,6 +12,7 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.engine.schema.Downcasters;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -45,6 +46,10 @@ public final class EventConverter {
       return logic.get();
     }
   }
+
+  /** Downcasters alone are preferred, and none runs before an upcaster if that can be avoided. */
+  private static final List<List<Direction>> SEARCH_ORDER =
+      List.of(List.of(Direction.DOWN), List.of(Direction.UP, Direction.DOWN));
 
   private final String streamType;
   private final Environment environment;
@@ -126,6 +131,22 @@ public final class EventConverter {
       List<Payload> inputs,
       ProjectionDefinition preferred,
       Map<ByteString, ProjectionDefinition> fallbacks) {
+    ProjectionStep step = convertRecord(streamId, record, inputs, preferred, fallbacks);
+    if (record.hasDeliveredPayload() && !inputs.contains(record.getPayload())) {
+      ProjectionDefinition projector = step.projector();
+      List<Payload> events = new ArrayList<>();
+      inputs.forEach(input -> convertForProjector(input, projector).ifPresent(events::addAll));
+      checkFieldsKept(new Downcast(record.getPayload(), inputs), projector, events);
+    }
+    return step;
+  }
+
+  private ProjectionStep convertRecord(
+      String streamId,
+      StreamRecord record,
+      List<Payload> inputs,
+      ProjectionDefinition preferred,
+      Map<ByteString, ProjectionDefinition> fallbacks) {
     List<Payload> payloads = new ArrayList<>(inputs);
     for (Decision decision : record.getDecisionsList()) {
       if (decision.getKind() == DecisionKind.EMIT_EVENT) {
@@ -152,10 +173,53 @@ public final class EventConverter {
               && payload.equals(record.getPayload())
               && projector.canReadWithoutUpcasting(record.getDeliveredPayload());
       events.addAll(
-          convertPayload(payload, projector::canReadPayload, /* newSignal= */ null)
+          convertForProjector(payload, projector)
               .orElse(List.of(usesDelivered ? record.getDeliveredPayload() : payload)));
     }
     return new ProjectionStep(projector, streamId, record, events);
+  }
+
+  /** Prefers downcasters, unless the projector would get a default in place of a dropped field. */
+  private Optional<List<Payload>> convertForProjector(
+      Payload payload, ProjectionDefinition projector) {
+    PinlogException refusal = null;
+    for (List<Direction> directions : SEARCH_ORDER) {
+      PathSearch search =
+          new PathSearch(projector::canReadPayload, /* newSignal= */ null, directions);
+      Optional<List<Payload>> events = search.convertPayload(payload);
+      if (events.isPresent()) {
+        try {
+          search.eventsByDowncast.forEach(
+              (downcast, results) -> checkFieldsKept(downcast, projector, results));
+          return events;
+        } catch (PinlogException e) {
+          if (e.getCode() != ErrorCode.UNKNOWN_VERSION) {
+            throw e;
+          }
+          refusal = e;
+        }
+      }
+    }
+    if (refusal != null) {
+      throw refusal;
+    }
+    return Optional.empty();
+  }
+
+  private void checkFieldsKept(
+      Downcast downcast, ProjectionDefinition projector, List<Payload> events) {
+    Optional<String> field =
+        downcast.findReplacedField(
+            environment.runLogic(() -> projector.listReceivedEvents(events)));
+    if (field.isPresent()) {
+      throw new PinlogException(
+          ErrorCode.UNKNOWN_VERSION,
+          "a downcaster drops the field %s of %s (schema version %d), and the projector would get another value; deploy an upcaster from that schema version"
+              .formatted(
+                  field.get(),
+                  downcast.original().getType(),
+                  downcast.original().getSchemaVersion()));
+    }
   }
 
   /**
@@ -190,15 +254,13 @@ public final class EventConverter {
     return preferred;
   }
 
-  /** Downcasters alone are preferred, and none runs before an upcaster if that can be avoided. */
   private Optional<List<Payload>> convertPayload(
       Payload payload, Predicate<Payload> isReadable, @Nullable StreamRecord newSignal) {
-    return new PathSearch(isReadable, newSignal, List.of(Direction.DOWN))
-        .convertPayload(payload)
-        .or(
-            () ->
-                new PathSearch(isReadable, newSignal, List.of(Direction.UP, Direction.DOWN))
-                    .convertPayload(payload));
+    return SEARCH_ORDER.stream()
+        .flatMap(
+            directions ->
+                new PathSearch(isReadable, newSignal, directions).convertPayload(payload).stream())
+        .findFirst();
   }
 
   private enum Direction {
@@ -214,6 +276,9 @@ public final class EventConverter {
 
     /** The schemas on the current path, as payloads without data. Converters form cycles. */
     private final Set<Payload> visitedSchemas = new HashSet<>();
+
+    /** The readable payloads to which each downcast has led. */
+    private final Map<Downcast, List<Payload>> eventsByDowncast = new LinkedHashMap<>();
 
     PathSearch(
         Predicate<Payload> isReadable,
@@ -236,9 +301,12 @@ public final class EventConverter {
       for (Direction direction : directions) {
         for (Release release : environment.listConverterReleases(payload)) {
           for (WorkflowDefinition supplier : release.listWorkflows(streamType)) {
-            Optional<List<Payload>> results =
-                runConverter(supplier, direction, payload).flatMap(this::convertPayloads);
+            Optional<List<Payload>> converted = runConverter(supplier, direction, payload);
+            Optional<List<Payload>> results = converted.flatMap(this::convertPayloads);
             if (results.isPresent()) {
+              if (direction == Direction.DOWN) {
+                eventsByDowncast.put(new Downcast(payload, converted.orElseThrow()), results.get());
+              }
               visitedSchemas.remove(schema);
               return results;
             }

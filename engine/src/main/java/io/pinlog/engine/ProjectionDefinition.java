@@ -208,6 +208,16 @@ public final class ProjectionDefinition {
             row.ifPresentOrElse(json -> store.putRow(key, json), () -> store.deleteRow(key)));
   }
 
+  /** Returns the events that the projector gets for the readable ones of {@code payloads}. */
+  List<Payload> listReceivedEvents(List<Payload> payloads) {
+    return payloads.stream()
+        .filter(payload -> subscribesTo(payload) && canReadPayload(payload))
+        .flatMap(payload -> UserCode.callLogic(() -> reader.readPayload(payload)).stream())
+        .filter(eventType.getRawClass()::isInstance)
+        .map(codecs::encodeEvent)
+        .toList();
+  }
+
   boolean canReadWithoutUpcasting(Payload payload) {
     return reader.canReadPayload(payload) && !reader.needsUpcasting(payload);
   }
