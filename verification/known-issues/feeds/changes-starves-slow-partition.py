@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The link to one node has a round-trip time of 400 ms, and another node gets continuous appends. Each page of
+"""The link to one node has a round-trip time of 1.6 s, and another node gets continuous appends. Each page of
 /v1/changes ends before the slow partitions have answered, so their records are never delivered.
 
 CONTROL=1 omits the continuous appends.
@@ -34,9 +34,9 @@ def run_test(installation, directory):
         cluster.call_checked("/v1/streams/%s/records" % stream_id, body)
         return time.monotonic() - start_time
 
-    proxy.delay_seconds_by_port[cluster.ports[2]] = 0.2
+    proxy.delay_seconds_by_port[cluster.ports[2]] = 0.8
     durations = {stream_id: append_record(stream_id, 0) for stream_id in STREAM_IDS}
-    assert max(durations.values()) > 0.4, "Expected a partition behind the slow link, found %s" % durations
+    assert max(durations.values()) > 1.6, "Expected a partition behind the slow link, found %s" % durations
     stopped = threading.Event()
 
     def append_continuously():

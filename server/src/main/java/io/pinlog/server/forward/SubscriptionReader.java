@@ -10,6 +10,7 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.SubscribeRequest;
+import io.pinlog.api.v1.SubscriptionCheckpoint;
 import io.pinlog.api.v1.SubscriptionPage;
 import io.pinlog.client.Futures;
 import io.pinlog.client.Subscription;
@@ -29,6 +30,11 @@ public final class SubscriptionReader implements AutoCloseable {
   /** How long a page that has changes waits for the partitions that have not answered. */
   private static final Duration FILL_TIMEOUT = Duration.ofMillis(200);
 
+  /** Replaces FILL_TIMEOUT once a partition was too late for MAX_LATE_PAGE_COUNT pages in a row. */
+  private static final Duration EXTENDED_FILL_TIMEOUT = Duration.ofMillis(1500);
+
+  private static final int MAX_LATE_PAGE_COUNT = 7;
+
   /** How long to skip records of other types before an empty page reports the progress. */
   private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(5);
 
@@ -36,6 +42,7 @@ public final class SubscriptionReader implements AutoCloseable {
   private final RequestBudgets pacing;
   private final RequestExecutor executor;
   private final boolean upcast;
+  private final int latePageCount;
   private MeteredExecutor metered = new MeteredExecutor();
   private Subscription subscription;
   private boolean hasPolled;
@@ -57,6 +64,7 @@ public final class SubscriptionReader implements AutoCloseable {
     this.pacing = pacing;
     this.executor = executor;
     upcast = request.getUpcast();
+    latePageCount = request.getCheckpoint().getLatePageCount();
     subscription =
         request.hasCheckpoint()
             ? Subscription.resume(metered, request.getCheckpoint())
@@ -88,11 +96,14 @@ public final class SubscriptionReader implements AutoCloseable {
 
   private SubscriptionPage fillPage(Duration idleTimeout, boolean isSinglePage) {
     int targetBytes = isSinglePage ? SINGLE_PAGE_BYTES : TARGET_PAGE_BYTES;
+    boolean isExtended = isSinglePage && latePageCount >= MAX_LATE_PAGE_COUNT;
+    Duration fillTimeout = isExtended ? EXTENDED_FILL_TIMEOUT : FILL_TIMEOUT;
     hasPolled = true;
     SubscriptionPage.Builder page = SubscriptionPage.newBuilder();
     long startNanos = System.nanoTime();
     long pageBytes = 0;
     boolean complete = false;
+    boolean hasLatePartition = false;
     try {
       while (!complete) {
         List<StreamChange> changes = subscription.pollChanges(POLL_TIMEOUT);
@@ -100,13 +111,15 @@ public final class SubscriptionReader implements AutoCloseable {
         pageBytes += computeSize(changes);
         page.addAllChanges(changes);
         long elapsedNanos = System.nanoTime() - startNanos;
+        hasLatePartition |=
+            elapsedNanos >= FILL_TIMEOUT.toNanos() && !subscription.isRoundComplete();
         complete =
             pageBytes == 0
                 ? elapsedNanos >= idleTimeout.toNanos()
                     && (subscription.isCaughtUp() || elapsedNanos >= SCAN_TIMEOUT.toNanos())
                 : subscription.isRoundComplete()
                     || pageBytes >= targetBytes
-                    || elapsedNanos >= FILL_TIMEOUT.toNanos();
+                    || elapsedNanos >= fillTimeout.toNanos();
       }
     } catch (PinlogException e) {
       // Polled changes must be delivered. If the failure persists, the next call reports it.
@@ -117,9 +130,16 @@ public final class SubscriptionReader implements AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    return page.setCheckpoint(subscription.getCheckpoint())
-        .setCaughtUp(subscription.isCaughtUp())
-        .build();
+    SubscriptionCheckpoint.Builder checkpoint = subscription.getCheckpoint().toBuilder();
+    if (isSinglePage && hasLatePartition) {
+      // A single page discards the reads in progress. The timeout stays extended while that
+      // completes the round, so an unavailable partition delays only some of the pages.
+      checkpoint.setLatePageCount(
+          isExtended && !subscription.isRoundComplete()
+              ? 0
+              : Math.min(latePageCount + 1, MAX_LATE_PAGE_COUNT));
+    }
+    return page.setCheckpoint(checkpoint).setCaughtUp(subscription.isCaughtUp()).build();
   }
 
   @Override

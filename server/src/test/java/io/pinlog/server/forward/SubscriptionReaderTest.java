@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ReadChangesRequest;
@@ -22,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** Every page of an HTTP subscriber comes from a new subscription. */
@@ -78,15 +80,37 @@ class SubscriptionReaderTest {
     assertThat(subscription.getWatermarks()).allMatch(watermark -> watermark.logIndex() > 0);
   }
 
+  @Test
+  void partitionThatAnswersAfterTheFillTimeoutIsNotStarved() {
+    partitionCount = 2;
+    RequestExecutor executor =
+        request ->
+            request.getStoreQuery().getReadChanges().getCursor().getSlots().getStart() == 0
+                ? executeRequest(request)
+                : executeRequest(request)
+                    .thenApplyAsync(
+                        response -> response,
+                        CompletableFuture.delayedExecutor(400, TimeUnit.MILLISECONDS));
+    SubscriptionPage page = readSinglePage(executor, SubscribeRequest.getDefaultInstance());
+    for (int pageCount = 1;
+        pageCount < 33 && page.getCheckpoint().getCursors(1).getLowIndex() < 2;
+        pageCount++) {
+      page =
+          readSinglePage(
+              executor, SubscribeRequest.newBuilder().setCheckpoint(page.getCheckpoint()).build());
+    }
+    assertThat(page.getCheckpoint().getCursors(1).getLowIndex()).isEqualTo(2);
+  }
+
   private SubscriptionPage readSinglePage() {
+    return readSinglePage(this::executeRequest, SubscribeRequest.getDefaultInstance());
+  }
+
+  private SubscriptionPage readSinglePage(RequestExecutor executor, SubscribeRequest request) {
     readPartitions.clear();
     MemoryBudget budget = new MemoryBudget(64 << 20);
     try (SubscriptionReader reader =
-        new SubscriptionReader(
-            this::executeRequest,
-            budget,
-            new RequestBudgets(budget, budget),
-            SubscribeRequest.getDefaultInstance())) {
+        new SubscriptionReader(executor, budget, new RequestBudgets(budget, budget), request)) {
       return reader.readSinglePage(Duration.ZERO);
     }
   }
