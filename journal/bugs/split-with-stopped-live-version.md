@@ -2,10 +2,14 @@
 
 Found by a model tester of projections.
 
-**How it showed.** Version 1 threw on a record, and its fix waited in another partition. 35 s after a split, every row read still got 503.
+**How it showed.** Version 1 threw on a record, and its fix waited in another partition. 35 s after a split, every row read still got 503. So did reads while a version with another `type` or `forgetsDeletedStreams` waited.
 
-**Cause.** The split records the pending build's cursor as reached, and version 1 cannot reach it.
+**Cause.** The split recorded the pending build's cursor as reached, and version 1 could not reach it. In the other two cases the halves computed only the new version.
 
-**Fix.** Not fixed, and no change was tried.
+**Fix.** The cursor counts only if the first partition, which switches before all others, has the new version. The halves compute the live version whenever that omits no deleted stream, or the deployed version forgets them.
 
-**Test.** `verification/known-issues/reversals/split-with-stopped-live-version-fails-reads.py`, which is expected to fail.
+**Cost.** During a change of version, the old half also starts only once the first partition has answered.
+
+**Rejected, or still open.** After a change of `type`, a half that has deleted streams of the earlier type cannot compute the live version exactly, so reads still fail until the switch.
+
+**Test.** `DeletionSplitTest.rowsStayReadableAfterASplitWhileTheNewVersionFailsInAnotherPartition`

@@ -179,13 +179,15 @@ abstract class ProjectionRunner implements AutoCloseable {
 
   /** Throws if a build that starts now could not replace the live one. */
   void checkRebuild() {
-    checkPendingBuild(createBuild(ownership.slots()).setOmitsDeletedStreams(hasDeletedStreams()));
+    checkPendingBuild(
+        createBuild(ownership.slots())
+            .setOmitsDeletedStreams(hasDeletedStreams(manifest.getStreamType())));
   }
 
-  /** Returns whether the partition has deleted a stream of the deployed type. */
-  boolean hasDeletedStreams() {
+  /** Returns whether the partition has deleted a stream of {@code streamType}. */
+  boolean hasDeletedStreams(String streamType) {
     SubscriptionCursor start = SubscriptionCursor.newBuilder().setSlots(ownership.slots()).build();
-    ReadChangesResponse page = readChanges(manifest.getStreamType(), start, Long.MAX_VALUE, 1);
+    ReadChangesResponse page = readChanges(streamType, start, Long.MAX_VALUE, 1);
     return page.getCursor().getDeletionIndex() > 0;
   }
 

@@ -357,7 +357,7 @@ final class RowProjectionRunner extends ProjectionRunner {
       return;
     }
     ProjectionCheckpoint stored = tables.readOwnedCheckpoint();
-    ProjectionCheckpoint next = planBuilds(stored);
+    ProjectionCheckpoint next = planBuilds(clearUnreadProgress(stored));
     if (!stored.hasLive() && getChangeGeneration() > 0) {
       next = planFirstBuilds(next);
     }
@@ -417,10 +417,7 @@ final class RowProjectionRunner extends ProjectionRunner {
         .anyMatch(group -> group.getGroupId() == ownership.groupId() && !group.hasOrigin())) {
       return planned;
     }
-    ProjectionResponse first =
-        await(
-            new ProjectionClient(context.getExecutor())
-                .getPartitionStatus(manifest.getName(), partitions.getFirst().getGroupId()));
+    ProjectionResponse first = readFirstPartitionStatus();
     ProjectionBuild live =
         ProjectionBuild.newBuilder()
             .setVersion(first.getVersion())
@@ -428,8 +425,7 @@ final class RowProjectionRunner extends ProjectionRunner {
             .setRelease(first.getRelease())
             .setGeneration(first.getGeneration())
             .build();
-    // A projection that was added after the split may find deletions.
-    if (!mustRecomputeLiveVersion(live) || hasDeletedStreams()) {
+    if (!mustRecomputeLiveVersion(live)) {
       return planned;
     }
     ProjectionCheckpoint.Builder next = planned.toBuilder();
@@ -438,15 +434,37 @@ final class RowProjectionRunner extends ProjectionRunner {
   }
 
   /**
+   * Clears the cursor of a pending build that a split discards, if no reader can have seen it: none
+   * has before the first partition switches. The live version may be unable to reach that cursor.
+   */
+  private ProjectionCheckpoint clearUnreadProgress(ProjectionCheckpoint stored) {
+    ProjectionBuild pending = stored.getPending();
+    if (stored.getLive().getCursor().getSlots().equals(ownership.slots())
+        || !matchesManifest(pending)
+        || pending.getVersion() == stored.getLive().getVersion()
+        || pending.getGeneration() < getChangeGeneration()
+        || readFirstPartitionStatus().getVersion() == pending.getVersion()) {
+      return stored;
+    }
+    return stored.toBuilder().setPending(pending.toBuilder().clearCursor()).build();
+  }
+
+  private ProjectionResponse readFirstPartitionStatus() {
+    GroupInfo first = await(new ClusterClient(context.getExecutor()).listPartitions()).getFirst();
+    return await(
+        new ProjectionClient(context.getExecutor())
+            .getPartitionStatus(manifest.getName(), first.getGroupId()));
+  }
+
+  /**
    * Another partition may refuse the deployed version, and then reads need that of {@code live}.
-   * Recomputing it omits nothing: under these conditions, a deletion cancels the split.
+   * That build must not omit deleted streams, unless the manifest forgets them.
    */
   private boolean mustRecomputeLiveVersion(ProjectionBuild live) {
     return !live.getRelease().isEmpty()
         && getChangeGeneration() > 0
         && !matchesManifest(live)
-        && live.getStreamType().equals(manifest.getStreamType())
-        && !manifest.getForgetsDeletedStreams();
+        && (manifest.getForgetsDeletedStreams() || !hasDeletedStreams(live.getStreamType()));
   }
 
   /** Makes the new live build of {@code next} pending, behind one with the code of {@code live}. */
@@ -455,6 +473,7 @@ final class RowProjectionRunner extends ProjectionRunner {
     next.setLive(
         createNextBuild(next.build()).toBuilder()
             .setVersion(live.getVersion())
+            .setStreamType(live.getStreamType())
             .setRelease(live.getRelease())
             .setGeneration(live.getGeneration()));
   }

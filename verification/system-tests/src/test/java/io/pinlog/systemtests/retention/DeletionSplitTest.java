@@ -7,6 +7,7 @@ import io.pinlog.api.Slots;
 import io.pinlog.api.Splits;
 import io.pinlog.api.v1.DeleteStreamResponse;
 import io.pinlog.api.v1.ProjectionResponse;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.RetentionClient;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import org.assertj.core.api.SoftAssertions;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -92,6 +94,82 @@ class DeletionSplitTest {
         .hasSameSizeAs(keys)
         .filteredOn(row -> row.startsWith("expired note of"))
         .hasSize(3);
+  }
+
+  @Test
+  void rowsStayReadableAfterASplitWhileTheNewVersionFailsInAnotherPartition() throws Exception {
+    cluster.splitPartition(1);
+    var tickets = new TicketApplication(cluster, "ticket");
+    var others = new TicketApplication(cluster, "other");
+    String lowerKey = findKey("ticket", Splits.getLowerHalf(Slots.ALL));
+    String upperKey = findKey("ticket", Splits.getUpperHalf(Slots.ALL));
+    String otherKey = findKey("other", Splits.getLowerHalf(Slots.ALL));
+    others.deployVersion(1, "");
+    others.closeTicket(otherKey);
+    tickets.deployVersion(
+        1,
+        formatProjector("stopped", "ticket", "version = 1", upperKey)
+            + formatProjector("forgetting", "ticket", "version = 1", "none")
+            + formatProjector("retyped", "ticket", "version = 1", "none"));
+    var projections = new ProjectionClient(cluster.getClient());
+    await(
+        projections.awaitRecord(
+            "stopped", tickets.closeTicket(lowerKey), 1, Duration.ofMinutes(1)));
+    tickets.closeTicket(upperKey);
+    tickets.deployVersion(
+        2,
+        formatProjector("stopped", "ticket", "version = 2", lowerKey)
+            + formatProjector(
+                "forgetting", "ticket", "version = 2, forgetsDeletedStreams = true", lowerKey)
+            + formatProjector("retyped", "other", "version = 2", otherKey));
+    TicketApplication.waitUntilEqual(
+        () -> await(projections.getPartitionStatus("stopped", 2)).getReadyVersion(), 2);
+
+    int childId = cluster.splitPartition(2);
+    SoftAssertions assertions = new SoftAssertions();
+    for (String name : List.of("stopped", "forgetting", "retyped")) {
+      for (int groupId : List.of(2, childId)) {
+        Awaitility.await()
+            .atMost(Duration.ofMinutes(1))
+            .until(
+                () -> await(projections.getPartitionStatus(name, groupId)),
+                status ->
+                    Slots.countSlots(status.getSlots()) == Slots.COUNT / 4
+                        && (status.getReadyWatermark() > 0
+                            || (status.getVersion() == 2 && status.getWatermark() > 0)));
+      }
+      assertions
+          .assertThatCode(
+              () ->
+                  assertThat(await(projections.getRow(name, "ticket/" + lowerKey)).getRowsList())
+                      .hasSize(1))
+          .as(name)
+          .doesNotThrowAnyException();
+    }
+    assertions.assertAll();
+  }
+
+  private static String findKey(String streamType, SlotRange slots) {
+    return IntStream.range(0, 100)
+        .mapToObj(String::valueOf)
+        .filter(key -> Slots.containsSlot(slots, Slots.computeSlot(streamType + "/" + key)))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static String formatProjector(
+      String name, String streamType, String options, String failingKey) {
+    return """
+        @Projection(name = "%1$s", type = "%2$s", %3$s)
+        class Notes_%1$s implements Projector<Note, String> {
+          public void applyEvent(Note note, RecordInfo record, Rows<String> rows) {
+            if (record.streamId().equals("%2$s/%4$s")) { throw new IllegalStateException(); }
+            rows.putRow(record.streamId(), note.text());
+          }
+          public String mergeRows(String left, String right) { return left; }
+        }
+        """
+        .formatted(name, streamType, options, failingKey);
   }
 
   private void waitForPartitions(Predicate<ProjectionResponse> condition) {
