@@ -4,8 +4,12 @@ Found by a model tester of connectors.
 
 **How it showed.** After a move to another user and back, and `DROP SCHEMA`, the error stayed `relation "entries" does not exist`.
 
-**Cause.** `JdbcCatalogSchema` selects any readable catalog with a build, although that build's schema is gone.
+**Cause.** `JdbcCatalogSchema` selected any readable catalog with a build, although that build's schema was gone.
 
-**Fix.** Not fixed, and no change was tried.
+**Fix.** A catalog is usable only with `CREATE` on it, which its DDL needs anyway. If the live schema does not exist, the cluster that owns the projection discards its builds and starts again.
 
-**Test.** `verification/known-issues/catalogs/previous-user-cannot-start-again.py`, which is expected to fail.
+**Cost.** One more statement when an owner starts or retries.
+
+**Rejected, or still open.** A live schema that an operator renames counts as dropped. Its tables are not touched.
+
+**Test.** `JdbcProjectionTest.staleCatalogDoesNotWriteTheTablesOfAnotherCatalog`

@@ -105,8 +105,23 @@ final class JdbcCatalog {
               name,
               FORMAT_VERSION,
               clusterId);
-          return lockProjection();
+          String storedId = lockProjection();
+          if (storedId.equals(clusterId)) {
+            discardBuildsIfSchemaIsDropped();
+          }
+          return storedId;
         });
+  }
+
+  /** Without the live schema the checkpoints describe no rows, so the projection starts again. */
+  private void discardBuildsIfSchemaIsDropped() throws SQLException {
+    schema.executeSql(
+        """
+        UPDATE pinlog_projections.builds SET state = 'obsolete'
+        WHERE name = ? AND NOT EXISTS (SELECT FROM pg_namespace WHERE nspname = ?::name)
+        """,
+        name,
+        getLiveSchema());
   }
 
   private PinlogException createRefusal(String mismatch) {
@@ -122,6 +137,7 @@ final class JdbcCatalog {
 
   /** The rows may include records that a restore lost, so they do not stay live meanwhile. */
   private void replaceAllBuilds(BuildPlan plan) throws SQLException {
+    discardBuildsIfSchemaIsDropped();
     for (long liveId : listBuildIds("live")) {
       retireLiveBuild(liveId);
     }

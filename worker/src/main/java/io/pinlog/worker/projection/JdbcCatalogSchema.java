@@ -32,6 +32,7 @@ final class JdbcCatalogSchema {
       JOIN pg_class ON relnamespace = pg_namespace.oid AND relname = 'builds'
       WHERE nspname ~ '^pinlog_projections(_[0-9a-f]{8})?$'
         AND has_schema_privilege(pg_namespace.oid, 'USAGE')
+        AND has_schema_privilege(pg_namespace.oid, 'CREATE')
         AND has_table_privilege(pg_class.oid, 'SELECT')
       ORDER BY 1
       """;

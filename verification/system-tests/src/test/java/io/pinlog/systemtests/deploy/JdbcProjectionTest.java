@@ -64,6 +64,8 @@ class JdbcProjectionTest {
                       "PINLOG_SECRET_SUCCESSOR", POSTGRES.getJdbcUrl() + "?user=successor")
                   .putEnvironmentVariable(
                       "PINLOG_SECRET_ROTATED", POSTGRES.getJdbcUrl() + "?user=rotated")
+                  .putEnvironmentVariable(
+                      "PINLOG_SECRET_READER", POSTGRES.getJdbcUrl() + "?user=reader")
                   .putEnvironmentVariable("PINLOG_SECRET_MALFORMED", "password=confidential"));
 
   private final ProjectionClient projections = new ProjectionClient(CLUSTER.getClient());
@@ -301,6 +303,23 @@ class JdbcProjectionTest {
     ledger.queryColumn("GRANT successor TO former");
     sendAndAwait("0", 100);
     assertThat(ledger.readTotal()).isEqualTo(111);
+
+    // Both catalogs have a live build, whose schema no longer exists.
+    ledger.queryColumn("DROP SCHEMA moved CASCADE");
+    sendAndAwait("0", 1000);
+    assertThat(ledger.readTotal()).isEqualTo(1111);
+
+    ledger.queryColumn(
+        "CREATE ROLE reader LOGIN IN ROLE pg_read_all_data;"
+            + " GRANT CREATE ON DATABASE postgres TO reader");
+    deployLedger(1, "reader", "?");
+    waitUntil(
+        () ->
+            getStatus().getPartitionsList().stream()
+                .allMatch(partition -> partition.getError().contains("already exists")));
+    ledger.queryColumn("DROP SCHEMA moved CASCADE");
+    sendAndAwait("0", 1);
+    assertThat(ledger.readTotal()).isEqualTo(1112);
   }
 
   @Test
