@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Pages through a projection's rows, and passes each page's `next` as `after`. A key with a plus sign and no slash is
-read as another key, so the same page returns for ever.
+read as another key, so the same page returns for ever below feature level 3. Needs PREVIOUS_RELEASE.
 
 CONTROL=1 encodes every character."""
 import json, os, socket, sys
@@ -22,7 +22,7 @@ def read_page(query):
 
 
 def check_paging(product_directory):
-    fixture = Fixture(product_directory)
+    fixture = Fixture.start_below_third_level(product_directory)
     fixture.deploy_release("first", SOURCE % 'type = "payment", version = 1')
     for key in KEYS:
         fixture.append_record("payment/" + quote(key))

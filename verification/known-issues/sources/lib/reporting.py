@@ -50,6 +50,16 @@ class Fixture:
         self.cluster = Cluster(product_directory, self.directory, BASE_PORT, node_count, environment)
         self.cluster.start_cluster(partition_count)
 
+    @staticmethod
+    def start_below_third_level(product_directory):
+        """Upgrades a cluster of PREVIOUS_RELEASE without finalizing that."""
+        fixture = Fixture(os.environ["PREVIOUS_RELEASE"])
+        fixture.cluster.kill_node(0)
+        fixture.product_directory, fixture.cluster.launcher = product_directory, product_directory + "/bin/pinlog"
+        fixture.cluster.start_node(0)
+        fixture.cluster.wait_until_healthy()
+        return fixture
+
     def build_release(self, name, source):
         return build_jar(self.product_directory, self.directory, name, source)
 

@@ -4,7 +4,9 @@ import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.pinlog.api.Deliveries;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.FailDeliveryRequest;
 import io.pinlog.api.v1.GetProjectionRequest;
@@ -13,6 +15,8 @@ import io.pinlog.api.v1.ListDeliveriesRequest;
 import io.pinlog.api.v1.ListRowsRequest;
 import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.SignalRequest;
+import io.pinlog.client.ClusterClient;
+import io.pinlog.client.Futures;
 import java.time.Duration;
 
 /** The routes that a worker answers: workflows and projections. */
@@ -139,12 +143,27 @@ final class WorkflowRoutes {
     InputFields query = call.query();
     var page = ListRowsRequest.newBuilder().setMaxRowCount(query.getInt("limit", 0));
     if (query.hasField("after")) {
-      page.setAfterKey(query.getString("after"));
+      String after = query.getString("after");
+      page.setAfterKey(
+          RowCursors.isEncoded(after) && supportsRowCursors(call)
+              ? query.decodeString("after", "a page's next", RowCursors::decodeKey)
+              : after);
     }
-    return readProjection(call, GetProjectionRequest.newBuilder().setListRows(page));
+    ObjectNode json = readProjection(call, GetProjectionRequest.newBuilder().setListRows(page));
+    String nextKey = json.path("next").asText("");
+    return RowCursors.needsEncoding(nextKey) && supportsRowCursors(call)
+        ? json.put("next", RowCursors.encodeKey(nextKey))
+        : json;
   }
 
-  private static JsonNode readProjection(HttpCall call, GetProjectionRequest.Builder request) {
+  /** A node of an earlier release would read an encoded key literally, and skip rows. */
+  private static boolean supportsRowCursors(HttpCall call) {
+    ClusterClient cluster = new ClusterClient(call.forwarder().getExecutor());
+    return FeatureLevels.getActiveLevel(Futures.await(cluster.getClusterMap()))
+        >= FeatureLevels.THIRD_LEVEL;
+  }
+
+  private static ObjectNode readProjection(HttpCall call, GetProjectionRequest.Builder request) {
     return ApiJson.formatProjection(
         call.forwarder().getProjection(request.setName(call.getPathValue(1)).build()));
   }
