@@ -10,6 +10,6 @@ Found by a model tester of clients.
 
 **Cost.** Both deploys were accepted before.
 
-**Rejected, or still open.** Adding the type to a build's identity would leave existing clients mixing rows. A rollback is never refused, so one across a change of storage starts empty.
+**Rejected, or still open.** Adding the type to a build's identity would leave existing clients mixing rows. A rollback is never refused, and [needed another fix](rollback-across-storage-change.md).
 
 **Test.** `SchemaCompatibilityTest.changeOfProjectionTypeNeedsVersionAndChangeOfStorageNeedsFlag`

@@ -313,7 +313,7 @@ public final class ProjectionClient {
             ErrorCode.CONFLICT,
             "Projection "
                 + request.getName()
-                + " has not caught up with the rows of an interrupted change of version");
+                + " has not caught up with the rows of an interrupted change of version or storage");
       }
       return combinePages(request.getName(), pages, maxRowCount);
     }

@@ -2,6 +2,7 @@ package io.pinlog.worker.projection;
 
 import static io.pinlog.client.Futures.await;
 
+import com.google.common.primitives.Longs;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.AppliedHistory;
@@ -70,6 +71,48 @@ final class AppliedHistories {
       request.setCursor(page.getCursor());
     }
     return true;
+  }
+
+  /**
+   * Returns whether the cursor of {@code build} is inside a window, past the key of a record that
+   * is newer than all that it applied. That record was not in the window when the build read it.
+   * Scans the window twice; blocks.
+   *
+   * @param confirmedIndex as in {@link #matchesCluster}
+   */
+  static boolean hasPassedUnappliedRecord(
+      StoreClient store, SlotRange slots, ProjectionBuild build, long confirmedIndex) {
+    SubscriptionCursor cursor = build.getCursor();
+    long lowIndex =
+        Longs.max(confirmedIndex, getHistory(build).getLogIndex(), cursor.getLowIndex());
+    long highIndex = cursor.getHighIndex();
+    if (cursor.getLastKey().isEmpty() || lowIndex >= highIndex) {
+      return false;
+    }
+    SubscriptionCursor.Builder start = cursor.toBuilder().setSlots(slots).setLowIndex(lowIndex);
+    // In this order, a deletion between the two counts cannot look like a passed record.
+    long remainingCount = countRecords(store, build.getStreamType(), start.build(), highIndex);
+    start.clearLastKey().clearHighIndex();
+    return countRecords(store, build.getStreamType(), start.build(), highIndex) > remainingCount;
+  }
+
+  private static long countRecords(
+      StoreClient store, String streamType, SubscriptionCursor start, long maxLogIndex) {
+    ReadChangesRequest.Builder request =
+        ReadChangesRequest.newBuilder()
+            .setCursor(start)
+            .setMaxLogIndex(maxLogIndex)
+            .addStreamTypes(streamType);
+    long recordCount = 0;
+    while (request.getCursor().getLowIndex() < maxLogIndex) {
+      ReadChangesResponse page = await(store.readChanges(request.build()));
+      recordCount +=
+          page.getChangesList().stream()
+              .filter(change -> !ProjectionRunner.isDeletion(change))
+              .count();
+      request.setCursor(page.getCursor());
+    }
+    return recordCount;
   }
 
   /** A tombstone stands in for every record of its stream. */

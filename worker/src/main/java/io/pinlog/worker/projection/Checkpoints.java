@@ -71,8 +71,7 @@ final class Checkpoints {
   }
 
   /** Keeps the highest index of each slot range. No read returns rows that are behind it. */
-  private static void addReachedCursor(
-      ProjectionCheckpoint.Builder next, SubscriptionCursor cursor) {
+  static void addReachedCursor(ProjectionCheckpoint.Builder next, SubscriptionCursor cursor) {
     SubscriptionCursor.Builder reached =
         next.getReachedCursorsBuilderList().stream()
             .filter(other -> other.getSlots().equals(cursor.getSlots()))

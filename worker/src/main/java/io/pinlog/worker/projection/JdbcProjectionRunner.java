@@ -62,6 +62,9 @@ final class JdbcProjectionRunner extends ProjectionRunner {
   /** The last watermark that this runner reported. Confined to the loop. */
   private long reportedIndex;
 
+  /** Keeps the retries after an error from scanning a window again. */
+  private volatile boolean hasMatchedHistory;
+
   JdbcProjectionRunner(
       WorkerContext context,
       OwnedApplication ownership,
@@ -199,14 +202,19 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     long confirmedIndex = reportedWatermark.readWatermark();
     // After a split, the last applied record may be in the other half.
     StoreClient clusterStore = new StoreClient(context.getExecutor());
-    return Stream.of(stored.getLive(), stored.getPending())
-        .filter(ProjectionBuild::hasCursor)
-        .allMatch(
-            build ->
-                getHighestIndex(build.getCursor()) <= appliedIndex
-                    && !isAheadOfBackup(build)
-                    && AppliedHistories.matchesCluster(
-                        clusterStore, ownership.slots(), build, confirmedIndex));
+    hasMatchedHistory =
+        Stream.of(stored.getLive(), stored.getPending())
+            .filter(ProjectionBuild::hasCursor)
+            .allMatch(
+                build ->
+                    getHighestIndex(build.getCursor()) <= appliedIndex
+                        && !isAheadOfBackup(build)
+                        && AppliedHistories.matchesCluster(
+                            clusterStore, ownership.slots(), build, confirmedIndex)
+                        && (hasMatchedHistory
+                            || !AppliedHistories.hasPassedUnappliedRecord(
+                                clusterStore, ownership.slots(), build, confirmedIndex)));
+    return hasMatchedHistory;
   }
 
   private boolean isAheadOfBackup(ProjectionBuild build) {

@@ -37,14 +37,19 @@ final class RowCleaner implements AutoCloseable {
   private Duration deleteRemovedProjections() {
     StoreClient store = new StoreClient(context.getExecutor());
     for (String name : RemovedProjections.listNames(store, ownership)) {
-      deleteRows(new ProjectionTables(store, context.getOwner(), ownership, name));
+      deleteRows(name, new ProjectionTables(store, context.getOwner(), ownership, name));
     }
     close();
     return Duration.ZERO;
   }
 
+  private boolean hasMovedToDatabase(String name) {
+    return ownership.deployment().getProjectionsList().stream()
+        .anyMatch(manifest -> manifest.getName().equals(name));
+  }
+
   /** The checkpoint remains, with an empty build, because its epoch fences earlier runners. */
-  private void deleteRows(ProjectionTables tables) {
+  private void deleteRows(String name, ProjectionTables tables) {
     ProjectionCheckpoint stored = tables.readOwnedCheckpoint();
     while (RemovedProjections.hasRows(stored)) {
       ProjectionCheckpoint.Builder next =
@@ -52,7 +57,12 @@ final class RowCleaner implements AutoCloseable {
       if (stored.getVersion() != 0) {
         Checkpoints.discardPendingBuild(next);
         Checkpoints.discardInheritedBuilds(next);
-        next.clearReachedCursors();
+        if (hasMovedToDatabase(name)) {
+          // A rollback computes the rows again, and must not serve fewer records than these.
+          Checkpoints.addReachedCursor(next, stored.getLive().getCursor());
+        } else {
+          next.clearReachedCursors();
+        }
         Checkpoints.replaceLiveBuild(
             next,
             ProjectionBuild.newBuilder().setBuildId(Checkpoints.getNextBuildId(stored)).build());

@@ -4,12 +4,16 @@ import static io.pinlog.client.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.Slots;
+import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.ProjectionBuild;
 import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.api.v1.ReadChangesRequest;
 import io.pinlog.api.v1.RetentionPolicy;
@@ -25,10 +29,15 @@ import io.pinlog.local.cluster.Polling;
 import io.pinlog.local.postgres.LocalPostgres;
 import io.pinlog.systemtests.ClusterExtension;
 import io.pinlog.testkit.ReleaseCompiler;
+import io.pinlog.worker.projection.RemovedProjections;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -36,6 +45,8 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -43,7 +54,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -171,6 +184,33 @@ class ProjectionExactnessTest {
     assertThat(stopped.getError()).contains("suspended");
     await(deploys.deployRelease(third));
     assertThat(readTotal()).isEqualTo(101);
+  }
+
+  @Test
+  void rollbackToKeyedRowsReturnsNoFewerRecordsThanEarlierReads() throws IOException {
+    name = "storage";
+    deployRelease(formatScalingRelease(true, 1, "1"));
+    sendPayment("a", 1);
+    assertThat(readTotal()).isEqualTo(1);
+    // This projector keeps the rows, but fails to compute them again.
+    deployRelease(formatScalingRelease(true, 1, "1 / 0"));
+    DeployOptions options =
+        DeployOptions.newBuilder().setRampPercent(100).addRemoveProjections(name).build();
+    Path jar = buildRelease(formatScalingRelease(false, 2, "1"));
+    await(deploys.deployRelease(jar, options, false, _ -> {}));
+    assertThat(readTotal()).isEqualTo(1);
+    Awaitility.await()
+        .atMost(TIMEOUT)
+        .until(
+            () ->
+                RemovedProjections.listNamesWithRows(CLUSTER.getClient(), 1, Slots.ALL).isEmpty());
+
+    await(deploys.rollBackApplication(name));
+    waitForStatus(status -> status.getError().contains("by zero"));
+    assertThatThrownBy(() -> await(projections.getRow(name, "all")))
+        .hasMessageContaining("has not caught up");
+    deployRelease(formatScalingRelease(true, 1, "1"));
+    assertThat(readTotal()).isEqualTo(1);
   }
 
   @Test
@@ -350,6 +390,89 @@ class ProjectionExactnessTest {
     changeDatabase("CREATE TABLE public.NAME AS SELECT 1 AS factor");
     assertThat(readTotal()).isEqualTo(11);
     waitForStatus(status -> status.getError().contains("incomplete"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void checkpointInsideAWindowIsRefusedIfItPassedAnUnappliedRecord(boolean hasPassedRecord)
+      throws IOException {
+    name = "window" + hasPassedRecord;
+    String streamType = name + "-plain";
+    List<String> streamIds =
+        Stream.of(streamType + "/a", streamType + "/b")
+            .sorted(Comparator.comparingInt(Slots::computeSlot))
+            .toList();
+    long appliedIndex = appendTwoPayments(streamIds.get(hasPassedRecord ? 1 : 0));
+    ReadChangesRequest request =
+        ReadChangesRequest.newBuilder()
+            .setCursor(
+                SubscriptionCursor.newBuilder().setSlots(Slots.ALL).setLowIndex(appliedIndex - 1))
+            .addStreamTypes(streamType)
+            .setMaxRecordCount(1)
+            .build();
+    SubscriptionCursor cursor =
+        await(new StoreClient(CLUSTER.getClient()).readChanges(request)).getCursor();
+    // Like an entry that follows a return to disk snapshots, inside the window of the lost history.
+    long highIndex = appendTwoPayments(streamIds.get(hasPassedRecord ? 0 : 1));
+    String release =
+        formatScalingRelease(false, 1, "unknown_column")
+            .replace("@Projection(type = \"" + name, "@Projection(type = \"" + streamType);
+    deployRelease(release);
+    waitForStatus(status -> status.getError().contains("unknown_column"));
+
+    SqlLedger ledger = new SqlLedger(POSTGRES, name);
+    String condition =
+        " WHERE build_id = (SELECT build_id FROM pinlog_projections.builds WHERE name = '%s')"
+            .formatted(name);
+    String progress =
+        ledger
+            .queryColumn(
+                "SELECT encode(progress, 'hex') FROM pinlog_projections.checkpoints" + condition)
+            .getFirst();
+    ProjectionBuild.Builder build =
+        ProjectionBuild.newBuilder().mergeFrom(HexFormat.of().parseHex(progress));
+    build.setCursor(cursor.toBuilder().setHighIndex(highIndex));
+    build
+        .getHistoryBuilder()
+        .setLowIndex(cursor.getLowIndex())
+        .setLastKey(cursor.getLastKey())
+        .setLogIndex(appliedIndex);
+    changeDatabase(
+        "UPDATE pinlog_projections.checkpoints SET progress = decode('%s', 'hex')%s"
+            .formatted(HexFormat.of().formatHex(build.build().toByteArray()), condition));
+
+    deployRelease(release.replace("unknown_column", "1"));
+    ProjectionResponse result =
+        waitForStatus(status -> status.getLagMs() == 0 || status.getError().contains("snapshots"));
+    assertThat(result.getError().contains("snapshots")).isEqualTo(hasPassedRecord);
+  }
+
+  @Test
+  void httpPagingReturnsEachRowOnceWithAndWithoutEncoding() throws Exception {
+    name = "paged";
+    String put = "rows.putRow(record.streamId().substring(6), 1L);";
+    deployRelease(formatLogic(1, "", "") + formatProjector(1, "", "Pay", put));
+    List<String> keys = List.of("+1", "+2", "a b", "a+b", "a/+", "base64url.QQ", "c");
+    keys.forEach(key -> sendPayment(key, 1));
+    waitForStatus(status -> status.getLagMs() == 0);
+    String url =
+        "http://"
+            + CLUSTER.getCluster().getNodes().getFirst().getAddress()
+            + "/v1/projections/paged/rows?limit=1";
+    List<UnaryOperator<String>> encoders =
+        List.of(
+            next -> next.replace(" ", "%20"),
+            next -> URLEncoder.encode(next, StandardCharsets.UTF_8));
+    for (UnaryOperator<String> encoder : encoders) {
+      String query = "";
+      for (String expectedKey : keys) {
+        try (InputStream body = URI.create(url + query).toURL().openStream()) {
+          JsonNode page = new ObjectMapper().readTree(body);
+          assertThat(page.at("/rows/0/key").asText()).isEqualTo(expectedKey);
+          query = "&after=" + encoder.apply(page.get("next").asText());
+        }
+      }
+    }
   }
 
   @Test
@@ -635,16 +758,32 @@ class ProjectionExactnessTest {
         ReleaseCompiler.compileRelease(source));
   }
 
+  private static Payload createPayment(long amount) {
+    return Payload.newBuilder()
+        .setType("Pay")
+        .setSchemaVersion(1)
+        .setData(ByteString.copyFromUtf8("{\"amount\":" + amount + "}"))
+        .build();
+  }
+
   private SignalResponse sendPayment(String key, long amount) {
-    Payload payload =
-        Payload.newBuilder()
-            .setType("Pay")
-            .setSchemaVersion(1)
-            .setData(ByteString.copyFromUtf8("{\"amount\":" + amount + "}"))
-            .build();
     return await(
         new WorkflowClient(CLUSTER.getClient())
-            .sendSignal(name + "/" + key, UUID.randomUUID().toString(), payload));
+            .sendSignal(name + "/" + key, UUID.randomUUID().toString(), createPayment(amount)));
+  }
+
+  /** Returns the log index of both records. */
+  private static long appendTwoPayments(String streamId) {
+    StoreClient store = new StoreClient(CLUSTER.getClient());
+    AppendRequest.Builder request =
+        AppendRequest.newBuilder()
+            .setStreamId(streamId)
+            .setEpoch(await(store.acquireStream(streamId, "writer")));
+    for (String requestId : List.of("first", "second")) {
+      request.addRecordsBuilder().setRequestId(requestId).setPayload(createPayment(1));
+    }
+    await(store.appendRecords(request.build()));
+    return store.scanRecords(streamId, 0).findFirst().orElseThrow().getLogIndex();
   }
 
   /** Executes {@code sql} between two transactions of the projection, whose name replaces NAME. */
