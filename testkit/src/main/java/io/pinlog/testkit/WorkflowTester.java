@@ -94,6 +94,9 @@ public final class WorkflowTester implements AutoCloseable {
   /** By sender and task ID. */
   private final Map<Map.Entry<String, String>, Failure> refusals = new HashMap<>();
 
+  /** By idempotency key, the effect results whose step has failed. */
+  private final Map<String, KeptResult> keptResults = new HashMap<>();
+
   /** By stream, the attempt that parked it and those that became due since. */
   private final Map<String, List<TaskQueue.Attempt>> parkedAttempts = new LinkedHashMap<>();
 
@@ -123,11 +126,19 @@ public final class WorkflowTester implements AutoCloseable {
 
   /**
    * Replaces an effect handler with a function that returns the result event, or null. If it
-   * throws, the handler's retry policy and failure event apply.
+   * throws, the handler's retry policy and failure event apply. Like the deploy of another handler,
+   * this resumes the streams that the effect has parked.
    */
   public <Q> void stubEffect(
       String name, Class<Q> requestType, Function<Q, @Nullable Object> stub) {
     effectStubs.put(name, payload -> stub.apply(decodeEvent(payload, requestType)));
+    for (List<TaskQueue.Attempt> attempts : List.copyOf(parkedAttempts.values())) {
+      Task cause = attempts.get(0).task();
+      if (cause.getDecision().getKind() == DecisionKind.SCHEDULE_EFFECT
+          && cause.getDecision().getName().equals(name)) {
+        unparkStream(cause.getStreamId());
+      }
+    }
   }
 
   public void setSecret(String name, String value) {
@@ -284,17 +295,7 @@ public final class WorkflowTester implements AutoCloseable {
                     next.task().getStreamId()));
       }
       timeMs = Math.max(timeMs, next.dueTimeMs());
-      List<TaskQueue.Attempt> parked = parkedAttempts.get(next.task().getStreamId());
-      if (parked != null) {
-        parked.add(next);
-        continue;
-      }
-      try {
-        runAttempt(next);
-      } catch (PinlogException e) {
-        parkedAttempts.put(next.task().getStreamId(), new ArrayList<>(List.of(next)));
-        throw e;
-      }
+      runOrParkAttempt(next);
     }
     timeMs = endMs;
   }
@@ -319,7 +320,8 @@ public final class WorkflowTester implements AutoCloseable {
                     new IllegalArgumentException(
                         "Stream %s has no pending delivery %s"
                             .formatted(id.getSenderId(), Deliveries.formatId(id))));
-    finishDelivery(task, Deliveries.createOperatorRefusal(reason));
+    storeRefusal(task, Deliveries.createOperatorRefusal(reason));
+    runOrParkAttempt(new TaskQueue.Attempt(task, 1, timeMs, /* sequence= */ 0));
   }
 
   /** Returns what a query shows, decoded as {@code type}. */
@@ -388,6 +390,21 @@ public final class WorkflowTester implements AutoCloseable {
     releases.forEach(Release::close);
   }
 
+  private void runOrParkAttempt(TaskQueue.Attempt attempt) {
+    String streamId = attempt.task().getStreamId();
+    List<TaskQueue.Attempt> parked = parkedAttempts.get(streamId);
+    if (parked != null) {
+      parked.add(attempt);
+      return;
+    }
+    try {
+      runAttempt(attempt);
+    } catch (RuntimeException | Error e) {
+      parkedAttempts.put(streamId, new ArrayList<>(List.of(attempt)));
+      throw e;
+    }
+  }
+
   private void runAttempt(TaskQueue.Attempt attempt) {
     Task task = attempt.task();
     if (getInstance(task.getStreamId()).isTaskPending(task)) {
@@ -401,6 +418,11 @@ public final class WorkflowTester implements AutoCloseable {
   }
 
   private void runEffect(Task task, int attempt) {
+    KeptResult kept = keptResults.get(Tasks.createIdempotencyKey(task));
+    if (kept != null && kept.handler().equals(identifyHandler(task))) {
+      finishEffect(task, kept.event());
+      return;
+    }
     Function<Payload, @Nullable Object> stub = effectStubs.get(task.getDecision().getName());
     Payload result;
     try {
@@ -425,7 +447,31 @@ public final class WorkflowTester implements AutoCloseable {
           effect.createFailureEvent(
               task, Objects.requireNonNullElseGet(e.getMessage(), e::toString));
     }
-    commitStep(executeInput(task.getStreamId(), Inputs.createEffectFinished(task, result, timeMs)));
+    finishEffect(task, result);
+  }
+
+  private void finishEffect(Task task, @Nullable Payload event) {
+    try {
+      commitStep(
+          executeInput(task.getStreamId(), Inputs.createEffectFinished(task, event, timeMs)));
+    } catch (PinlogException e) {
+      keptResults.put(
+          Tasks.createIdempotencyKey(task), new KeptResult(identifyHandler(task), event));
+      throw e;
+    }
+  }
+
+  private HandlerIdentity identifyHandler(Task task) {
+    String name = task.getDecision().getName();
+    return new HandlerIdentity(
+        effectStubs.get(name),
+        findHandlerRelease(task)
+            .<Object>map(
+                release ->
+                    release.getArchive().listEntries().isEmpty()
+                        ? findEffect(task).getHandlerClass()
+                        : ReleaseChecks.computeHandlerFingerprint(release, name))
+            .orElse(null));
   }
 
   private EffectDefinition findStubbedEffect(Task task, Throwable stubFailure) {
@@ -440,13 +486,23 @@ public final class WorkflowTester implements AutoCloseable {
     }
   }
 
-  private EffectDefinition findEffect(Task task) {
+  private Optional<Release> findHandlerRelease(Task task) {
     String name = task.getDecision().getName();
     return Stream.of(
             releases.getFirst(), getInstance(task.getStreamId()).getDefinition().getRelease())
-        .flatMap(release -> release.findEffect(name).stream())
-        .filter(effect -> effect.canReadRequest(task.getDecision().getPayload()))
-        .findFirst()
+        .filter(
+            release ->
+                release
+                    .findEffect(name)
+                    .filter(effect -> effect.canReadRequest(task.getDecision().getPayload()))
+                    .isPresent())
+        .findFirst();
+  }
+
+  private EffectDefinition findEffect(Task task) {
+    String name = task.getDecision().getName();
+    return findHandlerRelease(task)
+        .flatMap(release -> release.findEffect(name))
         .orElseThrow(
             () ->
                 new IllegalStateException(
@@ -456,6 +512,11 @@ public final class WorkflowTester implements AutoCloseable {
   }
 
   private void deliverSignal(Task task) {
+    Failure refusal = refusals.get(Map.entry(task.getStreamId(), task.getTaskId()));
+    if (refusal != null) {
+      finishDelivery(task, refusal);
+      return;
+    }
     if (getInstance(task.getStreamId()).hasEarlierSignal(task)) {
       pendingSignals.put(task, Deliveries.fromTask(task));
       return;
@@ -469,6 +530,7 @@ public final class WorkflowTester implements AutoCloseable {
               task.getDecision().getPayload());
     } catch (PinlogException e) {
       if (Deliveries.isFinalRefusal(e.getFailure())) {
+        storeRefusal(task, e.getFailure());
         finishDelivery(task, e.getFailure());
       } else {
         pendingSignals.put(
@@ -480,10 +542,13 @@ public final class WorkflowTester implements AutoCloseable {
     finishDelivery(task, null);
   }
 
+  /** The refusal is final, even if the sender's step then fails. */
+  private void storeRefusal(Task task, Failure refusal) {
+    refusals.put(Map.entry(task.getStreamId(), task.getTaskId()), refusal);
+    pendingSignals.remove(task);
+  }
+
   private void finishDelivery(Task task, @Nullable Failure refusal) {
-    if (refusal != null) {
-      refusals.put(Map.entry(task.getStreamId(), task.getTaskId()), refusal);
-    }
     commitStep(executeInput(task.getStreamId(), Inputs.createSignalSent(task, refusal, timeMs)));
     pendingSignals.remove(task);
   }
@@ -591,6 +656,12 @@ public final class WorkflowTester implements AutoCloseable {
   private String createRequestId() {
     return "request-" + requestCount++;
   }
+
+  /** {@code code} is the handler's fingerprint, or its class if the release has no JAR. */
+  private record HandlerIdentity(@Nullable Object stub, @Nullable Object code) {}
+
+  /** As on a cluster, the effect runs again only if its handler has changed. */
+  private record KeptResult(HandlerIdentity handler, @Nullable Payload event) {}
 
   private record MemoryRowStore(Map<String, ByteString> rows) implements RowStore {
     @Override
