@@ -22,6 +22,9 @@ import java.util.regex.Pattern;
 
 /** Identifies and classifies the signals from one workflow to another. */
 public final class Deliveries {
+  /** The reason with which an append fails while its delivery has a revocable refusal. */
+  public static final String REVOCABLE_REASON = "REVOCABLY_REFUSED";
+
   /** The order of one sender's signals. */
   public static final Comparator<DeliveryId> ORDER =
       Comparator.comparingLong(DeliveryId::getPosition)

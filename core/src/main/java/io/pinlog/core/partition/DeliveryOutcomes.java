@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
@@ -36,8 +37,15 @@ final class DeliveryOutcomes {
     DeliveryId last =
         reader.getMessage(
             Tables.LAST_DELIVERIES, startKey(receiver, id).build(), DeliveryId.parser());
-    if ((last != null && Deliveries.ORDER.compare(id, last) <= 0)
-        || findRefusal(reader, receiver, id) != null) {
+    Delivery refusal = findRefusal(reader, receiver, id);
+    if (refusal != null && Deliveries.canWithdrawRefusal(refusal)) {
+      throw new PinlogException(
+          refusal.getFailure().toBuilder()
+              .setCode(ErrorCode.REJECTED)
+              .setReason(Deliveries.REVOCABLE_REASON)
+              .build());
+    }
+    if ((last != null && Deliveries.ORDER.compare(id, last) <= 0) || refusal != null) {
       throw createRefusal(
           ErrorCode.REJECTED,
           "Stream %s: expected a pending delivery, found that delivery %s of %s has been refused",

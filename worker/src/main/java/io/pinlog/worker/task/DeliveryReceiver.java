@@ -77,8 +77,17 @@ public final class DeliveryReceiver {
     if (error.isRetryable() && error.getCode() != ErrorCode.NOT_CUT_OVER) {
       throw error;
     }
-    Delivery delivery = createRefusal(partition, signal, error);
-    return (Deliveries.isFinalRefusal(error.getFailure())
+    // Storing a revocable refusal again would make it final, if it has been withdrawn meanwhile.
+    PinlogException cause =
+        error.getFailure().getReason().equals(Deliveries.REVOCABLE_REASON)
+                && !error.getFailure().getFromServingRelease()
+            ? new PinlogException(
+                ErrorCode.UNAVAILABLE,
+                "Stream %s: the delivery's refusal has been withdrawn"
+                    .formatted(signal.getStreamId()))
+            : error;
+    Delivery delivery = createRefusal(partition, signal, cause);
+    return (Deliveries.isFinalRefusal(cause.getFailure())
             ? store.refuseDelivery(delivery)
             : store.getDelivery(delivery))
         .thenCompose(
