@@ -20,7 +20,7 @@ One more command for each such result.
 
 ## What failed
 
-Still open: the command holds 32 KiB, so a larger result stays only in its owner's memory. An owner that dies between the parking and the command also loses it.
+A result above 30 KiB needed [another fix](large-effect-result-is-not-stored.md). Still open: an owner that dies between the parking and the command loses the result, as does one that dies before any result's append.
 
 ## Test
 

@@ -11,6 +11,7 @@ import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.HistoryStart;
 import io.pinlog.api.v1.KeyValue;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.RecordAttemptsRequest;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Snapshot;
@@ -96,17 +97,27 @@ public final class RequestValidator {
                   key -> validateStream(key.getStreamId()).checkHash("release", key.getRelease()));
       case REFUSE_DELIVERY -> validateDelivery(command.getRefuseDelivery());
       case WITHDRAW_REFUSAL -> validateDelivery(command.getWithdrawRefusal());
-      case RECORD_ATTEMPTS ->
-          validateStream(command.getRecordAttempts().getStreamId())
-              .checkLimit(
-                  "bytes in record_attempts",
-                  command.getRecordAttempts().getSerializedSize(),
-                  MAX_ATTEMPTS_BYTES);
+      case RECORD_ATTEMPTS -> validateAttempts(command.getRecordAttempts());
       case RETENTION -> RetentionPolicies.validateCommand(command.getRetention());
       case WRITE_VALUES -> validateWriteValues(command.getWriteValues());
       case OPERATION_NOT_SET -> throw checker.createException("a known operation", "none");
     }
     checker.checkLimit("bytes", command.getSerializedSize(), MAX_COMMAND_BYTES);
+  }
+
+  /** Below feature level 3, a kept result counts towards the limit of its command. */
+  public static void checkAttemptsSize(RecordAttemptsRequest request) {
+    validateStream(request.getStreamId())
+        .checkLimit("bytes in record_attempts", request.getSerializedSize(), MAX_ATTEMPTS_BYTES);
+  }
+
+  private static void validateAttempts(RecordAttemptsRequest request) {
+    int resultBytes = request.getAttempts().getResult().getData().size();
+    RecordAttemptsRequest.Builder counted = request.toBuilder();
+    if (resultBytes > 0 && resultBytes <= Protocol.MAX_EVENT_BYTES) {
+      counted.getAttemptsBuilder().getResultBuilder().clearData();
+    }
+    checkAttemptsSize(counted.build());
   }
 
   private static void validateQuery(StoreQuery query) {

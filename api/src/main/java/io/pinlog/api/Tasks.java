@@ -25,6 +25,8 @@ public final class Tasks {
   public static final String TIMER_ID_PREFIX = "timer:";
   public static final String SIGNAL_ID_PREFIX = "signal:";
 
+  private static final int MAX_DESCRIBED_RESULT_BYTES = 1024;
+
   private static final Set<DecisionKind> TASK_KINDS =
       EnumSet.of(DecisionKind.START_TIMER, DecisionKind.SCHEDULE_EFFECT, DecisionKind.SEND_SIGNAL);
 
@@ -121,6 +123,20 @@ public final class Tasks {
   /** Returns whether a parked stream accepts a record of this kind, which unparks it. */
   public static boolean isAllowedWhileParked(RecordKind kind) {
     return replacesState(kind) || kind == RecordKind.CANCELLED || kind == RecordKind.TASK_CANCELLED;
+  }
+
+  /** Returns whether {@code task} is a finished effect whose outcome its stream could not apply. */
+  public static boolean hasKeptResult(Task task) {
+    return !task.getAttempts().getHandlerFingerprint().isEmpty();
+  }
+
+  /** Returns the type and the start of the data of a kept result. */
+  public static String describeKeptResult(Task task) {
+    Payload result = task.getAttempts().getResult();
+    int byteCount = Math.min(result.getData().size(), MAX_DESCRIBED_RESULT_BYTES);
+    return task.getAttempts().hasResult()
+        ? result.getType() + " " + result.getData().substring(0, byteCount).toStringUtf8()
+        : "no event";
   }
 
   /** Returns the request ID of the record that finishes {@code task}. */

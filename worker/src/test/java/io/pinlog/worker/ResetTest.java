@@ -9,10 +9,13 @@ import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.Delivery;
+import io.pinlog.api.v1.DeliveryStatus;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.GetWorkflowRequest;
 import io.pinlog.api.v1.GetWorkflowResponse;
+import io.pinlog.api.v1.RecordAttemptsRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.ResetSummary;
 import io.pinlog.api.v1.ResetWorkflowRequest;
@@ -20,6 +23,7 @@ import io.pinlog.api.v1.ResetWorkflowResponse;
 import io.pinlog.api.v1.RetryTaskRequest;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
+import io.pinlog.api.v1.TaskAttempts;
 import io.pinlog.client.Futures;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -210,6 +214,94 @@ class ResetTest extends WorkerTestBase {
     assertThat(Deliveries.isDelivered(partition.readRecords(STREAM).getLast()))
         .isEqualTo(isInterrupted);
     assertThat(partition.readRecords(OTHER_STREAM)).hasSize(isInterrupted ? 2 : 1);
+  }
+
+  @Test
+  void attemptThatRacesWithAWithdrawalStoresNoFinalRefusal() {
+    setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    worker.sendDeposit(STREAM, 0);
+    worker.sendDeposit(OTHER_STREAM, 0);
+    CompletableFuture<Request> held = new CompletableFuture<>();
+    worker.interceptNext(
+        Request::hasWorkflow,
+        request -> {
+          held.complete(request);
+          return new CompletableFuture<>();
+        });
+    worker.sendSignal(STREAM, "Transfer", "{'target':'account/b','count':1}");
+    Request attempt = Futures.await(held);
+    Delivery delivery = Deliveries.fromTask(listTasks().getFirst());
+    Delivery refusal =
+        Futures.await(
+            partition.store.refuseDelivery(
+                delivery.toBuilder()
+                    .setFailure(Deliveries.createOperatorRefusal(""))
+                    .setRevocable(true)
+                    .build()));
+    worker.interceptNext(
+        request ->
+            request.getStoreCommand().hasRefuseDelivery()
+                || request.getStoreQuery().hasGetDelivery(),
+        request ->
+            partition.store.withdrawRefusal(refusal).thenCompose(_ -> partition.execute(request)));
+
+    Futures.await(partition.execute(attempt).handle((_, _) -> true));
+
+    assertThat(Futures.await(partition.store.getDelivery(delivery)).getStatus())
+        .isNotEqualTo(DeliveryStatus.DELIVERY_REFUSED);
+  }
+
+  @Test
+  void resetListsAnEffectWithAKeptResultAsFinished() {
+    parkWithKeptResult();
+
+    assertThat(
+            resetStream(createRequest().setToPosition(0)).getReset().getIrreversibleTaskIdsList())
+        .containsExactly("effect:1:0");
+  }
+
+  @Test
+  void cancellationOfAParkedStreamsEffectRecordsItsKeptResult() {
+    parkWithKeptResult();
+
+    Futures.await(cancelTask("effect:1:0"));
+
+    assertThat(partition.readRecords(STREAM).getLast().getPayload().getData().toStringUtf8())
+        .contains("had finished with Deposit", "100");
+    restartWorker();
+    assertThat(worker.sendDeposit(STREAM, 1).getPosition()).isEqualTo(3);
+  }
+
+  @Test
+  void cancellationDoesNotReplaceAKeptResultByAFailureEvent() {
+    parkWithKeptResult();
+    TaskAttempts.Builder delayed =
+        listTasks().getFirst().getAttempts().toBuilder().setBackoffMs(3_600_000);
+    Futures.await(recordAttempts(delayed.setFailedCount(2)));
+    restartWorker();
+    partition.deployVersions(assignVersion(1, AccountReleases.ORIGINAL));
+    waitUntil(() -> !partition.getHead(STREAM).hasParking());
+
+    assertFailure(cancelTask("effect:1:0"), ErrorCode.CONFLICT);
+  }
+
+  @Test
+  void keptResultMayBeAsLargeAsAnEventFromTheThirdLevel() {
+    worker.sendDeposit(STREAM, 0);
+    callEffect("hourly", "fail");
+    TaskAttempts.Builder attempts =
+        TaskAttempts.newBuilder()
+            .setFailedCount(2)
+            .setBackoffMs(3_600_000)
+            .setFailureTimeMs(System.currentTimeMillis());
+    attempts.getResultBuilder().setData(ByteString.copyFrom(new byte[Protocol.MAX_EVENT_BYTES]));
+    assertFailure(recordAttempts(attempts), ErrorCode.LIMIT_EXCEEDED);
+
+    setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    Futures.await(recordAttempts(attempts));
+
+    assertThat(listTasks().getFirst().getAttempts().getResult().getData().size())
+        .isEqualTo(Protocol.MAX_EVENT_BYTES);
   }
 
   @Test
@@ -538,5 +630,29 @@ class ResetTest extends WorkerTestBase {
                 GetWorkflowRequest.newBuilder().setStreamId(STREAM).setIncludeTasks(true).build()))
         .getTasks()
         .getTasksList();
+  }
+
+  private void parkWithKeptResult() {
+    setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    partition.deployVersions(
+        assignVersion(
+            1,
+            AccountReleases.compileRelease(
+                AccountReleases.SOURCE.replace(
+                    "context.emitEvent(",
+                    "if (deposit.amount() == 100) throw new Error(); context.emitEvent("))));
+    restartWorker();
+    worker.sendDeposit(STREAM, 0);
+    callEffect("retried", "succeed");
+    waitUntil(() -> partition.getHead(STREAM).hasParking() && listTasks().getFirst().hasAttempts());
+  }
+
+  private CompletableFuture<?> recordAttempts(TaskAttempts.Builder attempts) {
+    return partition.store.recordAttempts(
+        RecordAttemptsRequest.newBuilder()
+            .setStreamId(STREAM)
+            .setTaskId("effect:1:0")
+            .setAttempts(attempts)
+            .build());
   }
 }

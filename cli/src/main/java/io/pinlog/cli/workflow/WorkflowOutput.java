@@ -3,6 +3,7 @@ package io.pinlog.cli.workflow;
 import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.SignalResponse;
@@ -82,7 +83,13 @@ final class WorkflowOutput {
           task.hasAttempts()
               ? Instant.ofEpochMilli(attempts.getFailureTimeMs() + attempts.getBackoffMs())
               : "",
-          CharMatcher.javaIsoControl().replaceFrom(attempts.getLastFailure().getMessage(), ' '));
+          CharMatcher.javaIsoControl()
+              .replaceFrom(
+                  (Tasks.hasKeptResult(task)
+                          ? "Finished with " + Tasks.describeKeptResult(task) + ", not applied: "
+                          : "")
+                      + attempts.getLastFailure().getMessage(),
+                  ' '));
     }
     return "\n\n"
         + table

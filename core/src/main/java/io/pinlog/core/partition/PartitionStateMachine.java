@@ -242,6 +242,10 @@ public final class PartitionStateMachine extends HistoryStateMachine {
       // An older build parses it as a command without an operation.
       request = request.toBuilder().setStoreCommand(StoreCommand.getDefaultInstance()).build();
     }
+    if (context.featureLevel < FeatureLevels.THIRD_LEVEL
+        && request.getStoreCommand().hasRecordAttempts()) {
+      RequestValidator.checkAttemptsSize(request.getStoreCommand().getRecordAttempts());
+    }
     validateRequest(context.slots, request);
     if (!request.hasRestoreCommand()) {
       Restore.checkNotRestoring(context.getCatalog());

@@ -58,6 +58,9 @@ public final class RepairJson {
           .put("nextAttemptTimeMs", attempts.getFailureTimeMs() + attempts.getBackoffMs())
           .set("lastFailure", ApiJson.formatFailure(attempts.getLastFailure()));
     }
+    if (Tasks.hasKeptResult(task)) {
+      json.put("keptResult", Tasks.describeKeptResult(task));
+    }
     return json;
   }
 }

@@ -677,6 +677,7 @@ components:
         taskId: {type: string}
         position: {type: integer, format: int64}
         failedAttemptCount: {type: integer, format: int32}
+        keptResult: {type: string, description: "The effect has finished with this result, and lastFailure says why it is not applied."}
         lastFailure: {$ref: "#/components/schemas/Error"}
         lastFailureTimeMs: {type: integer, format: int64}
         nextAttemptTimeMs: {type: integer, format: int64}

@@ -5,6 +5,7 @@ import io.pinlog.api.Deployments;
 import io.pinlog.api.Digests;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Retries;
+import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.DecisionKind;
@@ -80,7 +81,16 @@ final class StreamActions {
       return StepBatch.createOriginalResponse(original);
     }
     requireNoQuarantine(session);
-    Futures.await(session.services.store().getTask(session.streamId, request.getTaskId()));
+    Task task =
+        Futures.await(session.services.store().getTask(session.streamId, request.getTaskId()));
+    if (Tasks.hasKeptResult(task)) {
+      String reason =
+          "%s (the effect had finished with %s)"
+              .formatted(request.getReason(), Tasks.describeKeptResult(task));
+      input =
+          Inputs.createTaskCancellation(
+              request.toBuilder().setReason(reason.strip()).build(), input.getTimeMs());
+    }
     return appendWithoutLogic(session, input);
   }
 

@@ -25,6 +25,7 @@ import io.pinlog.api.v1.ResetWorkflowResponse;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
+import io.pinlog.api.v1.TaskPage;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
@@ -37,6 +38,8 @@ import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.InputConversion;
 import io.pinlog.worker.logic.LogicWatchdog;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,6 +48,7 @@ import org.slf4j.LoggerFactory;
 /** Appends the {@code RESET} record of one stream, which may be closed or parked. Blocks. */
 final class StreamReset implements ResetPlanner.InputExecutor {
   private static final Logger LOG = LoggerFactory.getLogger(StreamReset.class);
+  private static final int PAGE_TASK_COUNT = 1000;
 
   private final StreamSession session;
   private final ResetWorkflowRequest request;
@@ -91,6 +95,7 @@ final class StreamReset implements ResetPlanner.InputExecutor {
     if (!assignment.getShadowRelease().isEmpty()) {
       checkShadow(target, assignment, record);
     }
+    record = addFinishedEffects(record, plan.listDiscardedTasks());
     if (!request.getDryRun()) {
       record = commitRecord(record, plan.listDiscardedTasks());
       if (previous != null) {
@@ -251,6 +256,26 @@ final class StreamReset implements ResetPlanner.InputExecutor {
           "Stream %s: the two releases of the takeover restore different states or tasks; run `pinlog finalize` or `pinlog rollback` first"
               .formatted(session.streamId));
     }
+  }
+
+  /** The history does not show that an effect with a kept result has finished. */
+  private StreamRecord addFinishedEffects(StreamRecord planned, List<Task> discardedTasks) {
+    NavigableSet<String> effectIds = new TreeSet<>();
+    discardedTasks.stream()
+        .filter(task -> task.getDecision().getKind() == DecisionKind.SCHEDULE_EFFECT)
+        .forEach(task -> effectIds.add(task.getTaskId()));
+    StreamRecord.Builder record = planned.toBuilder();
+    for (String taskId = effectIds.ceiling(""); taskId != null; ) {
+      TaskPage page =
+          Futures.await(
+              store.listTasks(
+                  session.streamId, taskId, Math.min(effectIds.size(), PAGE_TASK_COUNT)));
+      page.getTasksList().stream()
+          .filter(task -> Tasks.hasKeptResult(task) && effectIds.contains(task.getTaskId()))
+          .forEach(task -> record.getResetBuilder().addIrreversibleTaskIds(task.getTaskId()));
+      taskId = page.getNextTaskId().isEmpty() ? null : effectIds.ceiling(page.getNextTaskId());
+    }
+    return record.build();
   }
 
   private StreamRecord commitRecord(StreamRecord planned, List<Task> discardedTasks) {

@@ -166,6 +166,14 @@ public final class TaskRepair {
     if (handler == null) {
       return false;
     }
+    if (Tasks.hasKeptResult(task)
+        && task.getAttempts().getHandlerFingerprint().equals(effects.getFingerprint(handler))) {
+      // The next attempt applies the result, or parks the stream, whose task can be deleted.
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Stream %s: %s ended before it could be cancelled, and its result is pending"
+              .formatted(task.getStreamId(), task.getTaskId()));
+    }
     String message =
         "An operator cancelled the effect"
             + (request.getReason().isEmpty() ? "" : ": " + request.getReason());

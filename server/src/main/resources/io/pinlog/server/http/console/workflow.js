@@ -21,8 +21,9 @@ const TASK_COLUMNS = [
   { title: "Failed attempts", className: "wrapping", renderCell: renderAttempts },
 ];
 
-function renderAttempts({ failedAttemptCount, lastFailure, nextAttemptTimeMs }) {
+function renderAttempts({ failedAttemptCount, keptResult, lastFailure, nextAttemptTimeMs }) {
   if (!lastFailure) return "None";
+  if (keptResult) return `Finished with ${keptResult}, not applied: ${lastFailure.message}`;
   return [
     createBadge("error", failedAttemptCount),
     ` ${lastFailure.message}`,

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""The logic throws on a failure event of 40 KB, which parks the workflow. A restart discards that event, so after the fix
-the effect runs beyond maxAttempts = 1.
+"""The logic throws on a failure event, which parks the workflow. Below feature level 3 that event is discarded, so after
+the fix the effect runs beyond maxAttempts = 1.
 
-CONTROL=1 uses an event of 1 KB.
+CONTROL=1 finalizes the upgrade first.
 """
 import os, sys
 
@@ -32,23 +32,23 @@ class PayHandler implements EffectHandler<Pay, Event> {
     Files.writeString(Path.of("%s/attempts"), "attempt\\n", StandardOpenOption.CREATE, StandardOpenOption.APPEND);
     throw new NonRetryableException("declined");
   }
-  public Event createFailureEvent(Pay pay, String message) { return new Declined("x".repeat(%d)); }
+  public Event createFailureEvent(Pay pay, String message) { return new Declined(message); }
 }"""
 FAULT = 'if (event instanceof Declined) throw new IllegalStateException("unexpected event");'
-EVENT_BYTES = 1000 if IS_CONTROL else 40000
 
 
 def reproduce():
-    cluster = Cluster().start_cluster(1)
-    cluster.run_checked("deploy", build_jar("faulty", SOURCE % (FAULT, WORK_DIRECTORY, EVENT_BYTES)))
-    cluster.send_signal("claim/a", "Approve")
-    wait_until(lambda: cluster.query_workflow("claim/a").get("parking"), 60, "a parked workflow")
-    # The owner stores a small event with its task after it has parked the stream.
-    time.sleep(3)
+    cluster = Cluster(product_directory=os.environ["PREVIOUS_RELEASE"]).start_cluster(1)
     cluster.stop_node(0)
+    cluster.launcher = PRODUCT_DIRECTORY + "/bin/pinlog"
     cluster.start_node(0)
     cluster.wait_until_healthy()
-    cluster.run_checked("deploy", build_jar("fixed", SOURCE % ("", WORK_DIRECTORY, EVENT_BYTES)), "--takeover")
+    if IS_CONTROL:
+        cluster.run_checked("cluster", "finalize-upgrade")
+    cluster.run_checked("deploy", build_jar("faulty", SOURCE % (FAULT, WORK_DIRECTORY)))
+    cluster.send_signal("claim/a", "Approve")
+    wait_until(lambda: cluster.query_workflow("claim/a").get("parking"), 60, "a parked workflow")
+    cluster.run_checked("deploy", build_jar("fixed", SOURCE % ("", WORK_DIRECTORY)), "--takeover")
     cluster.run_checked("finalize", "claim")
     wait_until(lambda: "Declined" in cluster.list_types("claim/a"), 120, "a stored failure event")
     return count_attempts() == 1, "1 attempt", "%d attempts" % count_attempts()
