@@ -41,15 +41,11 @@ public final class Suppliers {
   public static List<ByteString> listHandlerReleases(
       Deployment deployment, String streamType, VersionAssignment assignment, String effectName) {
     Set<ByteString> releases = new LinkedHashSet<>();
-    StreamTypeDeployment type = Deployments.findStreamType(deployment, streamType);
     int logicVersion = assignment.getLogicVersion();
     Predicate<Supplier> hasName = matchName(SupplierKind.SUPPLIER_HANDLER, effectName);
     Predicate<Supplier> isOwn = supplier -> isLimitedToVersion(supplier, streamType, logicVersion);
-    if (type != null && type.getRampPercent() > 0 && type.getRampVersion() == logicVersion) {
+    if (prefersOwnHandler(deployment, streamType, logicVersion, effectName)) {
       releases.add(assignment.getRelease());
-    } else if (type != null && logicVersion > type.getStartVersion()) {
-      // Another version's ramp has replaced its own.
-      addSuppliers(deployment, hasName.and(isOwn), releases);
     }
     releases.add(deployment.getCurrentRelease());
     addSuppliers(
@@ -57,6 +53,28 @@ public final class Suppliers {
     releases.add(assignment.getRelease());
     releases.add(assignment.getShadowRelease());
     return listNonEmpty(releases);
+  }
+
+  /** Returns whether the version's own release precedes the current release for one effect. */
+  public static boolean prefersOwnHandler(
+      Deployment deployment, String streamType, int logicVersion, String effectName) {
+    Predicate<Supplier> isOwn =
+        supplier ->
+            isLimitedToVersion(supplier, streamType, logicVersion)
+                && supplier.getName().equals(effectName);
+    if (deployment.hasPreferredHandlers()) {
+      return deployment.getPreferredHandlers().getHandlersList().stream().anyMatch(isOwn);
+    }
+    StreamTypeDeployment type = Deployments.findStreamType(deployment, streamType);
+    return rampsAboveZero(deployment, streamType, logicVersion)
+        || (type != null
+            && logicVersion > type.getStartVersion()
+            && deployment.getSuppliersList().stream().anyMatch(isOwn));
+  }
+
+  public static boolean rampsAboveZero(Deployment deployment, String streamType, int logicVersion) {
+    StreamTypeDeployment type = Deployments.findStreamType(deployment, streamType);
+    return type != null && type.getRampPercent() > 0 && type.getRampVersion() == logicVersion;
   }
 
   /** Returns whether {@code supplier} is a handler that serves only one logic version. */

@@ -79,6 +79,18 @@ final class ManifestCatalog {
     }
   }
 
+  /** Returns fingerprints of this build. Stored ones of another build differ for equal code. */
+  ReleaseManifest analyzeRelease(ByteString release) {
+    try {
+      return ReleaseChecks.createManifest(releases.apply(release));
+    } catch (PinlogException e) {
+      if (e.isRetryable()) {
+        throw e;
+      }
+      return getManifest(release);
+    }
+  }
+
   void checkFirstLevel(ByteString release) {
     ReleaseChecks.checkFirstLevel(releases.apply(release));
   }

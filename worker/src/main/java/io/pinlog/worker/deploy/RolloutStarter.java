@@ -130,11 +130,9 @@ final class RolloutStarter {
         request,
         plan,
         generations,
-        // Only a parking rollback starts to store anything of level 3.
-        request.getRollback().getPark()
-            ? Math.max(readFeatureLevel(state), readActiveLevel())
-            : readFeatureLevel(state),
-        new CheckEnvironment(request.getApplication(), executor, repository, catalog));
+        Math.max(readFeatureLevel(state), readActiveLevel()),
+        new CheckEnvironment(request.getApplication(), executor, repository, catalog),
+        catalog::analyzeRelease);
   }
 
   /** The cached map may lag, but a state has a registry only once the level has been raised. */

@@ -27,7 +27,7 @@ import java.util.stream.Collectors;
  * PinlogException}.
  */
 public final class DeployPlanner {
-  static final int FULL_RAMP_PERCENT = 100;
+  private static final int FULL_RAMP_PERCENT = 100;
 
   private DeployPlanner() {}
 
@@ -58,6 +58,10 @@ public final class DeployPlanner {
     assignVersions(editor, release, options, rampPercent, manifests);
     routeNewStreams(editor, release, rampPercent);
     return editor.buildPlan(state.getDeployment().getGeneration());
+  }
+
+  static boolean isRamp(DeployOptions options) {
+    return options.hasRampPercent() && options.getRampPercent() < FULL_RAMP_PERCENT;
   }
 
   /** Plans the replacement of releases by copies that declare the same versions and schemas. */
@@ -187,7 +191,7 @@ public final class DeployPlanner {
   }
 
   /** Returns the highest logic version of each stream type. */
-  private static Map<String, Integer> getLatestVersions(ReleaseManifest release) {
+  static Map<String, Integer> getLatestVersions(ReleaseManifest release) {
     Map<String, Integer> latestVersions = new TreeMap<>();
     release
         .getLogicList()

@@ -12,6 +12,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.PatchOptions;
+import io.pinlog.api.v1.PreferredHandlers;
 import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.ProjectorManifest;
 import io.pinlog.api.v1.ReleaseManifest;
@@ -30,10 +31,13 @@ import io.pinlog.engine.check.SchemaCheck;
 import io.pinlog.engine.check.SchemaKey;
 import io.pinlog.engine.check.Shapes;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 
 /**
  * The last step of every plan: assigns its suppliers, and checks its compatibility. It refuses only
@@ -71,6 +75,8 @@ public final class PlanChecker {
   private final RolloutRequest request;
   private final int featureLevel;
   private final SchemaCheck.Environment environment;
+  private final Function<ByteString, ReleaseManifest> analyzer;
+  private final Map<ByteString, ReleaseManifest> analyzedManifests = new HashMap<>();
   private final List<String> violations = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
 
@@ -78,7 +84,9 @@ public final class PlanChecker {
       ApplicationState state,
       RolloutRequest request,
       int featureLevel,
-      SchemaCheck.Environment environment) {
+      SchemaCheck.Environment environment,
+      Function<ByteString, ReleaseManifest> analyzer) {
+    this.analyzer = analyzer;
     this.state = state;
     this.request = request;
     this.featureLevel = featureLevel;
@@ -95,6 +103,7 @@ public final class PlanChecker {
    * Completes {@code plan}, or throws a {@link PinlogException} that lists what is sure to fail.
    *
    * @param generations every generation from 1, if {@code request} restores one of them
+   * @param analyzer computes the manifest of a release again, with the fingerprints of this build
    */
   public static CheckedPlan checkPlan(
       ApplicationState state,
@@ -102,13 +111,14 @@ public final class PlanChecker {
       Plan plan,
       List<GenerationRecord> generations,
       int featureLevel,
-      SchemaCheck.Environment environment) {
-    return new PlanChecker(state, request, featureLevel, environment)
+      SchemaCheck.Environment environment,
+      Function<ByteString, ReleaseManifest> analyzer) {
+    return new PlanChecker(state, request, featureLevel, environment, analyzer)
         .completePlan(plan, generations);
   }
 
   private CheckedPlan completePlan(Plan plan, List<GenerationRecord> generations) {
-    Deployment next = planDeployment(plan.deployment(), findBase(plan.deployment(), generations));
+    Deployment next = planDeployment(plan.deployment(), generations);
     SchemaRegistry registry = SchemaRegistry.loadRegistry(state, environment::getManifest);
     if (request.hasDeploy()) {
       violations.addAll(
@@ -131,6 +141,10 @@ public final class PlanChecker {
     ReleaseChecks.refuseViolations("is incompatible with the deployed schemas", violations);
     List<String> notes = new ArrayList<>(plan.notes());
     notes.addAll(SupplierNotes.describeChanges(current, next, environment::getManifest));
+    PreferredHandlerPlanner handlers = createHandlerPlanner(next);
+    notes.addAll(
+        SupplierNotes.describePreferences(
+            current, next, handlers.listHandlers(current), handlers.listHandlers(next)));
     notes.addAll(warnings);
     return new CheckedPlan(
         featureLevel < FeatureLevels.SECOND_LEVEL || next.equals(current)
@@ -190,14 +204,48 @@ public final class PlanChecker {
     return replaced.addAllSuppliers(replacements).build();
   }
 
-  private Deployment planDeployment(Deployment planned, Deployment base) {
+  private Set<Supplier> planPreferredHandlers(
+      Deployment planned, Deployment base, List<GenerationRecord> generations) {
+    PreferredHandlerPlanner planner = createHandlerPlanner(planned);
+    if (request.hasDeploy()) {
+      return planner.planDeploy(current, request.getDeploy());
+    }
+    if (request.hasShadowMismatch()) {
+      return RollbackPlanner.findReversalTarget(state, generations)
+          .map(target -> planner.listHandlers(target.getDeployment()))
+          .orElseGet(
+              () ->
+                  planner.planWithoutReversals(
+                      current, RevertedReleases.assumeReversal(state, generations)));
+    }
+    if (request.hasRollback() && request.getRollback().getToGeneration() == 0) {
+      GenerationRecord target = generations.get(Math.toIntExact(state.getParentGeneration() - 1));
+      return planner.planWithoutReversals(
+          target.getDeployment(), new RevertedReleases(generations));
+    }
+    return planner.listHandlers(base);
+  }
+
+  private PreferredHandlerPlanner createHandlerPlanner(Deployment planned) {
+    return new PreferredHandlerPlanner(
+        planned,
+        Deployments.getRetainedReleases(state)::contains,
+        environment::getManifest,
+        release -> analyzedManifests.computeIfAbsent(release, analyzer));
+  }
+
+  private Deployment planDeployment(Deployment planned, List<GenerationRecord> generations) {
+    Deployment base = findBase(planned, generations);
     if (planned.equals(current)
         && base.equals(current)
         && !request.hasPatch()
         && !request.hasAssignSuppliers()) {
       return current;
     }
-    Deployment.Builder next = assignSuppliers(current, base, planned, request).toBuilder();
+    Deployment.Builder next =
+        assignSuppliers(
+            current, base, planned, request, planPreferredHandlers(planned, base, generations))
+            .toBuilder();
     boolean undoesDeploy =
         request.hasRollback()
             && request.getRollback().getToGeneration() == 0
@@ -212,17 +260,37 @@ public final class PlanChecker {
   }
 
   private Deployment assignSuppliers(
-      Deployment previous, Deployment base, Deployment planned, RolloutRequest cause) {
+      Deployment previous,
+      Deployment base,
+      Deployment planned,
+      RolloutRequest cause,
+      Set<Supplier> preferredHandlers) {
     // A coordinator of feature level 1 would copy suppliers into generations that they do not fit.
     if (featureLevel < FeatureLevels.SECOND_LEVEL) {
       return planned;
     }
-    Deployment next =
-        SupplierPlanner.assignSuppliers(previous, base, planned, cause, environment::getManifest);
-    // A node of feature level 2 would not keep their JARs. Existing entries imply level 3.
-    return featureLevel < FeatureLevels.THIRD_LEVEL && previous.getSuspendedProjectorsCount() == 0
-        ? next.toBuilder().clearSuspendedProjectors().build()
-        : next;
+    PreferredHandlerPlanner handlers = createHandlerPlanner(planned);
+    Deployment.Builder next =
+        SupplierPlanner.assignSuppliers(
+                previous,
+                base,
+                planned,
+                cause,
+                preferredHandlers,
+                cause.hasDeploy() ? handlers.listHandlers(previous) : Set.of(),
+                environment::getManifest)
+            .toBuilder()
+            .clearPreferredHandlers();
+    // A node of feature level 2 would neither keep the JARs of suspended projectors nor update the
+    // preferred handlers. Either in `previous` implies level 3.
+    if (featureLevel < FeatureLevels.THIRD_LEVEL
+        && previous.getSuspendedProjectorsCount() == 0
+        && !previous.hasPreferredHandlers()) {
+      next.clearSuspendedProjectors();
+    } else if (!handlers.listHandlers(next.build()).equals(preferredHandlers)) {
+      next.setPreferredHandlers(PreferredHandlers.newBuilder().addAllHandlers(preferredHandlers));
+    }
+    return next.build();
   }
 
   /** Histories and pending timers may hold any input that the deployed logic reads. */
@@ -329,8 +397,7 @@ public final class PlanChecker {
     }
     if (request.hasDeploy() && violations.isEmpty() && current.getGeneration() > 0) {
       checkFollowUp("a rollback", predictRollback(next), findings);
-      DeployOptions options = request.getDeploy();
-      if (options.hasRampPercent() && options.getRampPercent() < DeployPlanner.FULL_RAMP_PERCENT) {
+      if (DeployPlanner.isRamp(request.getDeploy())) {
         checkFollowUp("the full deploy", predictFullDeploy(next), findings);
       }
     }
@@ -355,16 +422,22 @@ public final class PlanChecker {
     }
     RolloutRequest rollback =
         RolloutRequest.newBuilder().setRollback(RollbackOptions.getDefaultInstance()).build();
-    return assignSuppliers(next, current, editor.buildPlan(0).deployment(), rollback);
+    Deployment planned = editor.buildPlan(0).deployment();
+    return assignSuppliers(
+        next, current, planned, rollback, createHandlerPlanner(planned).listHandlers(current));
   }
 
   private Deployment predictFullDeploy(Deployment next) {
+    DeployOptions options = request.getDeploy().toBuilder().clearRampPercent().build();
     Plan plan =
         DeployPlanner.planDeploy(
-            state.toBuilder().setDeployment(next).build(),
-            request.getDeploy().toBuilder().clearRampPercent().build(),
-            environment::getManifest);
-    return assignSuppliers(next, next, plan.deployment(), request);
+            state.toBuilder().setDeployment(next).build(), options, environment::getManifest);
+    return assignSuppliers(
+        next,
+        next,
+        plan.deployment(),
+        request,
+        createHandlerPlanner(plan.deployment()).planDeploy(next, options));
   }
 
   private static boolean isRefusable(RolloutRequest request) {

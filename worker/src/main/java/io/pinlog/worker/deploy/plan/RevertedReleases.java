@@ -57,11 +57,44 @@ final class RevertedReleases {
   Deployment findUnrevertedDeployment(long generation) {
     GenerationRecord record = getGeneration(generation);
     while (record.getParentGeneration() > 0
-        && findReversal(record.getDeployment(), record.getDeployment().getCurrentRelease())
-            .isPresent()) {
+        && isReverted(record.getDeployment(), record.getDeployment().getCurrentRelease())) {
       record = getGeneration(record.getParentGeneration());
     }
     return record.getDeployment();
+  }
+
+  /** Finds the takeover that is in effect in {@code deployment}, if it was reverted later. */
+  Optional<GenerationRecord> findRevertedTakeover(Deployment deployment) {
+    return listReversals(deployment)
+        .findFirst()
+        .map(reversal -> getGeneration(reversal.takeoverGeneration()));
+  }
+
+  boolean isReverted(Deployment deployment, ByteString release) {
+    return findReversal(deployment, release).isPresent();
+  }
+
+  /**
+   * Returns the unreverted releases that the later deploys in effect in {@code last} made current.
+   */
+  List<ByteString> listCurrentReleasesAfter(GenerationRecord takeover, Deployment last) {
+    List<ByteString> releases = new ArrayList<>();
+    // The generation after each parent is a deploy or a patch.
+    for (long parent = getGeneration(last.getGeneration()).getParentGeneration();
+        parent >= takeover.getDeployment().getGeneration();
+        parent = getGeneration(parent).getParentGeneration()) {
+      GenerationRecord deploy = getGeneration(parent + 1);
+      ByteString release = deploy.getDeployment().getCurrentRelease();
+      if (deploy.getRequest().getDeploy().getRelease().equals(release)
+          && !isReverted(last, release)) {
+        releases.add(release);
+      }
+    }
+    return releases;
+  }
+
+  Deployment getDeploymentBefore(GenerationRecord generation) {
+    return getGeneration(generation.getDeployment().getGeneration() - 1).getDeployment();
   }
 
   /**
@@ -126,13 +159,17 @@ final class RevertedReleases {
   }
 
   private Optional<Reversal> findReversal(Deployment deployment, ByteString release) {
+    return listReversals(deployment)
+        .filter(reversal -> reversal.release().equals(release))
+        .findFirst();
+  }
+
+  private Stream<Reversal> listReversals(Deployment deployment) {
     return reversals.stream()
         .filter(
             reversal ->
-                reversal.release().equals(release)
-                    && reversal.takeoverGeneration() <= deployment.getGeneration()
-                    && deployment.getGeneration() <= reversal.lastGeneration())
-        .findFirst();
+                reversal.takeoverGeneration() <= deployment.getGeneration()
+                    && deployment.getGeneration() <= reversal.lastGeneration());
   }
 
   /** Omits a release that was already current, which a reversal does not change. */

@@ -1,5 +1,6 @@
 package io.pinlog.worker.deploy.plan;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Hashes;
@@ -11,6 +12,7 @@ import io.pinlog.api.v1.ProjectorManifest;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.Supplier;
 import io.pinlog.api.v1.SupplierKind;
+import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.engine.check.ConverterGraph;
 import io.pinlog.engine.check.SchemaCheck;
 import io.pinlog.engine.check.SchemaKey;
@@ -60,6 +62,32 @@ final class SupplierNotes {
       }
     }
     return changes.notes;
+  }
+
+  /** Describes the handlers that change for a version that keeps its release. */
+  static List<String> describePreferences(
+      Deployment previous,
+      Deployment next,
+      Set<Supplier> previousHandlers,
+      Set<Supplier> nextHandlers) {
+    List<String> notes = new ArrayList<>();
+    for (Supplier handler : Sets.symmetricDifference(previousHandlers, nextHandlers)) {
+      VersionAssignment assignment =
+          Deployments.findAssignment(previous, handler.getStreamType(), handler.getSchemaVersion());
+      if (assignment != null
+          && assignment.getRelease().equals(handler.getRelease())
+          && !handler.getRelease().equals(next.getCurrentRelease())) {
+        notes.add(
+            "%s version %d %s %s in its own release %s to the current release's."
+                .formatted(
+                    handler.getStreamType(),
+                    handler.getSchemaVersion(),
+                    nextHandlers.contains(handler) ? "now prefers" : "no longer prefers",
+                    describeSupplier(handler),
+                    formatRelease(handler.getRelease())));
+      }
+    }
+    return notes;
   }
 
   /** A record has one delivered payload, because replay must not depend on a supplier. */

@@ -1,5 +1,6 @@
 package io.pinlog.worker.deploy.plan;
 
+import com.google.common.collect.Sets;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Suppliers;
@@ -41,8 +42,9 @@ final class SupplierPlanner {
    */
   private record HandlerUse(LogicManifest logic, String effectName, @Nullable SchemaKey request) {}
 
-  /** A release whose handlers may serve every version, or only {@code version}, which it serves. */
-  private record HandlerSource(ByteString release, @Nullable DeployedLogic version) {}
+  /** A handler that may serve every version, or only {@code version}, which its release serves. */
+  private record HandlerSource(
+      ByteString release, EffectManifest effect, @Nullable DeployedLogic version) {}
 
   private final Map<String, ConverterGraph> convertersByType = new HashMap<>();
   private final Deployment previous;
@@ -83,17 +85,21 @@ final class SupplierPlanner {
    *
    * @param previous the generation that {@code planned} follows
    * @param base the generation whose suppliers are kept: a rollback's target, or {@code previous}
+   * @param preferredHandlers those that precede the current release's in {@code planned}
+   * @param earlierHandlers those that did so before a deploy
    */
   static Deployment assignSuppliers(
       Deployment previous,
       Deployment base,
       Deployment planned,
       RolloutRequest request,
+      Set<Supplier> preferredHandlers,
+      Set<Supplier> earlierHandlers,
       Function<ByteString, ReleaseManifest> manifests) {
     SupplierPlanner planner = new SupplierPlanner(previous, base, planned, request, manifests);
     ReleaseManifest current = manifests.apply(planned.getCurrentRelease());
     planner.assignConverters(current);
-    planner.assignHandlers(current);
+    planner.assignHandlers(current, preferredHandlers, earlierHandlers);
     current
         .getProjectionsList()
         .forEach(projection -> planner.assignProjectors(current, projection));
@@ -135,43 +141,55 @@ final class SupplierPlanner {
    * Keeps the latest deployed code of a handler that was dropped, or whose successor cannot run a
    * version's request. It may have fixes that the version's own release lacks.
    */
-  private void assignHandlers(ReleaseManifest current) {
-    List<HandlerSource> sources = listHandlerSources();
+  private void assignHandlers(
+      ReleaseManifest current, Set<Supplier> preferredHandlers, Set<Supplier> earlierHandlers) {
+    List<HandlerSource> sources =
+        listHandlerSources(Sets.union(preferredHandlers, earlierHandlers));
     List<ByteString> candidates = new ArrayList<>(List.of(current.getRelease()));
     sources.stream()
         .filter(source -> source.version() == null)
-        .forEach(source -> candidates.add(source.release()));
+        .map(HandlerSource::release)
+        .distinct()
+        .forEach(candidates::add);
     Set<HandlerUse> suppliedUses = new HashSet<>();
     for (EffectManifest effect : current.getEffectsList()) {
-      suppliedUses.addAll(listUses(current, effect, versions, candidates));
+      suppliedUses.addAll(listUses(current, effect, versions, candidates, preferredHandlers));
     }
     for (HandlerSource source : sources) {
       ReleaseManifest release = manifests.apply(source.release());
       DeployedLogic version = source.version();
-      for (EffectManifest effect : release.getEffectsList()) {
-        List<HandlerUse> uses =
-            listUses(release, effect, version == null ? versions : List.of(version), candidates);
-        // A version whose ramp another one has replaced is still newer than the current release.
-        boolean precedesCurrent =
-            version != null && version.isAboveStartVersion() && !isNewCurrentRelease();
-        boolean isNeeded =
-            uses.stream()
-                .anyMatch(
-                    use ->
-                        (precedesCurrent || !suppliedUses.contains(use))
-                            && SchemaCheck.canScheduleEffect(use.logic(), effect));
-        suppliedUses.addAll(uses);
-        if (isNeeded) {
-          Supplier.Builder supplier =
-              createSupplier(
-                  SupplierKind.SUPPLIER_HANDLER, effect.getStreamType(), effect.getName(), release);
-          if (version != null) {
-            supplier
-                .setStreamType(version.getStreamType())
-                .setSchemaVersion(version.logic().getLogicVersion());
-          }
-          next.addSuppliers(supplier);
+      EffectManifest effect = source.effect();
+      boolean isPreferred = version != null && containsHandler(preferredHandlers, version, effect);
+      // Below feature level 3, only a ramp or a supplier above the start version shows a
+      // preference.
+      if (version != null && isPreferred && rampsAboveZero(version)) {
+        continue;
+      }
+      boolean precedesCurrent = version != null && isPreferred && version.isAboveStartVersion();
+      List<HandlerUse> uses =
+          listUses(
+              release,
+              effect,
+              version == null ? versions : List.of(version),
+              candidates,
+              preferredHandlers);
+      boolean isNeeded =
+          uses.stream()
+              .anyMatch(
+                  use ->
+                      (precedesCurrent || !suppliedUses.contains(use))
+                          && SchemaCheck.canScheduleEffect(use.logic(), effect));
+      suppliedUses.addAll(uses);
+      if (isNeeded) {
+        Supplier.Builder supplier =
+            createSupplier(
+                SupplierKind.SUPPLIER_HANDLER, effect.getStreamType(), effect.getName(), release);
+        if (version != null) {
+          supplier
+              .setStreamType(version.getStreamType())
+              .setSchemaVersion(version.logic().getLogicVersion());
         }
+        next.addSuppliers(supplier);
       }
     }
   }
@@ -180,38 +198,65 @@ final class SupplierPlanner {
    * Returns the latest deployed first. A release that has never been current counts only for the
    * versions that it serves.
    */
-  private List<HandlerSource> listHandlerSources() {
+  private List<HandlerSource> listHandlerSources(Set<Supplier> rampedHandlers) {
     List<HandlerSource> sources = new ArrayList<>();
     for (DeployedLogic version : versions) {
-      if (request.hasDeploy()
-          && (isAssignedByRequest(version) || hasRampedSinceCurrentRelease(version))) {
-        addOwnSource(version, sources);
+      if (request.hasDeploy() && isAssignedByRequest(version)) {
+        addSources(version.assignment().getRelease(), "", version, sources);
       }
     }
-    sources.add(new HandlerSource(applyPatch(base.getCurrentRelease()), null));
+    rampedHandlers.forEach(handler -> addOwnSources(handler, sources));
+    addSources(applyPatch(base.getCurrentRelease()), "", null, sources);
     for (Supplier supplier : base.getSuppliersList()) {
       if (Suppliers.isLimitedToVersion(supplier)) {
-        versions.stream()
-            .filter(
-                version ->
-                    Suppliers.isLimitedToVersion(
-                        supplier, version.getStreamType(), version.logic().getLogicVersion()))
-            .forEach(version -> addOwnSource(version, sources));
+        addOwnSources(supplier, sources);
       } else if (supplier.getKind() == SupplierKind.SUPPLIER_HANDLER) {
-        sources.add(new HandlerSource(applyPatch(supplier.getRelease()), null));
+        addSources(applyPatch(supplier.getRelease()), "", null, sources);
       }
     }
     return sources.stream()
-        .filter(source -> isCandidate(source.release()))
         .distinct()
         .sorted(Comparator.comparing(source -> isBeingRetired(source.release())))
         .toList();
   }
 
-  private void addOwnSource(DeployedLogic version, List<HandlerSource> sources) {
-    if (!version.isRamping()) {
-      sources.add(new HandlerSource(version.assignment().getRelease(), version));
+  private void addOwnSources(Supplier supplier, List<HandlerSource> sources) {
+    for (DeployedLogic version : versions) {
+      if (isLimitedToVersion(supplier, version)) {
+        addSources(version.assignment().getRelease(), supplier.getName(), version, sources);
+      }
     }
+  }
+
+  /** An empty {@code effectName} selects every handler of {@code release}. */
+  private void addSources(
+      ByteString release,
+      String effectName,
+      @Nullable DeployedLogic version,
+      List<HandlerSource> sources) {
+    if (isCandidate(release)) {
+      manifests.apply(release).getEffectsList().stream()
+          .filter(effect -> effectName.isEmpty() || effect.getName().equals(effectName))
+          .forEach(effect -> sources.add(new HandlerSource(release, effect, version)));
+    }
+  }
+
+  private static boolean containsHandler(
+      Set<Supplier> handlers, DeployedLogic version, EffectManifest effect) {
+    return handlers.stream()
+        .anyMatch(
+            handler ->
+                isLimitedToVersion(handler, version) && handler.getName().equals(effect.getName()));
+  }
+
+  private static boolean isLimitedToVersion(Supplier supplier, DeployedLogic version) {
+    return Suppliers.isLimitedToVersion(
+        supplier, version.getStreamType(), version.logic().getLogicVersion());
+  }
+
+  private boolean rampsAboveZero(DeployedLogic version) {
+    return Suppliers.rampsAboveZero(
+        planned, version.getStreamType(), version.logic().getLogicVersion());
   }
 
   private boolean isAssignedByRequest(DeployedLogic version) {
@@ -222,24 +267,12 @@ final class SupplierPlanner {
         && (replaced == null || !replaced.getRelease().equals(version.assignment().getRelease()));
   }
 
-  private boolean hasRampedSinceCurrentRelease(DeployedLogic version) {
-    StreamTypeDeployment type = Deployments.findStreamType(previous, version.getStreamType());
-    int logicVersion = version.logic().getLogicVersion();
-    if (type == null || logicVersion <= type.getStartVersion()) {
-      return false;
-    }
-    return (type.getRampPercent() > 0 && type.getRampVersion() == logicVersion)
-        || previous.getSuppliersList().stream()
-            .anyMatch(
-                supplier ->
-                    Suppliers.isLimitedToVersion(supplier, type.getStreamType(), logicVersion));
-  }
-
   private List<HandlerUse> listUses(
       ReleaseManifest release,
       EffectManifest effect,
       List<DeployedLogic> users,
-      List<ByteString> candidates) {
+      List<ByteString> candidates,
+      Set<Supplier> preferredHandlers) {
     List<HandlerUse> uses = new ArrayList<>();
     for (DeployedLogic version : users) {
       ByteString ownRelease = version.assignment().getRelease();
@@ -254,8 +287,7 @@ final class SupplierPlanner {
         continue;
       }
       uses.add(new HandlerUse(version.logic(), effect.getName(), null));
-      if (version.isRamping()) {
-        // It prefers its own release.
+      if (rampsAboveZero(version) && containsHandler(preferredHandlers, version, effect)) {
         continue;
       }
       if (release.getRelease().equals(ownRelease) || canReceiveResults(version, effect)) {

@@ -10,6 +10,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.LogicManifest;
+import io.pinlog.api.v1.PatchOptions;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.RetirementOptions;
 import io.pinlog.api.v1.RetirementStep;
@@ -44,6 +45,7 @@ final class ApplicationModel implements SchemaCheck.Environment {
           .build();
 
   final Map<ByteString, ReleaseManifest> manifests = new HashMap<>();
+  final Map<ByteString, ReleaseManifest> analyzedManifests = new HashMap<>();
   final List<GenerationRecord> generations = new ArrayList<>();
   final List<Rollout> finishedRollouts = new ArrayList<>();
   ApplicationState state = RolloutTransitions.createInitialState("freight");
@@ -91,6 +93,16 @@ final class ApplicationModel implements SchemaCheck.Environment {
     return startRollout(
         RolloutRequest.newBuilder().setRollback(options),
         RollbackPlanner.planRollback(state, options, generations, manifests::get));
+  }
+
+  ApplicationModel startPatch(ByteString original, String patchedName) {
+    ByteString patched = ByteString.copyFromUtf8(patchedName);
+    manifests.put(patched, getManifest(original).toBuilder().setRelease(patched).build());
+    PatchOptions.Builder options = PatchOptions.newBuilder();
+    options.addReplacementsBuilder().setOriginal(original).setPatched(patched);
+    return startRollout(
+        RolloutRequest.newBuilder().setPatch(options),
+        DeployPlanner.planPatch(state, options.build(), manifests::get));
   }
 
   ApplicationModel startFinalization() {
@@ -188,7 +200,14 @@ final class ApplicationModel implements SchemaCheck.Environment {
   private ApplicationModel startRollout(RolloutRequest.Builder request, Plan plan) {
     request.setRequestId("request-" + ++requestCount);
     PlanChecker.CheckedPlan checked =
-        PlanChecker.checkPlan(state, request.build(), plan, generations, featureLevel, this);
+        PlanChecker.checkPlan(
+            state,
+            request.build(),
+            plan,
+            generations,
+            featureLevel,
+            this,
+            release -> analyzedManifests.getOrDefault(release, getManifest(release)));
     applyTransition(
         RolloutTransitions.startRollout(checked.state(), request.build(), checked.plan(), 0));
     return this;

@@ -14,6 +14,7 @@ import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.engine.check.HandlerReleases;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -21,10 +22,13 @@ import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks which release runs each logic version's effect after a sequence of rollouts. */
+@ParameterizedClass
+@ValueSource(ints = {FeatureLevels.SECOND_LEVEL, FeatureLevels.THIRD_LEVEL})
 class HandlerPlanningTest {
   private static final String EFFECT = "pay";
 
@@ -32,6 +36,10 @@ class HandlerPlanningTest {
 
   /** Its handler cannot read the requests of versions 1 and 2. */
   private final ReleaseManifest.Builder successor = createRelease("successor", 3, "logic", 2);
+
+  HandlerPlanningTest(int featureLevel) {
+    model.featureLevel = featureLevel;
+  }
 
   @BeforeEach
   void deployFirstRelease() {
@@ -156,10 +164,102 @@ class HandlerPlanningTest {
     assertHandlers("hotfix", "hotfix");
   }
 
+  @Test
+  void pausedRampKeepsItsHandler() {
+    ReleaseManifest.Builder ramped = createRelease("ramped", 2, "logic", 1);
+    rampRelease(ramped, 50);
+
+    rampRelease(ramped, 0);
+    assertHandlers("first", "ramped");
+
+    deployRelease(
+        createRelease("first", 1, "logic", 1).setRelease(ByteString.copyFromUtf8("rebuilt")));
+    assertHandlers("rebuilt", "ramped");
+  }
+
+  @Test
+  void fingerprintOfAnEarlierBuildIsNoChangeOfAHandler() {
+    ReleaseManifest.Builder first = createRelease("first", 1, "logic", 1);
+    first.getEffectsBuilder(0).setFingerprint(ByteString.copyFromUtf8("this build"));
+    model.analyzedManifests.put(first.getRelease(), first.build());
+    rampRelease(createRelease("ramped", 2, "logic", 1), 50);
+
+    deployRelease(first.setRelease(ByteString.copyFromUtf8("rebuilt")));
+
+    assertHandlers("rebuilt", "ramped");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"first", "ramped"})
+  void libraryUpdateReplacesOnlyARampedHandlerWithTheSameClasses(String rampedCode) {
+    rampRelease(
+        createRelease(rampedCode, 2, "logic", 1).setRelease(ByteString.copyFromUtf8("ramped")), 0);
+    ByteString update = ByteString.copyFromUtf8("update");
+
+    deployRelease(
+        createRelease("first", 1, "logic", 1).setRelease(update).setLibraryFingerprint(update));
+
+    assertHandlers("update", rampedCode.equals("first") ? "update" : "ramped");
+  }
+
+  @Test
+  void upgradeKeepsTheHotfixOfAPausedRamp() {
+    int featureLevel = model.featureLevel;
+    // Like release 0.2.0, this level plans no supplier for a paused ramp.
+    model.featureLevel = FeatureLevels.FIRST_LEVEL;
+    ReleaseManifest.Builder ramped = createRelease("ramped", 2, "logic", 1);
+    rampRelease(ramped, 0);
+    deployRelease(createRelease("hotfix", 1, "logic", 1));
+
+    model.featureLevel = featureLevel;
+    model.startSupplierAssignment().completeJobs();
+    rampRelease(ramped, 0);
+
+    assertHandlers("hotfix", "hotfix");
+    assertThat(model.generations).hasSize(3);
+  }
+
+  @Test
+  void hotfixReachesARampingVersionFromTheThirdLevel() {
+    boolean isThirdLevel = model.featureLevel == FeatureLevels.THIRD_LEVEL;
+    ReleaseManifest.Builder ramped = createRelease("ramped", 2, "logic", 1);
+    rampRelease(ramped, 50);
+
+    deployRelease(createRelease("hotfix", 1, "logic", 1));
+    assertHandlers("hotfix", isThirdLevel ? "hotfix" : "ramped");
+    assertThat(model.state.getDeployment().hasPreferredHandlers()).isEqualTo(isThirdLevel);
+    assertThat(model.finishedRollouts.getLast().getNotesList())
+        .filteredOn(note -> note.startsWith("claim version 2 no longer prefers"))
+        .hasSize(isThirdLevel ? 1 : 0);
+
+    rampRelease(ramped, 0);
+    assertHandlers("hotfix", isThirdLevel ? "hotfix" : "ramped");
+    rampRelease(ramped, 10);
+    assertHandlers("hotfix", "ramped");
+  }
+
+  @Test
+  void fixOfASharedHandlerReachesAStreamTypeThatARampHasAdded() {
+    ApplicationModel application = new ApplicationModel();
+    application.featureLevel = model.featureLevel;
+    DeployOptions.Builder ramp = DeployOptions.newBuilder().setRampPercent(10);
+    application.startDeploy(createShipmentRelease("shipment")).completeJobs();
+
+    for (String name : List.of("faulty", "fix")) {
+      ReleaseManifest.Builder release = createTwoTypeRelease(name);
+      release.getEffectsBuilder(0).setStreamType("shipment");
+      application.startDeploy(release, ramp).completeJobs();
+      application.featureLevel = FeatureLevels.THIRD_LEVEL;
+    }
+
+    assertThat(findHandler(application, 1)).isEqualTo("fix");
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void handlerFixReachesAStreamTypeThatARampHasAdded(boolean rollsBack) {
     ApplicationModel application = new ApplicationModel();
+    application.featureLevel = model.featureLevel;
     DeployOptions.Builder ramp = DeployOptions.newBuilder().setRampPercent(10);
     application.startDeploy(createShipmentRelease("shipment")).completeJobs();
     application.startDeploy(createTwoTypeRelease("faulty"), ramp).completeJobs();
@@ -229,8 +329,9 @@ class HandlerPlanningTest {
   }
 
   /** Release names ascend with time. Returns the number of reversals. */
-  private static int runRandomRollouts(Random random) {
+  private int runRandomRollouts(Random random) {
     ApplicationModel application = new ApplicationModel();
+    application.featureLevel = model.featureLevel;
     application.startDeploy(createRelease("100", 1, "logic", 1)).completeJobs();
     Set<String> revertedReleases = new HashSet<>();
     for (int step = 101; step < 125; step++) {
