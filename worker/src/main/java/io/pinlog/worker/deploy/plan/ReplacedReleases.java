@@ -18,14 +18,21 @@ final class ReplacedReleases {
   private final Map<VersionKey, ByteString> firstReleases = new HashMap<>();
 
   ReplacedReleases(List<GenerationRecord> generations) {
+    Deployment preceding = Deployment.getDefaultInstance();
     for (GenerationRecord generation : generations) {
       for (VersionRelease previous : generation.getPreviousReleasesList()) {
         VersionKey key = new VersionKey(previous.getStreamType(), previous.getLogicVersion());
         servedByVersion.putIfAbsent(key, !previous.getRelease().isEmpty());
         if (!previous.getRelease().isEmpty()) {
           firstReleases.putIfAbsent(key, previous.getRelease());
+        } else if (!servedByVersion.getOrDefault(key, false)
+            && preceding.getGeneration() + 1 == generation.getDeployment().getGeneration()
+            && findSuspendedAssignment(preceding, key) == null) {
+          // Added, not resumed: an earlier release served a retired version with this number.
+          firstReleases.remove(key);
         }
       }
+      preceding = generation.getDeployment();
     }
   }
 

@@ -185,6 +185,20 @@ class RolloutPlanningTest {
   }
 
   @Test
+  void rollbackRestoresNoReleaseOfARetiredVersionWithTheSameNumber() {
+    model.startDeploy(releaseC).completeJobs();
+    model.startTakeover(createRelease("G", Map.of(3, "refactored"))).completeJobs();
+    model.startFinalization().completeJobs();
+    model.startDeploy(createRelease("F", Map.of(4, "fourth"))).completeJobs();
+    model.retireRelease("G", (_, _) -> Optional.empty());
+    model.startDeploy(createRelease("H", Map.of(3, "unrelated"))).completeJobs();
+
+    model.startRollback(1, false).completeJobs();
+
+    assertThat(model.formatDeployment()).isEqualTo("1=A 3=H 4=F start=1 current=A");
+  }
+
+  @Test
   void onlyRollbackWithParkSuspendsAVersion() {
     model.startDeploy(releaseC).completeJobs();
     model.startRollback(0, true).completeJobs();
