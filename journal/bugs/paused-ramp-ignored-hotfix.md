@@ -6,6 +6,6 @@ Found by a model tester of deploys. It was a regression of 73b33dff, and was nev
 
 **Cause.** The version preferred its own release while `ramp_version` was set, which outlasts the next current release.
 
-**Fix.** That change is undone, so [the lesser bug](paused-ramp-runs-older-handler.md) is open again.
+**Fix.** That change is undone. [The lesser bug](paused-ramp-runs-older-handler.md) has another fix.
 
 **Test.** `HandlerPlanningTest.hotfixReachesTheVersionOfAPausedRamp`.

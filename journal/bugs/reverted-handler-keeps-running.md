@@ -16,7 +16,7 @@ Both derive the reverted releases from the generation records, which every relea
 
 ## Cost
 
-The release that a partial reversal would restore cannot be retired before finalization. A reverted release that 0.2.0 has already left current stays so until the next deploy or rollback.
+The release that a partial reversal would restore cannot be retired before finalization. A reverted release that 0.2.0 has already left current stays so until the next deploy or rollback; `verification/known-issues/upgrades/reverted-release-stays-current.py` shows that. A repair during the upgrade was rejected without an attempt: with no command from the operator, and possibly months later, it would bring back older handlers, remove that JAR's projections and move new streams to an older version.
 
 ## What failed
 

@@ -12,7 +12,7 @@ Replay uses only the release of the stream, so a record stores the converted inp
 
 ## Fix
 
-Not fixed: several delivered payloads need a new engine version, which the runs in flight would not have. The deploy now warns, and the signal is refused with nothing stored.
+Not fixed: several delivered payloads need a new engine version, which the runs in flight would not have. The deploy now warns, and the signal is refused with nothing stored. Refusing the deploy was rejected: 0.2.0 documents the deletion, and the upcaster could never be removed after its producers have gone.
 
 ## Cost
 
