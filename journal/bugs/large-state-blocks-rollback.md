@@ -10,6 +10,6 @@ Found by a model tester of deploys.
 
 **Cost.** The stream replays its history after the handoff, as it does after any restart.
 
-**What failed, and what remains.** The gate still refuses a takeover, never a rollback, if such a stream is not cached and has over 4,096 records.
+**What failed.** That first fix left the gate, which refused a takeover if such a stream was not cached and had over 4,096 records. The gate now skips an uncached stream whose snapshot is too large or cannot be created.
 
-**Test.** `ShadowTest.preparationPassesWithoutASnapshotThatCannotBeStored`.
+**Test.** `ShadowTest.preparationPassesWithoutASnapshotThatCannotBeStored` and `StandbyTest.gatePassesAnIdleStreamThatCanHaveNoSnapshot`.

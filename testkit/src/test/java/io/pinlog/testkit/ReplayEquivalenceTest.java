@@ -43,16 +43,111 @@ class ReplayEquivalenceTest {
           Recent recent = new Recent(List.of()); record Recent(List<Long> ids) { Recent { while (ids.size() > 3) ids.removeFirst(); } } | state.recent.ids().addAll(List.of(n, n));
           """)
   void historyReplays(String fields, String statements) {
-    WorkflowDefinition definition =
-        compileLogic("class State { " + fields + " }", statements + " context.emitEvent(state);");
+    assertEquivalentExecutions(
+        compileLogic("class State { " + fields + " }", statements + " context.emitEvent(state);"),
+        50);
+  }
+
+  /** Each step aliases collections, stores views of them or changes them, and emits their order. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          String         | true  | "k" + n
+          Boolean        | true  | n % 2 == 0
+          Byte           | true  | (byte) n
+          Short          | true  | (short) n
+          Integer        | true  | n
+          Long           | true  | (long) n << 40
+          Float          | true  | n / 3 * (n % 2 == 0 ? 0.1f : -0.1f)
+          Double         | true  | n / 3 * (n % 2 == 0 ? 0.1 : -0.1)
+          BigInteger     | true  | BigInteger.valueOf(n).pow(21)
+          BigDecimal     | true  | BigDecimal.valueOf(n / 3 * 100).setScale(n % 3)
+          UUID           | true  | new UUID(n, -n)
+          Currency       | true  | Currency.getInstance(List.of("USD", "EUR", "JPY", "NOK").get(n & 3))
+          DayOfWeek      | true  | DayOfWeek.MONDAY.plus(n)
+          Instant        | true  | Instant.ofEpochSecond(n / 3, n)
+          Duration       | true  | Duration.ofMillis(n * 300)
+          Period         | true  | Period.of(n % 2, n % 3, n)
+          LocalDate      | true  | LocalDate.EPOCH.plusYears(n * 999)
+          LocalTime      | true  | LocalTime.MIDNIGHT.plusNanos(n)
+          LocalDateTime  | true  | LocalDate.EPOCH.atStartOfDay().plusSeconds(n * 30)
+          OffsetDateTime | true  | Instant.ofEpochSecond(n / 3).atOffset(ZoneOffset.ofHours(n % 3))
+          ZonedDateTime  | true  | Instant.ofEpochSecond(n / 4).atZone(ZoneId.of(List.of("Z", "UTC", "GMT+1", "+01:00").get(n & 3)))
+          Add            | false | new Add(n)
+          Event          | false | new Add(n)
+          Optional<Long> | false | n % 3 == 0 ? Optional.empty() : Optional.of((long) n)
+          List<Integer>  | false | List.of(n, -n)
+          Set<Integer>   | false | Set.of(n, 99 - n)
+          JsonValue      | false | JsonValue.of(Map.of("k" + n, JsonValue.of(n), "a", JsonValue.NULL))
+          """)
+  void randomCollectionOperationsReplay(String type, boolean isMapKey, String expression) {
+    String classes =
+        """
+        class State {
+          List<%1$s> list = List.of(), otherList = List.of();
+          Set<%1$s> set = Set.of(), otherSet = Set.of();
+          Map<%3$s, %1$s> map = Map.of(), otherMap = Map.of();
+          Set<%3$s> keys = Set.of();
+          Map<%3$s, List<%1$s>> lists = Map.of();
+          Optional<Set<%1$s>> optional = Optional.empty();
+          static %1$s createValue(int n) { return %2$s; }
+          static %3$s createKey(int n) { return %4$s; }
+        }
+        record Observed(String text) {}
+        """
+            .formatted(type, expression, isMapKey ? type : "Integer", isMapKey ? expression : "n");
+    String statements =
+        """
+        Random random = new Random(n);
+        int number = random.nextInt(21) - 10;
+        var value = State.createValue(number);
+        var key = State.createKey(number);
+        state.list.add(value);
+        state.set.add(value);
+        state.keys.add(key);
+        state.map.put(key, value);
+        state.lists.values().forEach(list -> list.remove(value));
+        state.optional.ifPresent(set -> set.remove(value));
+        context.emitEvent(new Observed(List.of(state.list, state.otherList, state.set, state.otherSet,
+            state.map, state.otherMap, state.keys, state.lists, state.optional).toString()));
+        var list = state.list;
+        var set = (NavigableSet) state.set;
+        var map = (NavigableMap) state.map;
+        List[] lists = {list, state.otherList, list.reversed(), list.subList(1, list.size()),
+            Collections.unmodifiableList(list), List.copyOf(list), new LinkedList(list)};
+        Set[] sets = {set, state.otherSet, set.descendingSet(), set.headSet(value, true), set.tailSet(value),
+            Collections.unmodifiableSet(set), Set.copyOf(set), new HashSet(set), new TreeSet(set), (Set) ((TreeSet) set).clone()};
+        Map[] maps = {map, state.otherMap, map.descendingMap(), map.headMap(key, true), map.tailMap(key),
+            Collections.unmodifiableMap(map), Map.copyOf(map), new HashMap(map), new TreeMap(map)};
+        state.list = lists[random.nextInt(lists.length)];
+        state.otherList = lists[random.nextInt(lists.length)];
+        state.lists.put(key, lists[random.nextInt(lists.length)]);
+        state.set = sets[random.nextInt(sets.length)];
+        state.otherSet = sets[random.nextInt(sets.length)];
+        state.optional = Optional.of(sets[random.nextInt(sets.length)]);
+        state.map = maps[random.nextInt(maps.length)];
+        state.otherMap = maps[random.nextInt(maps.length)];
+        state.keys = maps[random.nextInt(maps.length)].keySet();
+        """;
+    assertEquivalentExecutions(compileLogic(classes, statements), Integer.MAX_VALUE);
+  }
+
+  /** Compares an instance that stays in memory, one that is restored at random, and a replay. */
+  private static void assertEquivalentExecutions(WorkflowDefinition definition, int numberBound) {
     Random random = new Random(1);
+    WorkflowInstance resident = definition.createInstance(STREAM);
     WorkflowInstance live = definition.createInstance(STREAM);
     List<StreamRecord> records = new ArrayList<>();
     for (int index = 0; index < 100; index++) {
-      StepResult result = sendSignal(live, random.nextInt(50));
+      int number = random.nextInt(numberBound);
+      StepResult result = sendSignal(live, number);
       assertThat(result).isInstanceOf(StepResult.Accepted.class);
       records.add(((StepResult.Accepted) result).record());
       live = ((StepResult.Accepted) result).instance();
+      resident = ((StepResult.Accepted) sendSignal(resident, number)).instance();
+      assertThat(live.createSnapshot()).isEqualTo(resident.createSnapshot());
       if (random.nextBoolean()) {
         live = definition.getRelease().restoreSnapshot(live.createSnapshot());
       }
@@ -139,6 +234,7 @@ class ReplayEquivalenceTest {
     String source =
         """
         import io.pinlog.sdk.*;
+        import java.math.*;
         import java.time.*;
         import java.util.*;
         sealed interface Event {}

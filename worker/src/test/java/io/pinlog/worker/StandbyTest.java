@@ -31,6 +31,8 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StandbyTest extends WorkerTestBase {
   private static final int SHORT_TAIL_RECORD_COUNT = 40;
@@ -110,6 +112,24 @@ class StandbyTest extends WorkerTestBase {
     assertThat(prepareTakeover(FIXED).getFailures(0).getFailure().getMessage())
         .contains(STREAM + " is 5000 records behind")
         .doesNotContain(OTHER_STREAM);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "State(long balance, String padding) { State(long balance) { this(balance, \"x\".repeat(balance == 5000 ? 15 << 20 : 0)); } }",
+        "State(long balance, long copyCount) { public State { copyCount++; } State(long balance) { this(balance, 0); } }"
+      })
+  void gatePassesAnIdleStreamThatCanHaveNoSnapshot(String stateClass) throws InterruptedException {
+    sendDeposits(STREAM, 5_000);
+    restartWorker();
+    ByteString release =
+        AccountReleases.compileRelease(
+            AccountReleases.SOURCE.replace("State(long balance) {}", stateClass));
+
+    assertThat(startStandby(release).findLaggingStreams(List.of(partition.getHead(STREAM))))
+        .isEmpty();
+    assertThat(measureLag(STREAM, release)).isEqualTo(5_000);
   }
 
   @Test

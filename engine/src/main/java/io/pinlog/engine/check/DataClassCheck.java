@@ -146,19 +146,26 @@ final class DataClassCheck {
   }
 
   private void addDataClass(String name) {
+    collectDataClasses(hierarchy, name, dataClasses);
+  }
+
+  /** Adds the release's classes that the JSON form of class {@code name} can contain. */
+  static void collectDataClasses(
+      ClassHierarchy hierarchy, String name, Map<String, ClassNode> classes) {
     ClassNode type = hierarchy.findClass(name);
-    if (type == null || dataClasses.put(name, type) != null) {
+    if (type == null || classes.put(name, type) != null) {
       return;
     }
-    addDataClass(type.superName);
+    collectDataClasses(hierarchy, type.superName, classes);
     if (type.permittedSubclasses != null) {
-      type.permittedSubclasses.forEach(this::addDataClass);
+      type.permittedSubclasses.forEach(variant -> collectDataClasses(hierarchy, variant, classes));
     }
     for (FieldNode field : type.fields) {
       if ((field.access & Opcodes.ACC_STATIC) == 0 && (type.access & Opcodes.ACC_ENUM) == 0) {
-        addDataClass(Type.getType(field.desc).getInternalName());
+        collectDataClasses(hierarchy, Type.getType(field.desc).getInternalName(), classes);
         IdentityHashes.listTypeArguments(field)
-            .forEach(argument -> addDataClass(argument.getInternalName()));
+            .forEach(
+                argument -> collectDataClasses(hierarchy, argument.getInternalName(), classes));
       }
     }
   }

@@ -66,6 +66,7 @@ final class DeterminismScan {
     this.hierarchy = hierarchy;
     this.isTrusted = isTrusted;
     reachability = new Reachability(hierarchy, roots);
+    RefusedSignals.addSignalClasses(hierarchy, reachability);
     paths =
         reachability.getPaths().stream()
             .filter(path -> !isTrusted.test(path.method().owner().name))

@@ -86,6 +86,14 @@ final class Reachability {
     traversePending();
   }
 
+  /** Treats a class as instantiated by the constructor with {@code descriptor}. */
+  void addConstruction(String className, String descriptor) {
+    CallSite entry = new CallSite(null, 0);
+    instantiateClass(className, entry);
+    reachMethod(hierarchy.resolveMethod(className, "<init>", descriptor), entry);
+    traversePending();
+  }
+
   /** Follows virtual calls into {@code receiverClasses}. One that gets no call stays unreached. */
   void addReceiverClasses(List<Class<?>> receiverClasses) {
     receiverClasses.forEach(type -> addReceiverClass(Type.getInternalName(type)));

@@ -1,6 +1,7 @@
 package io.pinlog.engine.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
@@ -78,6 +79,22 @@ class DeterminismScanTest {
             Hazard.REFERENCE_COMPARISON,
             EQUALS_STATEMENTS,
             EQUALS_MEMBERS.replace("EXPRESSION", "getOwner() != null && owner == key.getOwner()")),
+        arguments(
+            Hazard.IDENTITY_HASH,
+            "return formatShape(new Square());",
+            "sealed interface Shape {} static final class Square implements Shape {} String formatShape(Shape shape) { return \"shape \" + shape; }"),
+        arguments(
+            Hazard.IDENTITY_HASH,
+            "Object value = new Square(); return String.valueOf((Shape) value);",
+            "sealed interface Shape {} static final class Square implements Shape {}"),
+        arguments(
+            Hazard.IDENTITY_HASH,
+            "return String.valueOf(Stream.of(new Square()).collect(Collectors.toList()));",
+            "static class Square {}"),
+        arguments(
+            Hazard.REFERENCE_COMPARISON,
+            "var adds = Stream.of(add, add).collect(Collectors.toList()); return adds.get(0) == adds.get(1);",
+            ""),
         arguments(Hazard.REFERENCE_COMPARISON, "return context.getKey() != \"none\";", ""),
         arguments(
             Hazard.REFERENCE_COMPARISON,
@@ -395,6 +412,12 @@ class DeterminismScanTest {
 
   static Stream<Arguments> listDeterministicCode() {
     return Stream.of(
+        arguments(
+            "new Square(); Object value = new Circle(); return String.valueOf((Shape) value);",
+            "sealed interface Shape {} static final class Square implements Shape {} record Circle() implements Shape {}"),
+        arguments(
+            "return String.valueOf(Stream.of(new Square()).collect(Collectors.mapping(square -> square.name, Collectors.toList())));",
+            "static class Square { String name; }"),
         createEqualsCase("owner == key.owner || owner.amount == key.owner.amount"),
         createEqualsCase(
             "owner == null || key.owner == null ? owner == key.owner : owner.amount == key.owner.amount"),
@@ -585,6 +608,32 @@ class DeterminismScanTest {
     Release faulty = compileRelease(body, "long readValue() { return System.nanoTime(); }");
     assertThatThrownBy(() -> ReleaseChecks.checkPatch(original, faulty))
         .hasMessageContaining(Hazard.CLOCK.getExplanation());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          true  | refusal.findSignal(Credit.class).get().fee().computeCents()
+          true  | getSignal(refusal, Credit.class).fee().computeCents()
+          false | getSignal(refusal, Credit.class).fee().cents()
+          """)
+  void scansOnlyTheReachableCodeOfARefusedSignal(boolean isRefused, String expression) {
+    Release release =
+        compileRelease(
+            "return null;",
+            """
+            record Credit(Fee fee) {}
+            record Fee(long cents) {
+              Fee() { this(System.nanoTime()); }
+              long computeCents() { return System.nanoTime(); }
+            }
+            static <T> T getSignal(SignalRefusal refusal, Class<T> type) { return refusal.findSignal(type).get(); }
+            long readCents(SignalRefusal refusal) { return %s; }
+            """
+                .formatted(expression));
+    assertThat(ReleaseChecks.findNondeterminism(release).isPresent()).isEqualTo(isRefused);
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.pinlog.worker.logic.VersionReleases;
 import io.pinlog.worker.ownership.OwnedPartition;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -95,7 +97,8 @@ public final class Standby {
 
   /**
    * Lets streams catch up, and returns by stream ID the lag of those that stay above {@link
-   * #MAX_LAG_RECORD_COUNT}. It blocks, but never waits for a stream's operations.
+   * #MAX_LAG_RECORD_COUNT}. It blocks, but never waits for a stream's operations. An idle stream
+   * that can have no snapshot does not count, because it replays its history without a handoff too.
    */
   public Map<String, Long> findLaggingStreams(List<StreamHead> heads) throws InterruptedException {
     List<HistoryStart> streams = heads.stream().map(this::createStart).toList();
@@ -104,8 +107,10 @@ public final class Standby {
       partition.getEnvironment().sleepFor(POLL_INTERVAL.multipliedBy(attempt));
       Set<String> laggingIds = lags.keySet();
       streams = streams.stream().filter(start -> laggingIds.contains(start.getStreamId())).toList();
-      catchUpStreams(streams);
+      Set<String> unstorableIds = new HashSet<>();
+      catchUpStreams(streams, unstorableIds::add);
       lags = replayer.measureLags(partition, streams, MAX_LAG_RECORD_COUNT);
+      lags.keySet().removeAll(unstorableIds);
       lags.keySet().removeIf(unreplayableStreamIds::contains);
     }
     return lags;
@@ -139,7 +144,7 @@ public final class Standby {
       synchronized (queuedStreams) {
         queuedStreams.values().stream().limit(BATCH_STREAM_COUNT).forEach(batch::add);
       }
-      catchUpStreams(batch);
+      catchUpStreams(batch, _ -> {});
       return batch.size();
     } catch (PinlogException | OutOfMemoryError e) {
       LOG.debug("Partition {}: a standby batch failed", partition.getGroupId(), e);
@@ -152,19 +157,19 @@ public final class Standby {
     }
   }
 
-  private void catchUpStreams(List<HistoryStart> streams) {
+  private void catchUpStreams(List<HistoryStart> streams, Consumer<String> unstorableIds) {
     if (!isRunning()) {
       return;
     }
     try {
-      replayer.catchUpStreams(partition, streams);
+      replayer.catchUpStreams(partition, streams, unstorableIds);
     } catch (PinlogException e) {
       if (!HistoryReplayer.isReplayFailure(e)
           && e.getCode() != ErrorCode.NOT_FOUND
           && e.getCode() != ErrorCode.STREAM_DELETED) {
         throw e;
       } else if (streams.size() > 1) {
-        streams.forEach(stream -> catchUpStreams(List.of(stream)));
+        streams.forEach(stream -> catchUpStreams(List.of(stream), unstorableIds));
       } else if (unreplayableStreamIds.size() < MAX_TRACKED_STREAM_COUNT) {
         unreplayableStreamIds.add(streams.getFirst().getStreamId());
       }

@@ -1,5 +1,6 @@
 package io.pinlog.worker.stream;
 
+import io.pinlog.api.RequestValidator;
 import io.pinlog.api.v1.HistoryStart;
 import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamHead;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
+import java.util.function.Consumer;
 
 /** Replays streams for every {@link Standby} of a worker. Thread-safe, and every method blocks. */
 final class StandbyReplayer {
@@ -38,8 +40,11 @@ final class StandbyReplayer {
 
   /**
    * Replays each stream on its release, stores the snapshots that are due and caches the states.
+   *
+   * @param unstorableIds receives the uncached streams whose state can have no snapshot
    */
-  void catchUpStreams(OwnedPartition partition, List<HistoryStart> streams) {
+  void catchUpStreams(
+      OwnedPartition partition, List<HistoryStart> streams, Consumer<String> unstorableIds) {
     List<HistoryStart> starts = listUnfollowedStreams(partition, streams);
     List<CompletableFuture<?>> writes = new ArrayList<>();
     for (HistoryReplayer.Replay replay :
@@ -50,11 +55,16 @@ final class StandbyReplayer {
                     page, starts.get(index).getRelease(), runner))) {
       HydratedState state = replay.replayToHead();
       replayTail(state);
+      boolean isUnstorable = false;
       if (SnapshotWriter.isDue(state, 0)) {
-        services
-            .watchdog()
-            .runCalls(runner -> createSnapshot(state, runner))
-            .ifPresent(snapshot -> writes.add(services.snapshots().startWrite(state, snapshot)));
+        Optional<Snapshot> snapshot =
+            services.watchdog().runCalls(runner -> createSnapshot(state, runner));
+        // A snapshot that only lacked memory stays due, unlike one that failed.
+        isUnstorable =
+            snapshot.isPresent()
+                ? snapshot.get().getSerializedSize() > RequestValidator.MAX_SNAPSHOT_BYTES
+                : !SnapshotWriter.isDue(state, 0);
+        snapshot.ifPresent(created -> writes.add(services.snapshots().startWrite(state, created)));
       }
       String streamId = replay.getHead().getStreamId();
       if (scheduler.cache.findStream(streamId) != null) {
@@ -64,6 +74,8 @@ final class StandbyReplayer {
             streamId,
             new Operation.Action<>(
                 session -> attachState(session, state), new CompletableFuture<Boolean>()));
+      } else if (isUnstorable) {
+        unstorableIds.accept(streamId);
       }
     }
     writes.forEach(Futures::await);
