@@ -12,4 +12,4 @@ Found by a model tester of external systems.
 
 **Rejected, or still open.** The mark is conservative: the restored checkpoint may have covered the deleted stream. A status can be stale until the runner's next poll, up to a second after the database changed.
 
-**Test.** `ProjectionExactnessTest.pendingBuildThatTheDatabaseLostStartsAgain` and `restoredDatabaseLagsAndReportsWhatWasDeletedMeanwhile`
+**Test.** `ProjectionExactnessTest.pendingBuildThatTheDatabaseLostStartsAgain` and `restoredDatabaseLagsAndReportsWhatWasDeletedMeanwhile`; `JdbcFailoverTest` with a real standby
