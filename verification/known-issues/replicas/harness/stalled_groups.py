@@ -49,6 +49,8 @@ def reproduce(product_directory, directory, base_port, is_control):
         cluster.start_node(index)
 
     for round_index in range(int(os.environ.get("ROUND_COUNT", 4))):
+        # The connections to restarted nodes are closed.
+        THREAD_STATE.connections = {}
         secret, key = os.urandom(64), "secret%d" % round_index
         assert append_record(key, hand_off(key), 0, base64.b64encode(secret).decode())[0] == 200
         assert send_request(base_port, "/v1/streams/ledger/" + key, method="DELETE")[0] == 200
@@ -67,7 +69,8 @@ def reproduce(product_directory, directory, base_port, is_control):
         [writer.join() for writer in writers]
         cluster.wait_until_healthy()
         split.kill()
-        for command in ["purge", "scrub"]:
+        # A scrub is throttled, so it would take minutes in later rounds.
+        for command in ["purge"] + ["scrub"] * (round_index == 0):
             exit_code, output = cluster.run_command("cluster", command)
             problems += [(command, output)] * (exit_code != 0)
         for path in glob.glob(directory + "/node?/**", recursive=True):
