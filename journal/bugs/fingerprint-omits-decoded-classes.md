@@ -18,10 +18,10 @@ A manifest's fingerprints treat the decoded classes as instantiated, with their 
 
 Fingerprints that 0.2.0 stored are not recomputed. Against such a release, a plan reports unchanged handlers and projectors as different code, and another ramping JAR takes the version over. Neither refuses a deploy. A second field would have avoided that, but 0.2.0 compares whole manifests in `release patch`.
 
-## Still open
+## Refused signals
 
-By reading, a logic's fingerprint has the same gap for a class that only `SignalRefusal.findSignal` instantiates. Closing it changes fingerprints that 0.2.0 stored, so unchanged logic would be refused without `--takeover`.
+A logic's fingerprint had the same gap for a class that only `SignalRefusal.findSignal` instantiates. Extending it would have refused unchanged logic of 0.2.0, so `refusal_fingerprint` covers such classes, and is set only if they add code. A coordinator of 0.2.0 may refuse to patch such a release. Against a manifest of 0.2.0 the change still goes unnoticed, but `--takeover` now moves the version.
 
 ## Test
 
-`FingerprintsTest.handlersAndProjectorsCoverOnlyTheReachableCodeOfDecodedClasses` and `keptResultFingerprint*`
+`FingerprintsTest.handlersAndProjectorsCoverOnlyTheReachableCodeOfDecodedClasses` and `keptResultFingerprint*`; `RefusalFingerprintTest`

@@ -48,6 +48,12 @@ public final class ReleaseChecks {
       Reachability reachability = new Reachability(hierarchy, roots);
       logic.setFingerprint(Fingerprints.computeFingerprint(reachability, release.getArchive()));
       logic.addAllOutputs(OutputScan.findOutputs(hierarchy, reachability, roots));
+      RefusedSignals.addSignalClasses(hierarchy, reachability);
+      ByteString refusalFingerprint =
+          Fingerprints.computeFingerprint(reachability, release.getArchive());
+      if (!refusalFingerprint.equals(logic.getFingerprint())) {
+        logic.setRefusalFingerprint(refusalFingerprint);
+      }
     }
     // A handler can reach a whole database driver, whose analysis would take seconds.
     ClassHierarchy ownClasses =

@@ -101,7 +101,9 @@ public final class DeployPlanner {
   private static ReleaseManifest removeHashes(ReleaseManifest manifest) {
     ReleaseManifest.Builder declarations =
         manifest.toBuilder().clearRelease().clearLibraryFingerprint();
-    declarations.getLogicBuilderList().forEach(logic -> logic.clearFingerprint().clearOutputs());
+    declarations
+        .getLogicBuilderList()
+        .forEach(logic -> logic.clearFingerprint().clearRefusalFingerprint().clearOutputs());
     declarations.getEffectsBuilderList().forEach(EffectManifest.Builder::clearFingerprint);
     declarations.getProjectorsBuilderList().forEach(ProjectorManifest.Builder::clearFingerprint);
     return declarations.build();
@@ -135,9 +137,7 @@ public final class DeployPlanner {
         continue;
       }
       ReleaseManifest servingRelease = manifests.apply(editor.getAssignment(key).getRelease());
-      if (!DeploymentEditor.getLogic(key, servingRelease)
-          .getFingerprint()
-          .equals(logic.getFingerprint())) {
+      if (changesLogic(DeploymentEditor.getLogic(key, servingRelease), logic, options)) {
         takeovers.put(key, release);
       } else if (rampPercent < FULL_RAMP_PERCENT
           && key.logicVersion() == getLatestVersions(release).getOrDefault(key.streamType(), 0)
@@ -184,6 +184,16 @@ public final class DeployPlanner {
         && Set.copyOf(left.getProjectorsList()).equals(Set.copyOf(right.getProjectorsList()))
         && (left.getEffectsCount() + left.getProjectorsCount() == 0
             || left.getLibraryFingerprint().equals(right.getLibraryFingerprint()));
+  }
+
+  /**
+   * A manifest of release 0.2.0 has no refusal fingerprint, so there {@code --takeover} decides.
+   */
+  private static boolean changesLogic(
+      LogicManifest serving, LogicManifest deployed, DeployOptions options) {
+    return !serving.getFingerprint().equals(deployed.getFingerprint())
+        || (!serving.getRefusalFingerprint().equals(deployed.getRefusalFingerprint())
+            && (options.getTakeover() || !serving.getRefusalFingerprint().isEmpty()));
   }
 
   private static boolean isRampable(StreamTypeDeployment.Builder type, int logicVersion) {
