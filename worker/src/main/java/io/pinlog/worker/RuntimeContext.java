@@ -179,6 +179,11 @@ final class RuntimeContext implements WorkerContext {
   }
 
   @Override
+  public <T> T runConverter(String streamType, long generation, Supplier<T> converter) {
+    return projectorPermits.runConverter(streamType, generation, () -> runLogic(converter));
+  }
+
+  @Override
   public <T> List<T> inspectStreams(
       List<String> streamIds,
       int logicVersion,

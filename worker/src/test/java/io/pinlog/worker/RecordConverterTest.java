@@ -4,19 +4,27 @@ import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.worker.extension.RecordConverter;
 import io.pinlog.worker.extension.WorkerContext;
+import io.pinlog.worker.logic.ProjectorPermits;
+import java.util.List;
+import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class RecordConverterTest extends WorkerTestBase {
   /** Completes once the balance reaches 3. */
-  private static final ByteString RELEASE =
-      AccountReleases.compileRelease(
-          """
+  private static final String SOURCE =
+      """
           import io.pinlog.sdk.*;
           import java.util.List;
           record Deposit(long amount) {}
@@ -33,7 +41,12 @@ class RecordConverterTest extends WorkerTestBase {
               return batch.amounts().stream().map(Deposit::new).toList();
             }
           }
-          """);
+          """;
+
+  private static final ByteString RELEASE = AccountReleases.compileRelease(SOURCE);
+
+  /** Interned, so a release shares it. Entering a monitor cannot be interrupted. */
+  private static final Object MONITOR = "block:upcaster";
 
   @ParameterizedTest
   @CsvSource({"0, 3", "1, 2", "2, 1"})
@@ -58,6 +71,62 @@ class RecordConverterTest extends WorkerTestBase {
                 context.getRelease(RELEASE).getWorkflow("account", 1)))
         .hasSize(expectedCount)
         .containsOnly(TestWorker.createPayload("Deposit", "{'amount':1}"));
+  }
+
+  @Test
+  void stuckConvertersOccupyBoundedThreadsAndDoNotBlockTheirFix() throws InterruptedException {
+    String source =
+        SOURCE.replace(
+            "return batch.amounts()",
+            "synchronized (\"block:upcaster\") {} return batch.amounts()");
+    ByteString stuckRelease = AccountReleases.compileRelease(source);
+    Supplier<List<Payload>> stuckConversion = deployConverter(stuckRelease);
+    Supplier<List<Payload>> fixedConversion = deployConverter(RELEASE);
+    assertThat(stuckConversion.get()).hasSize(2);
+    List<Thread> threads;
+    synchronized (MONITOR) {
+      threads =
+          Stream.generate(() -> Thread.ofPlatform().start(new FutureTask<>(stuckConversion::get)))
+              .limit(2L * ProjectorPermits.PERMIT_COUNT)
+              .toList();
+      // A call without a permit waits for one, or has failed after its timeout.
+      waitUntil(
+          () ->
+              countThreads(threads, Thread.State.BLOCKED) == ProjectorPermits.PERMIT_COUNT
+                  && countThreads(threads, Thread.State.TIMED_WAITING, Thread.State.TERMINATED)
+                      == ProjectorPermits.PERMIT_COUNT);
+      assertThat(fixedConversion.get()).hasSize(2);
+    }
+    for (Thread thread : threads) {
+      thread.join();
+    }
+  }
+
+  private static long countThreads(List<Thread> threads, Thread.State... states) {
+    return threads.stream().map(Thread::getState).filter(List.of(states)::contains).count();
+  }
+
+  /** Returns a conversion of one batch under the generation that deploys {@code release}. */
+  private Supplier<List<Payload>> deployConverter(ByteString release) {
+    partition.deployVersions(assignVersion(1, release));
+    WorkerContext context = worker.runtime.getContext();
+    waitUntil(
+        () ->
+            RecordConverter.findDeployment(context, "account")
+                .filter(found -> found.getCurrentRelease().equals(release))
+                .isPresent());
+    Deployment deployment = RecordConverter.findDeployment(context, "account").orElseThrow();
+    StreamChange change =
+        StreamChange.newBuilder()
+            .setStreamId(STREAM)
+            .setRecord(
+                StreamRecord.newBuilder()
+                    .setKind(RecordKind.SIGNAL)
+                    .setPayload(TestWorker.createPayload("Batch", "{'amounts':[1,1]}")))
+            .build();
+    return () ->
+        new RecordConverter(context, deployment, "account")
+            .upcastInputs(change, context.getRelease(release).getWorkflow("account", 1));
   }
 
   private static Request removeCompletion(Request append) {

@@ -90,7 +90,7 @@ public final class RecordConverter {
 
     @Override
     public <T> T runLogic(Supplier<T> logic) {
-      return context.runLogic(logic);
+      return runUserCode(logic);
     }
   }
 
@@ -151,6 +151,10 @@ public final class RecordConverter {
         "Stream %s at position %d: %s"
             .formatted(change.getStreamId(), change.getRecord().getPosition(), error.getMessage()),
         error);
+  }
+
+  private <T> T runUserCode(Supplier<T> code) {
+    return context.runConverter(streamType, deployment.getGeneration(), code);
   }
 
   private List<Payload> listAppliedInputs(StreamChange change, Predicate<Payload> isReadable) {
@@ -221,7 +225,7 @@ public final class RecordConverter {
     WorkflowDefinition workflow =
         context.getRelease(release).getWorkflow(streamType, segment.pin().getLogicVersion());
     Payload delivered = Inputs.getDeliveredPayload(record);
-    if (context.runLogic(() -> workflow.upcastPayload(delivered)).size() <= 1) {
+    if (runUserCode(() -> workflow.upcastPayload(delivered)).size() <= 1) {
       return List.of(record.getPayload());
     }
     StreamRecord counted =
@@ -240,7 +244,7 @@ public final class RecordConverter {
             ? workflow.createInstance(change.getStreamId(), segment.pin())
             : replayPrefix(change, segment, workflow);
     StreamRecord result =
-        context.runLogic(() -> instance.executeInput(record)).requireAccepted().record();
+        runUserCode(() -> instance.executeInput(record)).requireAccepted().record();
     if (!result.getDigest().equals(record.getDigest())) {
       throw new PinlogException(
           ErrorCode.DIGEST_MISMATCH,
@@ -272,7 +276,7 @@ public final class RecordConverter {
     while (batches.hasNext()) {
       WorkflowInstance previous = instance;
       List<StreamRecord> batch = batches.next();
-      instance = context.runLogic(() -> previous.replayRecords(batch, resolver));
+      instance = runUserCode(() -> previous.replayRecords(batch, resolver));
     }
     return instance;
   }

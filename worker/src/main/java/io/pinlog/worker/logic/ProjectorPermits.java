@@ -12,9 +12,10 @@ import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
 /**
- * Bounds the threads that the row projectors of one release occupy. A call that is stuck in JDK
- * code keeps its thread, and one for each partition and projection would leave none for steps. A
- * fix is another release, so it has permits of its own. Thread-safe.
+ * Bounds the threads that the row projectors of one release, or the converters of one stream type,
+ * occupy. A call that is stuck in JDK code keeps its thread, and one for each partition and
+ * projection would leave none for steps. A fix is another release in another generation, so it has
+ * permits of its own. Thread-safe.
  */
 public final class ProjectorPermits {
   /** More calls than cores cannot compute at once, so the bound costs no throughput. */
@@ -22,7 +23,25 @@ public final class ProjectorPermits {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
-  private final LoadingCache<ByteString, Semaphore> permitsByRelease =
+  private sealed interface Scope {
+    String describeCalls();
+  }
+
+  private record Projectors(ByteString release) implements Scope {
+    @Override
+    public String describeCalls() {
+      return "projector calls of release " + Hashes.formatHex(release);
+    }
+  }
+
+  private record Converters(String streamType, long generation) implements Scope {
+    @Override
+    public String describeCalls() {
+      return "converter calls of stream type %s in generation %d".formatted(streamType, generation);
+    }
+  }
+
+  private final LoadingCache<Scope, Semaphore> permitsByScope =
       Caffeine.newBuilder()
           .weakValues()
           .executor(Runnable::run)
@@ -30,12 +49,21 @@ public final class ProjectorPermits {
 
   /** Runs {@code call} on the current thread, or fails with {@code UNAVAILABLE}. */
   public <T> T runWithPermit(ByteString release, Supplier<T> call) {
-    Semaphore permits = permitsByRelease.get(release);
+    return runInScope(new Projectors(release), call);
+  }
+
+  /** Like {@link #runWithPermit}, for the conversion of stored records. */
+  public <T> T runConverter(String streamType, long generation, Supplier<T> call) {
+    return runInScope(new Converters(streamType, generation), call);
+  }
+
+  private <T> T runInScope(Scope scope, Supplier<T> call) {
+    Semaphore permits = permitsByScope.get(scope);
     if (!permits.tryAcquire() && !Uninterruptibles.tryAcquireUninterruptibly(permits, TIMEOUT)) {
       throw new PinlogException(
           ErrorCode.UNAVAILABLE,
-          "%d projector calls of release %s have kept their threads for %d s; if they are stuck, deploy a fix"
-              .formatted(PERMIT_COUNT, Hashes.formatHex(release), TIMEOUT.toSeconds()));
+          "%d %s have kept their threads for %d s; if they are stuck, deploy a fix"
+              .formatted(PERMIT_COUNT, scope.describeCalls(), TIMEOUT.toSeconds()));
     }
     try {
       return call.get();
