@@ -1,6 +1,7 @@
 package io.pinlog.worker;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Credentials;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.ReleaseClient;
@@ -24,6 +25,7 @@ public final class Worker implements AutoCloseable {
   private final StoreSocket socket;
   private final WorkerRuntime runtime;
   private final BackgroundLoop preloader;
+  private final CompletableFuture<?> restartRequest;
 
   private Worker(WorkerConfig config, Path linkSocket, Credentials credentials) throws IOException {
     socket = new StoreSocket(linkSocket);
@@ -42,6 +44,12 @@ public final class Worker implements AutoCloseable {
     runtime.setRouteUpdater(
         group -> client.suggestLeader(group.getGroupId(), config.nodeAddress()));
     preloader = ReleasePreloader.createLoop(client, runtime.getContext());
+    restartRequest =
+        RestartSchedule.delayRequest(
+            runtime.getRestartRequest(),
+            runtime.getUrgentRestartRequest(),
+            new ClusterClient(client.withTimeout(RestartSchedule.LOOKUP_TIMEOUT)),
+            runtime.getContext().getEnvironment());
   }
 
   /** Returns once it has connected. The worker becomes available in the background. */
@@ -73,9 +81,9 @@ public final class Worker implements AutoCloseable {
     return worker;
   }
 
-  /** See {@link WorkerRuntime#getRestartRequest}. */
+  /** See {@link WorkerRuntime#getRestartRequest} and {@link RestartSchedule}. */
   public CompletableFuture<?> getRestartRequest() {
-    return runtime.getRestartRequest();
+    return restartRequest;
   }
 
   @Override

@@ -187,6 +187,11 @@ public final class WorkerRuntime implements AutoCloseable {
     return CompletableFuture.anyOf(watchdog.getRestartRequest(), link.getFailure());
   }
 
+  /** Like {@link #getRestartRequest}, for a worker that cannot keep serving until its turn. */
+  public CompletableFuture<?> getUrgentRestartRequest() {
+    return CompletableFuture.anyOf(watchdog.getUrgentRestartRequest(), link.getFailure());
+  }
+
   /** Sets the groups that the node leads, and those that it follows as a standby. */
   public synchronized void applyAssignment(Assignment groups) {
     if (closed) {

@@ -59,6 +59,7 @@ public final class LogicWatchdog implements AutoCloseable {
 
   private final Set<LogicCall> calls = ConcurrentHashMap.newKeySet(64);
   private final CompletableFuture<Boolean> restartRequest = new CompletableFuture<>();
+  private final CompletableFuture<Boolean> urgentRestartRequest = new CompletableFuture<>();
   private final CompletableFuture<Boolean> closeRequest = new CompletableFuture<>();
   private final Map<String, CpuShare> sharesByApplication = new ConcurrentHashMap<>();
   private final WorkerEnvironment environment;
@@ -179,6 +180,11 @@ public final class LogicWatchdog implements AutoCloseable {
     return restartRequest;
   }
 
+  /** Like {@link #getRestartRequest}, once abandoned calls also hold half of the added carriers. */
+  public CompletableFuture<?> getUrgentRestartRequest() {
+    return urgentRestartRequest;
+  }
+
   @Override
   public void close() {
     closeRequest.complete(true);
@@ -288,6 +294,11 @@ public final class LogicWatchdog implements AutoCloseable {
           LOG.error("A call of user code cannot be interrupted; only a worker restart can end it");
           restartRequest.complete(true);
         }
+      }
+      if (restartRequest.isDone()
+          && calls.stream().filter(call -> call.needsRestart(0)).count()
+              >= MAX_ADDED_CARRIERS / 2) {
+        urgentRestartRequest.complete(true);
       }
       boolean sharesNeedTicks = false;
       for (CpuShare share : sharesByApplication.values()) {
