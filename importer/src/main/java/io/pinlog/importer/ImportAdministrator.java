@@ -233,6 +233,12 @@ public final class ImportAdministrator {
               .formatted(refusals.size(), first.getMessage()),
           first);
     }
+    try (ChangeSource source = environment.createSource(namespace)) {
+      if (new AttemptResolver(buckets, source.getFence(), buckets.readSourceOwner())
+          .repeatReopenings()) {
+        requireReplication(source);
+      }
+    }
   }
 
   /**
@@ -277,6 +283,13 @@ public final class ImportAdministrator {
     try (ChangeSource source = environment.createSource(namespace)) {
       source.removeFeed(owner);
       source.removeFence(owner);
+      requireReplication(source);
+    }
+  }
+
+  private static void requireReplication(ChangeSource source) {
+    if (source.getFence() instanceof Fence.Automatic fence) {
+      fence.requireReplication();
     }
   }
 

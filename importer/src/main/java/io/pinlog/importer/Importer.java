@@ -12,6 +12,7 @@ import io.pinlog.api.v1.ImportPhase;
 import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.importer.config.ImportConfiguration;
 import io.pinlog.importer.config.ImportMapping;
+import io.pinlog.importer.cutover.AttemptResolver;
 import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.environment.SystemImportEnvironment;
 import io.pinlog.importer.source.ChangeSource;
@@ -91,6 +92,9 @@ public final class Importer {
         }
         if (!e.isRetryable()) {
           ownership.recordFailure(e);
+          if (e.getCode() == ErrorCode.IMPORT_GAP) {
+            repeatReopenings();
+          }
           throw e;
         }
         LOG.warn("Resuming the import from its checkpoint: {}", e.getMessage());
@@ -114,6 +118,18 @@ public final class Importer {
         }
         LOG.info("Resuming the import from its checkpoint after an abort or a rollback");
       }
+    }
+  }
+
+  /** A restored or promoted source may have fences that were reopened since. */
+  private void repeatReopenings() {
+    BucketClient buckets = new BucketClient(environment, executor, definition.getNamespace());
+    try (ChangeSource source = environment.createSource(configuration.mapping())) {
+      new AttemptResolver(buckets, source.getFence(), buckets.readSourceOwner()).repeatReopenings();
+    } catch (PinlogException e) {
+      LOG.warn(
+          "Cannot check the source's fences; pinlog import resync restores them: {}",
+          e.getMessage());
     }
   }
 

@@ -26,6 +26,13 @@ final class PostgresDurabilityTest extends PostgresTestBase {
   private static final String COMMIT_WAITS =
       "EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep')";
 
+  private static final String QUERY_START_MICROS =
+      "(extract(epoch FROM query_start) * 1000000)::bigint";
+  private static final String CLOSED_FENCE_COUNT =
+      "SELECT count(*) FROM pinlog_test.fence WHERE closed";
+  private static final String LOSE_REOPENING =
+      "UPDATE pinlog_test.fence SET closed = true WHERE bucket IN (SELECT bucket FROM pinlog_test.last_attempt WHERE attempt > 0)";
+
   private final ImportRegistry registry = new ImportRegistry(cluster);
 
   @Test
@@ -174,6 +181,73 @@ final class PostgresDurabilityTest extends PostgresTestBase {
       setSystemSetting("synchronous_standby_names", "");
     }
     importer.awaitExit();
+  }
+
+  @Test
+  void rollbackSucceedsOnlyOnceTheStandbysHaveIt() throws Exception {
+    startStreaming();
+    administrator.requestCutover(4);
+    administrator.awaitStatus(status -> status.liveBucketCount() == 4);
+    try {
+      setSystemSetting("synchronous_standby_names", "absent");
+      executeSql("CHECKPOINT");
+      assertFails(ErrorCode.UNAVAILABLE, "synchronous standby", administrator::rollBackCutover);
+      assertThat(queryLong(CLOSED_FENCE_COUNT)).isZero();
+    } finally {
+      setSystemSetting("synchronous_standby_names", "");
+    }
+    executeSql(LOSE_REOPENING);
+
+    administrator.rollBackCutover();
+
+    assertThat(queryLong(CLOSED_FENCE_COUNT)).isZero();
+  }
+
+  @Test
+  void importerReopensTheFencesThatARestoreHasClosed() throws Exception {
+    RunningImporter importer = startStreaming();
+    administrator.requestCutover(4);
+    administrator.awaitStatus(status -> status.liveBucketCount() == 4);
+    createSnapshot();
+    administrator.rollBackCutover();
+    writeWalSegments(1);
+    executeSql(formatUpdate(1, "lost"));
+    awaitCheckpoint();
+    importer.stopImporter();
+    restoreSnapshot();
+    assertThat(queryLong(CLOSED_FENCE_COUNT)).isEqualTo(4);
+
+    assertFails(ErrorCode.IMPORT_GAP, "restored to an earlier state", startImporter()::awaitExit);
+
+    assertThat(queryLong(CLOSED_FENCE_COUNT)).isZero();
+  }
+
+  @Test
+  void cancelledWaitForAStandbyIsRepeated() throws Exception {
+    startStreaming();
+    try {
+      setSystemSetting("synchronous_standby_names", "absent");
+      executeSql("CHECKPOINT");
+      administrator.requestCutover(1);
+      awaitCondition(COMMIT_WAITS);
+      // No later marker starts another wait.
+      administrator.abortCutover();
+      long attemptCount = queryLong("SELECT sum(attempt) FROM pinlog_test.last_attempt");
+      for (int index = 0; index <= attemptCount; index++) {
+        long startMicros =
+            queryLong(
+                "SELECT "
+                    + QUERY_START_MICROS
+                    + " FROM pg_stat_activity WHERE wait_event = 'SyncRep'");
+        executeSql(
+            "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep'");
+        awaitCondition(
+            "EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND %s > %d)"
+                .formatted(QUERY_START_MICROS, startMicros));
+      }
+    } finally {
+      setSystemSetting("synchronous_standby_names", "");
+    }
   }
 
   @Test

@@ -85,20 +85,30 @@ public final class AttemptResolver {
   /** Repeats the outcome of each decided attempt, which a restored or promoted source may lack. */
   public void restoreFences() {
     if (fence instanceof Fence.Automatic automaticFence) {
+      repeatReopenings();
       List<BucketState> states = buckets.listBuckets();
-      automaticFence.reopenBuckets(
-          owner,
-          states.stream()
-              .filter(
-                  state ->
-                      state.getPhase() == BucketPhase.BUCKET_IMPORTING && state.getAttempt() > 0)
-              .toList());
       if (!automaticFence.closeBuckets(
           owner, states.stream().filter(state -> Imports.isLive(state.getPhase())).toList())) {
         throw new PinlogException(
             ErrorCode.UNAVAILABLE, "Timed out while closing the fences of the live buckets");
       }
     }
+  }
+
+  /** Reopens each bucket whose last attempt was aborted or rolled back. Returns whether any was. */
+  public boolean repeatReopenings() {
+    if (!(fence instanceof Fence.Automatic automaticFence)) {
+      return false;
+    }
+    List<BucketState> reopened =
+        buckets.listBuckets().stream()
+            .filter(
+                state -> state.getPhase() == BucketPhase.BUCKET_IMPORTING && state.getAttempt() > 0)
+            .toList();
+    if (!reopened.isEmpty()) {
+      automaticFence.reopenBuckets(owner, reopened);
+    }
+    return !reopened.isEmpty();
   }
 
   /** Yields the bucket's state, which is live if the attempt's marker came first. */

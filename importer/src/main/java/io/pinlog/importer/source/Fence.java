@@ -20,6 +20,9 @@ public sealed interface Fence {
 
     /** Reopens the fences of attempts whose abort or rollback is committed. Safe to repeat. */
     void reopenBuckets(SourceOwner owner, List<BucketState> buckets);
+
+    /** Throws {@code UNAVAILABLE} if a failover of the source could undo the fence's changes. */
+    default void requireReplication() {}
   }
 
   /** A fence that the source's operator closes, once and for all buckets. */

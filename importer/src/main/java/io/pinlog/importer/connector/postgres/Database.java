@@ -10,10 +10,12 @@ import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -21,6 +23,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGProperty;
+import org.postgresql.util.PSQLWarning;
 
 /** Opens connections to the source with fixed output settings, and aborts them all on close. */
 final class Database implements AutoCloseable {
@@ -183,10 +186,20 @@ final class Database implements AutoCloseable {
       return current;
     }
 
-    synchronized void executeScript(String sql) {
+    void executeScript(String sql) {
+      executeAndDetectCancellation(sql);
+    }
+
+    /** Returns whether the server cancelled the commit's wait for its synchronous standbys. */
+    synchronized boolean executeAndDetectCancellation(String sql) {
       try (Statement statement = getConnection().createStatement()) {
         statement.setEscapeProcessing(false);
         statement.execute(sql);
+        return Stream.iterate(statement.getWarnings(), Objects::nonNull, SQLWarning::getNextWarning)
+            .anyMatch(
+                warning ->
+                    warning instanceof PSQLWarning server
+                        && "SyncRepWaitForLSN".equals(server.getServerErrorMessage().getRoutine()));
       } catch (SQLException e) {
         abortConnection();
         throw translateError(e);

@@ -18,6 +18,9 @@ final class PostgresFence implements Fence.Automatic {
   /** After this many attempts, a bucket's transactions are presumed to overlap. */
   private static final int SHORT_ATTEMPT_COUNT = 3;
 
+  private static final Duration STANDBY_TIMEOUT = Duration.ofSeconds(10);
+
+  private final Database database;
   private final Database.Session session;
   private final Database.Session longTimeoutSession;
   private final String schema;
@@ -27,6 +30,7 @@ final class PostgresFence implements Fence.Automatic {
     // The timeouts are below the default deadlock_timeout, so the fence fails and not a writer.
     this.session = createSession(database, 250);
     this.longTimeoutSession = createSession(database, 700);
+    this.database = database;
     this.schema = schema;
     this.commentByOwner = commentByOwner;
   }
@@ -50,6 +54,20 @@ final class PostgresFence implements Fence.Automatic {
   @Override
   public void reopenBuckets(SourceOwner owner, List<BucketState> buckets) {
     callFunction(session, "reopen_fences", owner, buckets);
+  }
+
+  @Override
+  public void requireReplication() {
+    try (Database.Session flushSession =
+        database.createSession("synchronous_commit = on").withNetworkTimeout(STANDBY_TIMEOUT)) {
+      new StandbyFlush(flushSession, schema, "reopening").awaitStandbys();
+    } catch (PinlogException e) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "The source accepts legacy writes again, but no synchronous standby has confirmed that. Repeat this command when one has returned, or after a failover. "
+              + e.getMessage(),
+          e);
+    }
   }
 
   private static Database.Session createSession(Database database, int statementTimeoutMs) {

@@ -9,24 +9,16 @@ import io.pinlog.importer.source.FeedListener;
  * fence.
  */
 final class ReplicatedFeed implements FeedListener {
-  private final Database.Session session;
-  private final String flushSql;
+  private final StandbyFlush flush;
   private final FeedListener listener;
   private long committedLsn;
   private long replicatedLsn;
 
   ReplicatedFeed(Database database, String messagePrefix, long startLsn, FeedListener listener) {
-    this.session = database.createSession("synchronous_commit = on");
-    this.flushSql =
-        "SELECT pg_logical_emit_message(true, %s, 'flush'::text) WHERE current_setting('synchronous_standby_names') <> ''"
-            .formatted(Database.quoteLiteral(messagePrefix));
+    this.flush =
+        new StandbyFlush(database.createSession("synchronous_commit = on"), messagePrefix, "flush");
     this.committedLsn = startLsn;
     this.listener = listener;
-    // A backend that waits for a standby outlives its client, so an earlier feed's is terminated.
-    // This also connects the session, which at the first marker would prolong its fence.
-    session.queryTexts(
-        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND datname = current_database() AND usename = session_user AND query = ?",
-        flushSql);
   }
 
   /** Returns the end of the last forwarded transaction, at which a new connection continues. */
@@ -37,8 +29,7 @@ final class ReplicatedFeed implements FeedListener {
   @Override
   public void onRecord(int bucket, FeedRecord record) throws InterruptedException {
     if (record.hasFence() && record.getPosition().getOffset() > replicatedLsn) {
-      // This commit follows the marker's in the WAL, and returns when the standbys have flushed it.
-      session.executeScript(flushSql);
+      flush.awaitStandbys();
       replicatedLsn = record.getPosition().getOffset();
     }
     listener.onRecord(bucket, record);
