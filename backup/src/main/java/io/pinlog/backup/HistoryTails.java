@@ -10,6 +10,7 @@ import io.pinlog.api.v1.PartitionBackup;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamChange;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Tells whether a partition continues the history of a backup. The cluster ID and a log index do
@@ -39,7 +40,9 @@ final class HistoryTails {
   /** Adds the deletions at {@code logIndex}, whose notices a full copy does not contain. */
   static void addDeletions(
       HistoryTail.Builder tail, ClusterReader reader, GroupInfo partition, long logIndex) {
-    HistoryTail found = readTail(reader, partition, logIndex - 1, logIndex, logIndex - 1);
+    HistoryTail found =
+        readTail(reader, partition, logIndex - 1, logIndex, logIndex - 1)
+            .orElse(HistoryTail.getDefaultInstance());
     tail.setDeletionLogIndex(logIndex).setDeletionsHash(found.getDeletionsHash());
   }
 
@@ -59,22 +62,25 @@ final class HistoryTails {
     }
     // Equal records prove the log up to their index.
     boolean deletionProved = deletionIndex < expected.getRecordLogIndex();
-    HistoryTail.Builder found =
+    Optional<HistoryTail> tail =
         readTail(
             reader,
             partition,
             Math.max(0, expected.getRecordLogIndex() - 1),
             backup.getLogIndex(),
-            deletionProved ? deletionIndex : deletionIndex - 1)
-            .toBuilder();
+            deletionProved ? deletionIndex : deletionIndex - 1);
+    if (tail.isEmpty()) {
+      return false;
+    }
+    HistoryTail.Builder found = tail.get().toBuilder();
     if (deletionProved && found.getDeletionLogIndex() == 0) {
       found.setDeletionLogIndex(deletionIndex).setDeletionsHash(expected.getDeletionsHash());
     }
     return found.build().equals(expected);
   }
 
-  /** Returns an empty tail if a notice after {@code deletionIndex} has been trimmed. */
-  private static HistoryTail readTail(
+  /** Returns nothing if a notice after {@code deletionIndex} has been trimmed. */
+  private static Optional<HistoryTail> readTail(
       ClusterReader reader,
       GroupInfo partition,
       long lowIndex,
@@ -88,9 +94,9 @@ final class HistoryTails {
       if (!e.getFailure().getReason().equals(RetentionPolicies.DELETIONS_MISSED)) {
         throw e;
       }
-      return HistoryTail.getDefaultInstance();
+      return Optional.empty();
     }
-    return tail.build();
+    return Optional.of(tail.build());
   }
 
   private static ByteString combineHash(ByteString previous, StreamChange change) {

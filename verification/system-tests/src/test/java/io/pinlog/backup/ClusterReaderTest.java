@@ -8,6 +8,8 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.RetentionPolicies;
 import io.pinlog.api.v1.BackupQuery;
 import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.HistoryTail;
+import io.pinlog.api.v1.PartitionBackup;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RetentionPolicy;
 import io.pinlog.api.v1.TableEntry;
@@ -80,6 +82,17 @@ class ClusterReaderTest {
             e ->
                 assertThat(e.getFailure().getReason())
                     .isEqualTo(RetentionPolicies.DELETIONS_MISSED));
+
+    // A backup without records or deletions below the same cut has another history.
+    PartitionBackup emptyBackup =
+        PartitionBackup.newBuilder()
+            .setLogIndex(cutIndex)
+            .setTail(HistoryTail.getDefaultInstance())
+            .build();
+    long lastDeletionIndex = reader.readCatalogs(partitions).getFirst().getLastDeletionIndex();
+    assertThat(
+            HistoryTails.isContinued(reader, partitions.getFirst(), emptyBackup, lastDeletionIndex))
+        .isFalse();
   }
 
   /** An empty poll alone may have timed out. */
