@@ -30,6 +30,9 @@ public final class Protocol {
   /** The value is unique to the restore that created this cluster. Absent in other clusters. */
   public static final String RESTORE_ID_KEY = "restore/id";
 
+  /** Followed by the ID of each cluster from whose backups this one descends. */
+  public static final String RESTORE_ORIGIN_KEY_PREFIX = "restore/origin/";
+
   /** Exists from before a restore's activation until that restore has written all token entries. */
   public static final String PENDING_TOKEN_RESTORE_KEY = "restore/pending-tokens";
 

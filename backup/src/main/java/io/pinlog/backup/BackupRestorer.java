@@ -225,7 +225,7 @@ public final class BackupRestorer {
    */
   private void restoreTokens(int featureLevel, Consumer<String> progress) throws IOException {
     if (!hasTokenEntries(featureLevel)) {
-      TokenRevocations.revokeNames(client, manifest, progress);
+      TokenRevocations.restoreNames(client, manifest, progress);
       return;
     }
     List<MetadataEntry> entries = listMissingTokenEntries();
@@ -284,6 +284,11 @@ public final class BackupRestorer {
         entry ->
             entry.getKey().equals(Protocol.RESTORE_ID_KEY)
                 || entry.getKey().equals(Protocol.PENDING_TOKEN_RESTORE_KEY));
+    entries.add(
+        MetadataEntry.newBuilder()
+            .setKey(Protocol.RESTORE_ORIGIN_KEY_PREFIX + manifest.getClusterId())
+            .setValue(manifest.getBackupIdBytes())
+            .build());
     if (hasTokenEntries(featureLevel)) {
       entries.add(
           MetadataEntry.newBuilder()

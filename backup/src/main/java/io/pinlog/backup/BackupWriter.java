@@ -95,10 +95,7 @@ public final class BackupWriter {
     if (previous.getNumber() > 0) {
       checkPreviousBackup();
     }
-    manifest.addAllRevokedTokenNames(TokenRevocations.listRevokedNames(client));
-    if (manifest.getRevokedTokenNamesCount() > 0) {
-      manifest.setTokenKey(TokenRevocations.createFingerprint(token));
-    }
+    TokenRevocations.addTokens(client, token, manifest);
     // An earlier release carries the history tails over without updating them.
     copiedPartitions = previous.getFeatureLevel() == 0 ? List.of() : previous.getPartitionsList();
     boolean pausesDeletions = false;

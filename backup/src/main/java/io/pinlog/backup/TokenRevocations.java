@@ -2,15 +2,18 @@ package io.pinlog.backup;
 
 import static io.pinlog.client.Futures.await;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.BackupManifest;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Identity;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.TokenKeyFingerprint;
+import io.pinlog.api.v1.TokenRecord;
 import io.pinlog.api.v1.TokenResponse;
 import io.pinlog.api.v1.TokenRole;
 import io.pinlog.client.TokenClient;
@@ -21,20 +24,30 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * Copies revocations by name, through the token requests that the nodes of every release answer.
+ * Copies tokens and revocations by name, through the token requests that the nodes of every release
+ * answer.
  */
 final class TokenRevocations {
   private TokenRevocations() {}
 
-  static List<String> listRevokedNames(RequestExecutor executor) {
-    return awaitUnlessConflict(new TokenClient(executor).listTokens()).orElse(List.of()).stream()
-        .filter(token -> !token.getRevokedBy().isEmpty())
-        .map(token -> token.getIdentity().getName())
-        .toList();
+  static void addTokens(
+      RequestExecutor executor, String callerToken, BackupManifest.Builder manifest) {
+    List<TokenRecord> tokens =
+        awaitUnlessConflict(new TokenClient(executor).listTokens()).orElse(List.of());
+    for (TokenRecord token : tokens) {
+      if (token.getRevokedBy().isEmpty()) {
+        manifest.addValidTokens(token.getIdentity());
+      } else {
+        manifest.addRevokedTokenNames(token.getIdentity().getName());
+      }
+    }
+    if (!tokens.isEmpty()) {
+      manifest.setTokenKey(createFingerprint(callerToken));
+    }
   }
 
   /** An earlier release's node does not name its key, but has accepted {@code token}. */
-  static TokenKeyFingerprint createFingerprint(String token) {
+  private static TokenKeyFingerprint createFingerprint(String token) {
     int separatorIndex = token.lastIndexOf('.');
     return TokenKeyFingerprint.newBuilder()
         .setSignedContent(token.substring(0, separatorIndex))
@@ -50,12 +63,26 @@ final class TokenRevocations {
   }
 
   /** Is safe to repeat. Only an existing token can be revoked, so each is created first. */
-  static void revokeNames(
+  static void restoreNames(
       RequestExecutor executor, BackupManifest manifest, Consumer<String> progress) {
-    if (!mayHaveKey(executor, manifest.getTokenKey())) {
+    TokenKeyFingerprint key = manifest.getTokenKey();
+    Optional<TokenResponse> listing = requestList(executor, key.getSignedContent());
+    if (listing.isEmpty()) {
       return;
     }
     TokenClient tokens = new TokenClient(executor);
+    ByteString targetHash = listing.get().getSignatureHash();
+    // If the keys cannot be compared, a needless revocation is safer than a revived token.
+    if (!targetHash.isEmpty() && !key.getSignatureHash().isEmpty()) {
+      if (!targetHash.equals(key.getSignatureHash())) {
+        return;
+      }
+      for (Identity token : manifest.getValidTokensList()) {
+        var _ =
+            awaitUnlessConflict(
+                tokens.createToken(token.getName(), token.getRole(), token.getApplicationsList()));
+      }
+    }
     for (String name : manifest.getRevokedTokenNamesList()) {
       var _ = awaitUnlessConflict(tokens.createToken(name, TokenRole.ROLE_READ, List.of()));
       if (awaitUnlessConflict(tokens.revokeToken(name)).isEmpty()) {
@@ -64,18 +91,6 @@ final class TokenRevocations {
                 .formatted(name));
       }
     }
-  }
-
-  /** In doubt, a needless revocation is safer than a revived token. */
-  private static boolean mayHaveKey(RequestExecutor executor, TokenKeyFingerprint key) {
-    return requestList(executor, key.getSignedContent())
-        .map(TokenResponse::getSignatureHash)
-        .filter(
-            hash ->
-                hash.isEmpty()
-                    || key.getSignatureHash().isEmpty()
-                    || hash.equals(key.getSignatureHash()))
-        .isPresent();
   }
 
   private static Optional<TokenResponse> requestList(

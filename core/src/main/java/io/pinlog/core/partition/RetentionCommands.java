@@ -164,6 +164,7 @@ final class RetentionCommands {
     RetentionState.Builder state =
         RetentionState.newBuilder()
             .setConfigurationIndex(stored.getConfigurationIndex())
+            .setRestored(stored.getLogIndexGapsCount() > 0)
             .addAllArchives(stored.getArchivesList())
             .addAllReadOnlyArchives(stored.getReadOnlyArchivesList())
             .addAllRowRetainingProjections(listRowRetainingProjections(catalog));

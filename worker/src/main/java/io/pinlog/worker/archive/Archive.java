@@ -168,7 +168,8 @@ public final class Archive {
     }
   }
 
-  private String getHistoryPrefix(String streamId) {
+  /** Returns the prefix of the names of the stream's objects. */
+  public String getHistoryPrefix(String streamId) {
     String hash = Hashes.formatHex(Hashes.computeSha256(streamId.getBytes(UTF_8)));
     return String.join(
         "/", clusterId, "streams", StreamIds.getType(streamId), hash.substring(0, 3), hash);
@@ -210,7 +211,8 @@ public final class Archive {
     return compressed.toByteArray();
   }
 
-  private static String parseLocation(String url) {
+  /** Returns the same value for every spelling of {@code url}. */
+  public static String parseLocation(String url) {
     Matcher s3 = S3_URL.matcher(url);
     return s3.matches() ? s3.group(1) + s3.group(2) : parseDirectory(url).toString();
   }

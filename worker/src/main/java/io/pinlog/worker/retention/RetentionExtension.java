@@ -25,14 +25,18 @@ import io.pinlog.api.v1.RetentionStatusList;
 import io.pinlog.api.v1.StreamInspection;
 import io.pinlog.api.v1.Tombstone;
 import io.pinlog.api.v1.TypeRetention;
+import io.pinlog.client.Futures;
+import io.pinlog.client.internal.MetadataClient;
 import io.pinlog.worker.archive.Archive;
 import io.pinlog.worker.archive.ArchivedHistory;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.extension.WorkerExtension;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers retention requests, and runs a {@link RetentionJob} for each partition that the node
@@ -50,6 +54,7 @@ public final class RetentionExtension implements WorkerExtension {
   /** The keys have no configuration index. */
   private final Map<LedGroup, RetentionJob> jobs = new LinkedHashMap<>();
 
+  private volatile @Nullable List<String> cachedOriginIds;
   private boolean closed;
 
   public RetentionExtension(WorkerContext context) {
@@ -170,11 +175,25 @@ public final class RetentionExtension implements WorkerExtension {
           ErrorCode.OVERLOADED, "Deletions are paused until a backup has finished");
     }
     try {
-      return new StreamEraser(context, job.getGroup(), request.getStreamId())
+      return new StreamEraser(context, job.getGroup(), request.getStreamId(), this::listOriginIds)
           .eraseStream(expectsWorkflow, unindexedDeliveries, uploadingStreamIds);
     } finally {
       job.wakeUp();
     }
+  }
+
+  /** A restore writes these cluster IDs before it activates a partition, and they never change. */
+  private List<String> listOriginIds() {
+    List<String> originIds = cachedOriginIds;
+    if (originIds == null) {
+      String prefix = Protocol.RESTORE_ORIGIN_KEY_PREFIX;
+      originIds =
+          Futures.await(new MetadataClient(context.getExecutor()).listEntries(prefix)).stream()
+              .map(entry -> entry.getKey().substring(prefix.length()))
+              .toList();
+      cachedOriginIds = originIds;
+    }
+    return originIds;
   }
 
   /** A location in use that lacks its marker is not the archive, but an empty mount point. */

@@ -20,6 +20,8 @@ import io.pinlog.worker.extension.WorkerContext;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,12 +33,15 @@ final class StreamEraser {
   private final LedGroup group;
   private final RetentionStore store;
   private final String streamId;
+  private final Supplier<List<String>> originIds;
 
-  StreamEraser(WorkerContext context, LedGroup group, String streamId) {
+  StreamEraser(
+      WorkerContext context, LedGroup group, String streamId, Supplier<List<String>> originIds) {
     StreamIds.validateStreamId(streamId);
     this.context = context;
     this.group = group;
     this.streamId = streamId;
+    this.originIds = originIds;
     store = RetentionStore.forSlot(context.getExecutor(), Slots.computeSlot(streamId));
   }
 
@@ -142,10 +147,22 @@ final class StreamEraser {
   /** Refuses, before anything is deleted, a stream of which a read-only archive has a copy. */
   private void checkReadOnlyArchives(RetentionState state) {
     for (ArchiveLocation location : listArchives(state)) {
-      if (ReadOnlyArchives.isReadOnly(state, location) && hasKnownCopy(location)) {
-        throw ReadOnlyArchives.createRefusal(location);
+      if (!isWritable(state, location) && hasKnownCopy(location)) {
+        throw createRefusal(state, location);
       }
     }
+  }
+
+  private static boolean isWritable(RetentionState state, ArchiveLocation location) {
+    return state.getArchivesList().contains(location)
+        && !ReadOnlyArchives.isReadOnly(state, location);
+  }
+
+  private PinlogException createRefusal(RetentionState state, ArchiveLocation location) {
+    return state.getArchivesList().contains(location)
+        ? ReadOnlyArchives.createRefusal(location)
+        : ReadOnlyArchives.createUnregisteredRefusal(
+            location, RetentionExtension.openArchive(location).getHistoryPrefix(streamId));
   }
 
   private boolean hasKnownCopy(ArchiveLocation location) {
@@ -157,17 +174,20 @@ final class StreamEraser {
   }
 
   private List<ArchiveLocation> listArchives(RetentionState state) {
-    return state.getArchivesList().stream()
-        .filter(location -> location.getStreamType().equals(StreamIds.getType(streamId)))
+    String streamType = StreamIds.getType(streamId);
+    return Stream.concat(
+            state.getArchivesList().stream()
+                .filter(location -> location.getStreamType().equals(streamType)),
+            ReadOnlyArchives.listUnregisteredLocations(state, streamType, originIds).stream())
         .toList();
   }
 
   private void deleteCopy(RetentionState state, ArchiveLocation location) {
     Archive archive = RetentionExtension.openArchive(location);
-    if (!ReadOnlyArchives.isReadOnly(state, location)) {
+    if (isWritable(state, location)) {
       archive.deleteHistory(streamId);
     } else if (archive.hasHistory(streamId)) {
-      throw ReadOnlyArchives.createRefusal(location);
+      throw createRefusal(state, location);
     }
   }
 

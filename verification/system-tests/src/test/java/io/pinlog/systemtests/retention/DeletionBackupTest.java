@@ -114,6 +114,9 @@ class DeletionBackupTest {
     tickets.closeTicket("before");
     tickets.waitUntilDeleted("before", "ARCHIVED");
     await(tickets.startTicket("after"));
+    var orders = new TicketApplication(source, "order");
+    orders.deployVersion(1, "");
+    orders.closeTicket("a");
     createBackup();
     tickets.closeTicket("after");
     tickets.waitUntilDeleted("after", "ARCHIVED");
@@ -148,6 +151,31 @@ class DeletionBackupTest {
     assertThat(listFiles(archive)).noneMatch(file -> file.toString().endsWith(".gz"));
     restored.closeTicket("new");
     restored.waitUntilDeleted("new", "ARCHIVED");
+
+    // The backup does not name this archive.
+    Path laterArchive = Files.createDirectory(directory.resolve("later"));
+    RetentionPolicy.Builder laterPolicy =
+        RetentionPolicy.newBuilder()
+            .setStreamType("order")
+            .setArchiveUrl(laterArchive.toUri().toString());
+    await(
+        new RetentionClient(source.getClient())
+            .setPolicy(laterPolicy.setClosedAfterMs(1000).build()));
+    orders.waitUntilDeleted("a", "ARCHIVED");
+    await(
+        retention.setPolicy(laterPolicy.setClosedAfterMs(Duration.ofDays(90).toMillis()).build()));
+    var restoredOrders = new TicketApplication(target, "order");
+    Path copy =
+        listFiles(laterArchive).stream()
+            .filter(file -> file.toString().endsWith(".gz"))
+            .findAny()
+            .orElseThrow();
+    assertThatThrownBy(() -> await(retention.deleteWorkflow("order/a")))
+        .hasMessageContaining(laterArchive.relativize(copy).toString().replaceFirst("\\..*", ".*"));
+    assertThat(restoredOrders.readDeletionReason("a")).isEmpty();
+    await(retention.deleteWorkflow(restoredOrders.closeTicket("unarchived")));
+    Files.delete(copy);
+    await(retention.deleteWorkflow("order/a"));
   }
 
   private static void assertErasureIsRefused(RetentionClient retention) {

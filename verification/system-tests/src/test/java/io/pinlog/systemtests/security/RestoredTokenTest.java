@@ -58,9 +58,10 @@ class RestoredTokenTest {
         .hasMessageContaining("Expected an empty cluster");
     AccountClient.waitUntil(() -> listTokens(leakedToken).equals("UNAUTHENTICATED"));
     assertThat(listTokens(keptToken)).isEqualTo("OK");
-    if (!hasEntries) {
-      runCommand("token", "create", "kept", "--role", "read");
-    }
+    assertThat(Futures.await(new TokenClient(extension.getClient()).listTokens()))
+        .filteredOn(token -> token.getIdentity().getName().equals("kept"))
+        .map(token -> token.getIdentity().getRole())
+        .containsExactly(TokenRole.ROLE_ADMIN);
     runCommand("token", "revoke", "kept");
     AccountClient.waitUntil(() -> listTokens(keptToken).equals("UNAUTHENTICATED"));
   }
@@ -68,6 +69,7 @@ class RestoredTokenTest {
   @Test
   void revokedNamesOfAnotherKeyAreNotRestored(@TempDir Path directory) throws Exception {
     cluster.createToken("billing", TokenRole.ROLE_READ);
+    cluster.createToken("unrevoked", TokenRole.ROLE_READ);
     runCommand("token", "revoke", "billing");
     runCommand("backup", "create", directory.toString());
     editManifest(
