@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.v1.AppendRequest;
+import io.pinlog.api.v1.ClusterTime;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.Request;
@@ -21,6 +23,7 @@ import io.pinlog.engine.WorkflowInstance;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -70,6 +73,48 @@ class TimerOrderTest extends WorkerTestBase {
     worker.sendSignal(STREAM, "Transfer", "{'target':'','count':1500}");
 
     assertFiredInOrder(1500);
+  }
+
+  @Test
+  void contradictedClockStoresNoRecordAndFiresNoTimer() {
+    worker.sendDeposit(STREAM, 0);
+    worker.sendSignal(STREAM, "StartTimer", "{'name':'late','delayMs':3600000,'amount':100}");
+    AtomicInteger dueScanCount = new AtomicInteger();
+    worker.network =
+        request ->
+            partition
+                .execute(request)
+                .thenApply(
+                    response -> {
+                      dueScanCount.addAndGet(response.getStore().getListDueTasks().getTasksCount());
+                      return response;
+                    });
+
+    setClusterTime(Duration.ofDays(1), /* contradicted= */ true);
+    assertThat(
+            assertFailure(worker.startDeposit(STREAM, "refused", 10), ErrorCode.UNAVAILABLE)
+                .getMessage())
+        .contains("clock");
+    waitUntil(() -> dueScanCount.get() >= 2);
+    setClusterTime(Duration.ZERO, /* contradicted= */ false);
+
+    // This delay exceeds the backoff of the first timer's refused attempt.
+    worker.sendSignal(STREAM, "StartTimer", "{'name':'early','delayMs':1500,'amount':1}");
+    waitForBalance(STREAM, 1);
+  }
+
+  private void setClusterTime(Duration skew, boolean contradicted) {
+    long offsetMs = System.currentTimeMillis() + skew.minusNanos(System.nanoTime()).toMillis();
+    worker
+        .runtime
+        .getContext()
+        .getEnvironment()
+        .setClusterTime(
+            ClusterTime.newBuilder()
+                .setMonotonicOffsetMs(offsetMs)
+                .setDisputed(contradicted)
+                .setContradicted(contradicted)
+                .build());
   }
 
   @Test

@@ -83,9 +83,15 @@ final class ClusterClock {
           localOffsetMs - medianOffsetMs);
     }
     outvoted = corrected;
+    long nearbyCount =
+        offsetsMs.stream()
+            .filter(offsetMs -> Math.abs(offsetMs - localOffsetMs) <= ClockLimits.MAX_STEP_SKEW_MS)
+            .count();
     return ClusterTime.newBuilder()
         .setMonotonicOffsetMs(corrected ? medianOffsetMs : localOffsetMs)
         .setDisputed(!confirmed && !corrected)
+        // A peer without a sample is no evidence, so that an overloaded cluster keeps running.
+        .setContradicted(!corrected && 2 * nearbyCount <= offsetsMs.size())
         .build();
   }
 

@@ -199,6 +199,7 @@ public final class WorkerLink implements WorkerMonitor, AutoCloseable {
     ClusterTime time = node.readClusterTime();
     ClusterTime sent = assignment.getClusterTime();
     if (time.getDisputed() != sent.getDisputed()
+        || time.getContradicted() != sent.getContradicted()
         || Math.abs(time.getMonotonicOffsetMs() - sent.getMonotonicOffsetMs())
             > ClockLimits.MAX_SKEW_MS / 4) {
       driver.setAssignment(assignment.setClusterTime(time).build());

@@ -62,6 +62,20 @@ class ClusterClockTest {
   }
 
   @Test
+  void onlyALargeMeasuredSkewWithoutAMajorityContradictsTheClock() {
+    receiveProbe(1, DAY_MS, 10_000);
+    assertThat(clock.readTime(Set.of(1L, 2L)).getContradicted()).isFalse();
+    receiveProbe(1, 5_000, 0);
+    assertThat(clock.readTime(Set.of(1L, 2L)).getContradicted()).isFalse();
+    receiveProbe(1, DAY_MS, 0);
+    assertThat(clock.readTime(Set.of(1L, 2L)).getContradicted()).isTrue();
+    receiveProbe(2, 5_000, 0);
+    assertThat(clock.readTime(Set.of(1L, 2L)).getContradicted()).isFalse();
+    receiveProbe(2, DAY_MS, 0);
+    assertThat(clock.readTime(Set.of(1L, 2L)).getContradicted()).isFalse();
+  }
+
+  @Test
   void delayedProbesAreNoSamples() {
     receiveProbe(1, 0, 10_000);
     assertTime(0, true);

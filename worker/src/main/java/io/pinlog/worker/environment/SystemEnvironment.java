@@ -44,6 +44,12 @@ public final class SystemEnvironment implements WorkerEnvironment {
   }
 
   @Override
+  public boolean isTimeContradicted() {
+    ClusterTime reference = clusterTime;
+    return reference != null && reference.getContradicted();
+  }
+
+  @Override
   public long getNanoTime() {
     return System.nanoTime();
   }

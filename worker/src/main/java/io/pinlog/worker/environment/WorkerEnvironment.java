@@ -26,6 +26,11 @@ public interface WorkerEnvironment {
     return false;
   }
 
+  /** Returns whether {@link #getTimeMs} is disputed, and too far from the peers' to be stored. */
+  default boolean isTimeContradicted() {
+    return false;
+  }
+
   /** Returns the value of a monotonic clock. */
   long getNanoTime();
 

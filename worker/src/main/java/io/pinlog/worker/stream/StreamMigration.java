@@ -99,9 +99,9 @@ final class StreamMigration {
     WorkflowDefinition definition =
         StepExecution.getDefinition(session, target, target.getRelease());
     Pin pin = StepExecution.selectPin(session, target);
+    long timeMs = session.getTimeMs();
     StepResult.Accepted migration =
-        switch (watchdog.runLogic(
-            () -> source.migrateTo(definition, pin, requestId, session.getTimeMs()))) {
+        switch (watchdog.runLogic(() -> source.migrateTo(definition, pin, requestId, timeMs))) {
           case StepResult.Accepted accepted -> accepted;
           case StepResult.Refused refused -> throw new PinlogException(refused.failure());
         };

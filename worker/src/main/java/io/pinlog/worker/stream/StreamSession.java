@@ -3,6 +3,7 @@ package io.pinlog.worker.stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.ClockLimits;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Failures;
 import io.pinlog.api.FeatureLevels;
@@ -234,7 +235,14 @@ final class StreamSession {
     return partition.getFeatureLevel() >= FeatureLevels.SECOND_LEVEL;
   }
 
+  /** Returns the time of a new record, from which close times and due times follow. */
   long getTimeMs() {
+    if (partition.getEnvironment().isTimeContradicted()) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "Stream %s: expected the leader's clock within %d ms of a majority of the clocks, found no such majority; synchronize the nodes' clocks"
+              .formatted(streamId, ClockLimits.MAX_STEP_SKEW_MS));
+    }
     return partition.getEnvironment().getTimeMs();
   }
 
@@ -513,7 +521,7 @@ final class StreamSession {
           Parking.newBuilder()
               .setReason(reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)))
               .setGeneration(deployment.getGeneration())
-              .setTimeMs(getTimeMs())
+              .setTimeMs(partition.getEnvironment().getTimeMs())
               .setShadowMismatch(cause.isShadowMismatch())
               .build());
       LOG.error("Stream {} parked: {}", streamId, reason);

@@ -4,6 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Backoff;
+import io.pinlog.api.ClockLimits;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Failures;
@@ -112,6 +113,12 @@ final class TaskRunner {
     TaskOutcome outcome =
         switch (task.getDecision().getKind()) {
           case START_TIMER -> {
+            // The clock that made the timer due may have been corrected since.
+            if (partition.getEnvironment().isTimeContradicted()
+                || task.getDueTimeMs()
+                    > partition.getEnvironment().getTimeMs() + ClockLimits.MAX_STEP_SKEW_MS) {
+              yield new TaskOutcome.Skipped();
+            }
             timers.fireTimers(task);
             yield new TaskOutcome.Fired();
           }
