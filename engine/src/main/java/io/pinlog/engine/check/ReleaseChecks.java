@@ -114,9 +114,16 @@ public final class ReleaseChecks {
   public static void checkPatch(Release original, Release patched) {
     List<String> violations = new ArrayList<>(findViolations(patched));
     if (!violations.isEmpty()) {
-      violations.removeAll(findViolations(original));
+      List<String> existing = new ArrayList<>(findViolations(original));
+      existing.replaceAll(ReleaseChecks::removeSourcePositions);
+      violations.removeIf(violation -> existing.remove(removeSourcePositions(violation)));
     }
     refuseNondeterminism(violations);
+  }
+
+  /** An edit elsewhere in a file changes its line numbers and the numbers of its lambdas. */
+  private static String removeSourcePositions(String violation) {
+    return violation.replaceAll("(?m)(\\$\\d+)?\\([^()]+:\\d+\\)$", "");
   }
 
   /** Throws {@code RELEASE_REFUSED} if a node of release 0.1.0 could not run {@code release}. */

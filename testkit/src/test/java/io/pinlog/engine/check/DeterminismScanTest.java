@@ -605,6 +605,14 @@ class DeterminismScanTest {
     String body = "return context.getKey() == \"none\" ? null : readValue();";
     Release original = compileRelease(body, "long readValue() { return 1; }");
     ReleaseChecks.checkPatch(original, compileRelease(body, "long readValue() { return 2; }"));
+    ReleaseChecks.checkPatch(
+        original, compileRelease("\n" + body, "long readValue() { return 1; }"));
+    Release repeated =
+        compileRelease(
+            "if (context.getKey() == \"other\") return null; " + body,
+            "long readValue() { return 1; }");
+    assertThatThrownBy(() -> ReleaseChecks.checkPatch(original, repeated))
+        .hasMessageContaining(Hazard.REFERENCE_COMPARISON.getExplanation());
     Release faulty = compileRelease(body, "long readValue() { return System.nanoTime(); }");
     assertThatThrownBy(() -> ReleaseChecks.checkPatch(original, faulty))
         .hasMessageContaining(Hazard.CLOCK.getExplanation());
