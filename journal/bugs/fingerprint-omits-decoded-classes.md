@@ -16,7 +16,7 @@ A manifest's fingerprints treat the decoded classes as instantiated, with their 
 
 ## Cost
 
-Fingerprints that 0.2.0 stored are not recomputed. Against such a release, a plan reports unchanged handlers and projectors as different code, and another ramping JAR takes the version over. Neither refuses a deploy. A second field would have avoided that, but 0.2.0 compares whole manifests in `release patch`.
+The manifests that 0.2.0 stored [must be recomputed](upgrade-keeps-stale-fingerprints.md).
 
 ## Refused signals
 

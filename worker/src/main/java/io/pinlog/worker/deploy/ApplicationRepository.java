@@ -52,14 +52,18 @@ final class ApplicationRepository {
 
   private static final String RELEASE_PREFIX = Protocol.RELEASE_KEY_PREFIX;
 
-  /**
-   * Pinlog 0.1.0 keeps its manifests, which lack outputs, directly under {@link #RELEASE_PREFIX}.
-   */
-  private static final String MANIFEST_PREFIX = RELEASE_PREFIX + "v2/";
+  /** Each release of Pinlog has its own manifests, because it computes other fingerprints. */
+  private static final String MANIFEST_PREFIX = RELEASE_PREFIX + "v3/";
 
+  /** Those of 0.2.0 and of 0.1.0. */
+  private static final List<String> EARLIER_MANIFEST_PREFIXES =
+      List.of(RELEASE_PREFIX + "v2/", RELEASE_PREFIX);
+
+  private final RequestExecutor executor;
   private final MetadataClient metadata;
 
   ApplicationRepository(RequestExecutor executor) {
+    this.executor = executor;
     metadata = new MetadataClient(executor);
   }
 
@@ -113,8 +117,10 @@ final class ApplicationRepository {
         .thenApply(found -> found.map(entry -> parseEntry(entry, ReleaseManifest.parser())));
   }
 
-  Optional<ReleaseManifest> findFirstFormatManifest(ByteString release) {
-    return await(findManifest(RELEASE_PREFIX + Hashes.formatHex(release)));
+  Optional<ReleaseManifest> findEarlierManifest(ByteString release) {
+    return EARLIER_MANIFEST_PREFIXES.stream()
+        .flatMap(prefix -> await(findManifest(prefix + Hashes.formatHex(release))).stream())
+        .findFirst();
   }
 
   List<ImportNamespace> listActiveImports() {
@@ -166,11 +172,38 @@ final class ApplicationRepository {
         listStates().stream()
             .flatMap(state -> Deployments.getRetainedReleases(state).stream())
             .map(Hashes::formatHex)
-            .flatMap(release -> Stream.of(RELEASE_PREFIX + release, MANIFEST_PREFIX + release))
+            .flatMap(
+                release ->
+                    Stream.concat(Stream.of(MANIFEST_PREFIX), EARLIER_MANIFEST_PREFIXES.stream())
+                        .map(prefix -> prefix + release))
             .collect(Collectors.toSet());
     manifests.stream()
         .filter(entry -> !retainedKeys.contains(entry.getKey()))
         .forEach(this::deleteEntry);
+  }
+
+  /** Also rewrites a state that has {@code note}, so that every transition in flight conflicts. */
+  void addNoteToRunningRollouts(String note) {
+    for (ApplicationState listed : listStates()) {
+      String application = listed.getDeployment().getApplication();
+      StoredState stored;
+      do {
+        stored = readState(application);
+      } while (stored.state().hasRollout() && !writeNote(stored, note));
+    }
+  }
+
+  private boolean writeNote(StoredState stored, String note) {
+    ApplicationState.Builder state = stored.state().toBuilder();
+    if (!state.getRollout().getNotesList().contains(note)) {
+      state.getRolloutBuilder().addNotes(note);
+    }
+    return writeEntries(
+        List.of(
+            createEntry(STATE_PREFIX + state.getDeployment().getApplication())
+                .setRevision(stored.revision())
+                .setValue(state.build().toByteString())
+                .build()));
   }
 
   /** Edits every stored report. States come first, because a rollout moves from there. */
@@ -219,6 +252,14 @@ final class ApplicationRepository {
    * @return false if nothing was written, in which case the caller reads and decides again
    */
   boolean writeTransition(StoredState expected, Transition transition) {
+    return storeTransition(
+        expected,
+        ReportRedactor.hasOverlappedPurge(expected.state().getRollout())
+            ? new ReportRedactor(executor).redactTransition(transition)
+            : transition);
+  }
+
+  private boolean storeTransition(StoredState expected, Transition transition) {
     ApplicationState state = transition.state();
     String application = state.getDeployment().getApplication();
     List<MetadataEntry> entries = new ArrayList<>();

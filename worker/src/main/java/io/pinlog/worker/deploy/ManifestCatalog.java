@@ -75,7 +75,7 @@ final class ManifestCatalog {
       if (e.getCode() != ErrorCode.RELEASE_REFUSED) {
         throw e;
       }
-      return repository.findFirstFormatManifest(release).orElseThrow(() -> e);
+      return repository.findEarlierManifest(release).orElseThrow(() -> e);
     }
   }
 

@@ -2,15 +2,19 @@ package io.pinlog.worker.deploy;
 
 import com.google.common.collect.Streams;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.JobProgress;
+import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.ShadowMismatch;
 import io.pinlog.api.v1.StreamFailure;
+import io.pinlog.client.Futures;
 import io.pinlog.worker.deploy.plan.RolloutTransitions;
+import io.pinlog.worker.deploy.plan.Transition;
 import java.util.function.Predicate;
 
 /**
@@ -21,16 +25,51 @@ public final class ReportRedactor {
   private static final String REPLACEMENT =
       "The report was removed by a purge, because it may quote a deleted stream";
 
+  /** Marks a rollout whose jobs may hold reports that a purge could not reach. */
+  private static final String PURGE_NOTE =
+      "A purge ran during this rollout, so its reports omit deleted streams";
+
   private final ApplicationRepository repository;
   private final Predicate<String> isDeleted;
 
-  public ReportRedactor(RequestExecutor executor, Predicate<String> isDeleted) {
+  public ReportRedactor(RequestExecutor executor) {
+    this(executor, streamId -> hasTombstone(executor, streamId));
+  }
+
+  ReportRedactor(RequestExecutor executor, Predicate<String> isDeleted) {
     repository = new ApplicationRepository(executor);
     this.isDeleted = streamId -> !streamId.isEmpty() && isDeleted.test(streamId);
   }
 
   public void redactReports() {
+    repository.addNoteToRunningRollouts(PURGE_NOTE);
     repository.updateReports(this::redactState, this::redactGeneration, this::redactRollout);
+  }
+
+  static boolean hasOverlappedPurge(Rollout rollout) {
+    return rollout.getNotesList().contains(PURGE_NOTE);
+  }
+
+  Transition redactTransition(Transition transition) {
+    GenerationRecord generation = transition.generation();
+    return new Transition(
+        redactState(transition.state()),
+        transition.finishedRollouts().stream().map(this::redactRollout).toList(),
+        generation == null ? null : redactGeneration(generation));
+  }
+
+  private static boolean hasTombstone(RequestExecutor executor, String streamId) {
+    Request.Builder request = Request.newBuilder().setSlot(Slots.computeSlot(streamId));
+    request
+        .getStoreQueryBuilder()
+        .getRetentionBuilder()
+        .getInspectStreamBuilder()
+        .setStreamId(streamId);
+    return Futures.await(executor.execute(request.build()))
+        .getStore()
+        .getInspections()
+        .getStreams(0)
+        .hasTombstone();
   }
 
   private ApplicationState redactState(ApplicationState state) {

@@ -22,8 +22,7 @@ import java.util.Set;
 /** Removes the copies of deleted data that are stored apart from their streams. Blocks. */
 record PurgePreparation(RequestExecutor executor) {
   PurgeReport prepareMetadata() {
-    new ReportRedactor(executor, streamId -> inspectStream(streamId).hasTombstone())
-        .redactReports();
+    new ReportRedactor(executor).redactReports();
     return PurgeReport.getDefaultInstance();
   }
 

@@ -4,8 +4,10 @@ import static io.pinlog.client.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.Request;
@@ -105,6 +107,31 @@ class ApplicationRepositoryTest {
         .doesNotContain("claim/alice");
   }
 
+  @Test
+  void rolloutThatOutlastsAPurgeStoresNoReportOfADeletedStream() {
+    ApplicationState.Builder state = RolloutTransitions.createInitialState("a").toBuilder();
+    state.getDeploymentBuilder().setGeneration(1);
+    state.getRolloutBuilder().getRequestBuilder().setApplication("a").setRequestId("takeover");
+    repository.writeTransition(
+        repository.readState("a"), new Transition(state.build(), List.of(), null));
+    Rollout.Builder outcome = state.getRollout().toBuilder();
+    outcome.getFailureBuilder().setMessage("claim/alice differs");
+    outcome.getPreparationBuilder().addFailuresBuilder().setStreamId("claim/alice");
+    var failure = new Transition(state.clearRollout().build(), List.of(outcome.build()), null);
+    ReportRedactor redactor = new ReportRedactor(this::executeRequest, _ -> true);
+
+    redactor.redactReports();
+    ApplicationRepository.StoredState beforeSecondPurge = repository.readState("a");
+    redactor.redactReports();
+
+    assertThat(repository.writeTransition(beforeSecondPurge, failure)).isFalse();
+    assertThat(repository.writeTransition(repository.readState("a"), failure)).isTrue();
+    assertThat(repository.listFailedRollouts("a"))
+        .singleElement()
+        .asString()
+        .doesNotContain("claim/alice");
+  }
+
   private RolloutRequest storeOutcome(String application, String requestId) {
     return storeOutcome(application, requestId, 0);
   }
@@ -121,6 +148,16 @@ class ApplicationRepositoryTest {
   }
 
   private CompletableFuture<Response> executeRequest(Request request) {
+    if (request.getStoreQuery().getRetention().hasInspectStream()) {
+      Response.Builder deleted = Response.newBuilder();
+      deleted
+          .getStoreBuilder()
+          .getInspectionsBuilder()
+          .addStreamsBuilder()
+          .getTombstoneBuilder()
+          .setRecordCount(1);
+      return CompletableFuture.completedFuture(deleted.build());
+    }
     if (request.hasMetadataQuery()) {
       return CompletableFuture.completedFuture(machine.executeQuery(request));
     }
@@ -132,6 +169,9 @@ class ApplicationRepositoryTest {
     Response response =
         machine.applyCommand(machine.getAppliedIndex() + 1, entry.toByteArray()).getFirst();
     machine.finishBatch();
+    if (response.getFailure().getCode() == ErrorCode.CONFLICT) {
+      return CompletableFuture.failedFuture(new PinlogException(response.getFailure()));
+    }
     assertThat(response.getFailure().getMessage()).isEmpty();
     return CompletableFuture.completedFuture(response);
   }
