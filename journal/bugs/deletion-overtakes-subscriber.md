@@ -1,0 +1,13 @@
+# A deletion overtakes a subscriber
+
+Found by a model tester of retention.
+
+**How it showed.** A subscriber pauses while a policy expires workflows, and then gets their `DELETED` records without their events.
+
+**Cause.** A cursor exists only in its client.
+
+**Fix.** None is possible with this interface. The cluster's state is the same whether a subscriber is slow, has ended for good, or will restart from an older checkpoint. A deletion that waited for every cursor ever issued would never finish, and one that kept the records would erase nothing. Waiting needs subscribers that register, acknowledge and unregister, which is a new feature.
+
+**Cost and limits.** The `DELETED` record's position tells the subscriber how many records it missed, and an archive keeps them. [Refusing the cursor](deletion-overtakes-projection.md) would return none.
+
+**Test.** The case `retention/k8-*` is expected to fail.
