@@ -6,10 +6,10 @@ Found by a model tester of clients.
 
 **Cause.** Only the release of a suspended logic version counted as a suspended projector. A release that changes only the projector has no version.
 
-**Fix.** From feature level 3, `rollback --park` records in `Deployment.suspended_projectors` each withdrawn projector that reads more events than the remaining one. While the type has a suspended version, a record that selects one waits. The list ends with a new current release that leaves no version suspended.
+**Fix.** From feature level 3, `rollback --park` records in `Deployment.suspended_projectors` each withdrawn projector that reads more events than the remaining one. A record that selects one waits. The list ends with a new current release that leaves no version suspended.
 
-**Cost.** Nodes keep and load those JARs. Retiring such a release removes it from the list.
+**Cost.** The projection can wait while its logic runs, and deploying the current JAR again does not end that. Nodes keep and load those JARs. Retiring such a release removes it from the list.
 
-**Rejected.** Waiting when no version is suspended would stop a projection whose logic still runs, at an event that its own release chose to ignore.
+**Rejected, or still open.** Waiting only while a version is suspended kept the projection running, but it skipped a withdrawn takeover's events that a plain rollback applies, and no deploy repaired that. A generation below level 3 has no such list.
 
-**Test.** `ProjectionExactnessTest.recordThatNeedsTheProjectorOfALaterReleaseWaits`
+**Test.** `ProjectionExactnessTest.recordThatNeedsTheProjectorOfALaterReleaseWaits` and `recordOfAParkedTakeoverWaitsWithoutASuspendedVersion`

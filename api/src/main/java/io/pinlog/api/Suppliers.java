@@ -123,11 +123,9 @@ public final class Suppliers {
     type.getSuspendedVersionsList().stream()
         .filter(assignment -> assignment.getLogicVersion() > type.getStartVersion())
         .forEach(assignment -> releases.add(assignment.getRelease()));
-    if (!releases.isEmpty()) {
-      deployment.getSuspendedProjectorsList().stream()
-          .filter(supplier -> supplier.getStreamType().equals(streamType))
-          .forEach(supplier -> releases.add(supplier.getRelease()));
-    }
+    deployment.getSuspendedProjectorsList().stream()
+        .filter(supplier -> supplier.getStreamType().equals(streamType))
+        .forEach(supplier -> releases.add(supplier.getRelease()));
     return List.copyOf(releases);
   }
 

@@ -186,6 +186,37 @@ class ProjectionExactnessTest {
     assertThat(readTotal()).isEqualTo(101);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void recordOfAParkedTakeoverWaitsWithoutASuspendedVersion(boolean readsFee) throws IOException {
+    name = "unsuspended" + readsFee;
+    Path first =
+        buildRelease(
+            formatLogic(1, FEE_CLASS, EMIT_FEE) + formatProjector(1, "", "Pay", ADD_AMOUNT));
+    Path second =
+        buildRelease(
+            formatLogic(1, FEE_CLASS, "pay.amount();" + EMIT_FEE)
+                + formatProjector(1, "", "Revenue", ADD_AMOUNT));
+    DeployOptions takeover = DeployOptions.newBuilder().setTakeover(true).build();
+    await(deploys.deployRelease(first));
+    await(deploys.deployRelease(second, takeover, false, _ -> {}));
+    sendPayment("a", 100);
+    assertThat(readTotal()).isEqualTo(101);
+
+    RollbackOptions park = RollbackOptions.newBuilder().setPark(true).build();
+    await(deploys.rollBackApplication(name, park, false, _ -> {}));
+    await(projections.startRebuild(name));
+    ProjectionResponse stopped =
+        waitForStatus(status -> !status.getRebuilding() || status.getError().contains("suspended"));
+    assertThat(stopped.getError()).contains("suspended");
+
+    Path third =
+        buildRelease(
+            formatLogic(2, FEE_CLASS, EMIT_FEE) + formatProjector(1, "", "Pay", ADD_AMOUNT));
+    await(deploys.deployRelease(readsFee ? second : third, takeover, false, _ -> {}));
+    assertThat(readTotal()).isEqualTo(readsFee ? 101 : 100);
+  }
+
   @Test
   void rollbackToKeyedRowsReturnsNoFewerRecordsThanEarlierReads() throws IOException {
     name = "storage";

@@ -358,7 +358,8 @@ final class SupplierPlanner {
   private void recordSuspendedProjectors(ProjectorManifest projector) {
     String name = projector.getProjection().getName();
     String streamType = projector.getProjection().getStreamType();
-    if (isNewCurrentRelease() && Suppliers.listSuspendedReleases(planned, streamType).isEmpty()) {
+    if (isNewCurrentRelease()
+        && Suppliers.listSuspendedReleases(next.build(), streamType).isEmpty()) {
       return;
     }
     List<ByteString> releases = new ArrayList<>();
