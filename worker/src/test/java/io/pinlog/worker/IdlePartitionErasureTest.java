@@ -15,6 +15,8 @@ import io.pinlog.worker.retention.RetentionExtension;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Erasure in a partition that has applied no command since the cluster reached feature level 3. */
 class IdlePartitionErasureTest extends WorkerTestBase {
@@ -54,14 +56,60 @@ class IdlePartitionErasureTest extends WorkerTestBase {
                 .setStoreCommand(StoreCommand.newBuilder().setRefuseDelivery(delivery))
                 .build()));
     partition.featureLevel = FeatureLevels.THIRD_LEVEL;
-    Assignment.Builder assignment = worker.runtime.getContext().getAssignment().toBuilder();
-    assignment.getGroupsBuilder(0).setSlots(Slots.ALL).setFeatureLevel(FeatureLevels.THIRD_LEVEL);
-    retention.onAssignmentChanged(assignment.build());
+    assignThirdLevel();
 
     Request.Builder request = Request.newBuilder().setSlot(Slots.computeSlot(STREAM));
     request.getRetentionBuilder().getDeleteWorkflowBuilder().setStreamId(STREAM);
     retention.handleRequest(request.build());
     assertFailure(partition.store.loadHead(STREAM), ErrorCode.STREAM_DELETED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void jobOrPurgeConvertsAllHandoffs(boolean purges) {
+    StoreCommand.Builder command = StoreCommand.newBuilder();
+    command.getDeclareStreamTypeBuilder().setStreamType("log");
+    await(
+        partition.execute(
+            Request.newBuilder()
+                .setGroupId(TestPartition.GROUP_ID)
+                .setStoreCommand(command)
+                .build()));
+    for (int index = 0; index < 600; index++) {
+      String streamId = "log/" + index;
+      command.getHandoffBuilder().setStreamId(streamId).setNewOwner("other").setRequestId("take");
+      await(
+          partition.execute(
+              Request.newBuilder()
+                  .setSlot(Slots.computeSlot(streamId))
+                  .setStoreCommand(command)
+                  .build()));
+    }
+    partition.featureLevel = FeatureLevels.THIRD_LEVEL;
+    assertThat(hasUnconvertedHandoffs()).isTrue();
+
+    if (purges) {
+      assertThat(preparePurge().getPendingWorkList()).isEmpty();
+      assertThat(hasUnconvertedHandoffs()).isFalse();
+    } else {
+      assignThirdLevel();
+      waitUntil(() -> !hasUnconvertedHandoffs());
+    }
+  }
+
+  private boolean hasUnconvertedHandoffs() {
+    Request.Builder request = Request.newBuilder().setSlot(0).setPartitionSlots(Slots.ALL);
+    request.getStoreQueryBuilder().getGetPartitionStateBuilder();
+    return await(partition.execute(request.build()))
+        .getStore()
+        .getPartitionState()
+        .getHasUnconvertedHandoffs();
+  }
+
+  private void assignThirdLevel() {
+    Assignment.Builder assignment = worker.runtime.getContext().getAssignment().toBuilder();
+    assignment.getGroupsBuilder(0).setSlots(Slots.ALL).setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    retention.onAssignmentChanged(assignment.build());
   }
 
   private PurgeReport preparePurge() {

@@ -82,6 +82,9 @@ final class Handoff {
     StoredHandoff original =
         context.transaction.getMessage(Tables.HANDOFFS, key, StoredHandoff.parser());
     if (original == null) {
+      original = HandoffKeys.findUnconvertedHandoff(context.transaction, slot, request);
+    }
+    if (original == null) {
       change.run();
       replaceOldestRequest(key);
       context.transaction.putValue(

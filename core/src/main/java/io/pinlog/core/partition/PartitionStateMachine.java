@@ -429,6 +429,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
         .setAppliedIndex(loadCatalog(view).toLogIndex(view.getAppliedIndex()))
         .addAllApplications(catalog.getApplicationsList())
         .addAllStreamTypes(catalog.getStreamTypesList())
+        .setHasUnconvertedHandoffs(HandoffKeys.hasUnconvertedKeys(view))
         .addAllVersionCounts(Statistics.listVersionCounts(view, readSlots(view)))
         .setFeatureLevel(StoredFeatureLevel.readLevel(view))
         .setRefusedDeliveryCount(Statistics.getRefusedDeliveryCount(view, readSlots(view)))

@@ -91,6 +91,9 @@ final class StreamDeletion {
           command.getConfigurationIndex(),
           configurationIndex);
     }
+    if (command.getTargetsCount() == 0) {
+      HandoffKeys.continueConversion(context.transaction);
+    }
     InspectionPage.Builder results = InspectionPage.newBuilder();
     for (DeletionTarget target : command.getTargetsList()) {
       StreamKey stream = new StreamKey(target.getStreamId());

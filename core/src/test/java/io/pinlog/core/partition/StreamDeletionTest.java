@@ -14,6 +14,7 @@ import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.DeleteStreamsCommand;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
+import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.IndexStreamsCommand;
 import io.pinlog.api.v1.InspectStreamRequest;
@@ -267,6 +268,50 @@ class StreamDeletionTest extends PartitionFixture {
       // Both halves of a split keep the ring, and only one of them would see the deletion.
       assertThat(listTablesThatName(streamId)).containsExactly(Tables.HANDOFFS);
     }
+  }
+
+  @Test
+  void handoffsAreConvertedInBatchesBetweenRetriesAndDeletions() {
+    raiseFeatureLevel();
+    long typeEpoch = acquireEventType();
+    Map<Request, Long> epochs = new HashMap<>();
+    for (int index = 0; index < 2 * HandoffKeys.CONVERSION_BATCH_COUNT; index++) {
+      var handoff =
+          createHandoff("other", typeEpoch)
+              .setStreamId("log/" + index + "-kept")
+              .setRequestId("take");
+      epochs.put(createRequest(handoff), handOff(handoff));
+    }
+    for (String streamId : List.of("log/early", "log/late")) {
+      long streamEpoch = handOff(createHandoff("other", typeEpoch).setStreamId(streamId));
+      applySuccessfully(createAppend(streamId, streamEpoch, 0, createEvent("a")));
+    }
+    deleteStream("log/early");
+    assertThat(hasUnconvertedHandoffs()).isTrue();
+
+    raiseFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    deleteStream("log/late");
+    assertThat(listTablesThatName("log/late"))
+        .containsExactly(Tables.DELETION_NOTICES, Tables.HANDOFF_RING);
+    var added = createHandoff("other", typeEpoch).setStreamId("log/added");
+    epochs.put(createRequest(added), handOff(added));
+    for (int batchCount = 1; batchCount <= 3; batchCount++) {
+      assertThat(hasUnconvertedHandoffs()).isEqualTo(batchCount < 3);
+      epochs.forEach(
+          (retry, expectedEpoch) ->
+              assertThat(applySuccessfully(retry).getHandoff().getEpoch())
+                  .isEqualTo(expectedEpoch));
+      applySuccessfully(createDeletion(DeleteStreamsCommand.newBuilder()));
+    }
+
+    assertThat(listTablesThatName("log/early")).containsExactly(Tables.DELETION_NOTICES);
+    assertThat(listTablesThatName("log/late")).containsExactly(Tables.DELETION_NOTICES);
+    assertThat(listTablesThatName("-kept")).containsExactly(Tables.HANDOFFS);
+  }
+
+  private boolean hasUnconvertedHandoffs() {
+    var query = StoreQuery.newBuilder().setGetPartitionState(Empty.getDefaultInstance());
+    return getResult(executeQuery(query)).getPartitionState().getHasUnconvertedHandoffs();
   }
 
   @Test

@@ -44,6 +44,7 @@ final class RetentionJob implements AutoCloseable {
   private final Map<RetentionPolicy, PolicyRunner> runners = new ConcurrentHashMap<>();
   private final Map<String, String> errorsByType = new ConcurrentHashMap<>();
   private long configurationIndex;
+  private boolean hasConvertedHandoffs;
 
   RetentionJob(
       WorkerContext context,
@@ -113,11 +114,30 @@ final class RetentionJob implements AutoCloseable {
     runners
         .keySet()
         .retainAll(state.getTypesList().stream().map(TypeRetention::getPolicy).toList());
-    Duration delay = IDLE_INTERVAL;
+    Duration delay =
+        !hasConvertedHandoffs && group.getFeatureLevel() >= FeatureLevels.THIRD_LEVEL
+            ? convertHandoffs()
+            : IDLE_INTERVAL;
     for (TypeRetention type : state.getTypesList()) {
       delay = Comparators.min(delay, holds.isHeld() ? RETRY_INTERVAL : processType(state, type));
     }
     return delay;
+  }
+
+  /** Returns the delay until the next batch. Its failure does not stop the policies. */
+  private Duration convertHandoffs() {
+    long startNanos = context.getEnvironment().getNanoTime();
+    try {
+      hasConvertedHandoffs = !store.readPartitionState().getHasUnconvertedHandoffs();
+      if (hasConvertedHandoffs) {
+        return IDLE_INTERVAL;
+      }
+      store.advanceConversion();
+      return Duration.ofNanos(context.getEnvironment().getNanoTime() - startNanos);
+    } catch (PinlogException e) {
+      LOG.debug("Cannot convert the handoffs of partition {}", group.getGroupId(), e);
+      return RETRY_INTERVAL;
+    }
   }
 
   /** Returns the delay until the type has more work. Its failure does not stop the other types. */

@@ -16,6 +16,7 @@ import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.InspectStreamRequest;
 import io.pinlog.api.v1.InspectionPage;
 import io.pinlog.api.v1.ListClosedStreamsRequest;
+import io.pinlog.api.v1.PartitionState;
 import io.pinlog.api.v1.ProjectionRequest;
 import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.api.v1.Request;
@@ -142,22 +143,32 @@ record RetentionStore(RequestExecutor executor, SlotRange slots) {
 
   /**
    * A partition stores the cluster's feature level only with its next command, so this sends an
-   * empty one if the stored level is below 3. Returns whether the partition then has level 3.
+   * empty one if the stored level is below 3. Returns whether the partition then has level 3, once
+   * its handoffs of lower levels no longer contain the IDs of deleted streams.
    */
   boolean raiseToThirdLevel() {
-    if (hasThirdLevel()) {
-      return true;
+    if (readPartitionState().getFeatureLevel() < FeatureLevels.THIRD_LEVEL) {
+      advanceConversion();
     }
-    deleteStreams(DeleteStreamsCommand.newBuilder(), List.of(), Map.of());
-    return hasThirdLevel();
+    for (PartitionState state = readPartitionState();
+        state.getFeatureLevel() >= FeatureLevels.THIRD_LEVEL;
+        state = readPartitionState()) {
+      if (!state.getHasUnconvertedHandoffs()) {
+        return true;
+      }
+      advanceConversion();
+    }
+    return false;
   }
 
-  private boolean hasThirdLevel() {
+  /** Sends the empty command that stores the cluster's level and converts a batch of handoffs. */
+  void advanceConversion() {
+    deleteStreams(DeleteStreamsCommand.newBuilder(), List.of(), Map.of());
+  }
+
+  PartitionState readPartitionState() {
     var query = StoreQuery.newBuilder().setGetPartitionState(Empty.getDefaultInstance());
-    return executeRequest(Request.newBuilder().setStoreQuery(query))
-            .getPartitionState()
-            .getFeatureLevel()
-        >= FeatureLevels.THIRD_LEVEL;
+    return executeRequest(Request.newBuilder().setStoreQuery(query)).getPartitionState();
   }
 
   StoreResponse executeCommand(RetentionCommand.Builder command) {
