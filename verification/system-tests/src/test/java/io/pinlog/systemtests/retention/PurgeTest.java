@@ -11,9 +11,14 @@ import io.pinlog.api.Slots;
 import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.GenerationList;
 import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.RetentionPolicy;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.DeployClient;
+import io.pinlog.client.Futures;
 import io.pinlog.client.RetentionClient;
+import io.pinlog.client.StoreClient;
+import io.pinlog.client.Subscription;
+import io.pinlog.client.WorkflowClient;
 import io.pinlog.local.cluster.LocalCluster;
 import io.pinlog.local.cluster.LocalNode;
 import io.pinlog.local.cluster.NodeHttp;
@@ -26,6 +31,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,6 +43,7 @@ import java.util.stream.Stream;
 import net.jpountz.lz4.LZ4Factory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Searches every file of every node for a deleted payload, before and after a purge. */
 final class PurgeTest {
@@ -181,6 +188,119 @@ final class PurgeTest {
     assertThat(await(deploys.getHistory("ticket")).toString())
         .doesNotContain(secret, "ticket/t0")
         .contains("removed by a purge");
+  }
+
+  /** ErasureTest covers an import's quarantine, and the test above the reports of rollouts. */
+  @Test
+  void erasesTheIdsAndTheDataThatEachFeatureHasStored(@TempDir Path archive) throws IOException {
+    String secret = UUID.randomUUID().toString();
+    String workflowId = "ticket/" + secret;
+    String receiverId = workflowId + "-receiver";
+    // The notice period of a plain stream outlasts the test, so only its data is secret.
+    String ledgerId = "ledger/a";
+    RetentionClient retention = new RetentionClient(extension.getClient());
+    WorkflowClient workflows = new WorkflowClient(extension.getClient());
+    StoreClient store = new StoreClient(extension.getClient());
+    String handler =
+        """
+        @Effect(type = "$NAME", name = "pay", initialBackoffMs = 60_000)
+        class Payment implements EffectHandler<Note, Close> {
+          public Close runEffect(Note note, EffectContext context) { throw new IllegalStateException("Declined " + note); }
+          public Close createFailureEvent(Note note, String message) { return new Close(); }
+        }
+        """;
+    String statement =
+        """
+        if (event instanceof Send send) {
+          context.emitEvent(state);
+          context.scheduleEffect("pay", state);
+          context.startTimer(state.text(), java.time.Duration.ofDays(1), state);
+          context.sendSignal(send.target() + "-unstarted", send);
+        } else if (event instanceof Note note && note.text().isEmpty()) {
+          throw new IllegalStateException(state.text());
+        }
+        """;
+    await(
+        new DeployClient(extension.getClient())
+            .deployRelease(
+                tickets.buildRelease(1, TicketApplication.ROW_PROJECTION + handler, statement)));
+    String note = "{'text':'" + secret + "'}";
+    await(tickets.startSignal(secret, secret, "Note", note));
+    // Enough records for a snapshot.
+    IntStream.range(0, 50)
+        .mapToObj(index -> tickets.startSignal(secret, secret + index, "Note", note))
+        .toList()
+        .forEach(Futures::await);
+    long position =
+        await(tickets.startSignal(secret, "send", "Send", "{'target':'" + receiverId + "'}"))
+            .getPosition();
+    waitUntilEqual(
+        () -> runCommand("workflow", "deliveries", "--refused").contains(workflowId), true);
+    waitUntilEqual(
+        () -> await(store.listTasks(workflowId, "", 10)).toString().contains("Declined"), true);
+    waitUntilEqual(() -> await(store.listTasks(workflowId, "", 10)).getTasksCount(), 2);
+    await(tickets.startSignal(secret, "discarded", "Note", note));
+    runCommand(
+        "workflow", "reset", workflowId, "--to", String.valueOf(position), "--reason", secret);
+    assertThatThrownBy(() -> await(tickets.startSignal(secret, "fail", "Note", "{'text':''}")))
+        .hasMessageContaining(secret);
+    await(workflows.cancelWorkflow(workflowId, "cancel", secret));
+    runCommand(
+        "workflow",
+        "cancel-task",
+        workflowId,
+        await(store.listTasks(workflowId, "effect:", 1)).getTasks(0).getTaskId(),
+        "--reason",
+        secret);
+    long epoch = await(store.acquireStream(ledgerId, "billing"));
+    runCommand(
+        "stream",
+        "append",
+        ledgerId,
+        "--epoch",
+        String.valueOf(epoch),
+        "--type",
+        "Note",
+        "--data",
+        note.replace('\'', '"'));
+
+    await(retention.deleteWorkflow(workflowId));
+    await(retention.deleteWorkflow(receiverId + "-unstarted"));
+    await(retention.deleteStream(ledgerId));
+    await(workflows.cancelWorkflow(receiverId, "cancel", secret));
+    RetentionPolicy.Builder policy =
+        RetentionPolicy.newBuilder().setNoticePeriodMs(1000).setClosedAfterMs(1000);
+    await(
+        retention.setPolicy(
+            policy.setStreamType("ticket").setArchiveUrl(archive.toUri().toString()).build()));
+    tickets.waitUntilDeleted(secret + "-receiver", "ARCHIVED");
+    await(retention.deleteWorkflow(receiverId));
+    waitUntilEqual(
+        () -> {
+          Subscription subscription = Subscription.open(extension.getClient(), List.of("ticket"));
+          return subscription.pollChanges(Duration.ofMillis(500)).isEmpty()
+              && subscription.isCaughtUp();
+        },
+        true);
+    assertThat(findLocations(secret)).contains("wal");
+
+    runCommand("cluster", "purge");
+
+    assertThat(findLocations(secret)).allMatch(kind -> kind.endsWith(".log"));
+    try (Stream<Path> files = Files.walk(archive)) {
+      assertThat(files).noneMatch(file -> file.toString().endsWith(".gz"));
+    }
+    assertThat(tickets.readRows()).isEmpty();
+    assertThat(runCommand("workflow", "deliveries", "--refused")).doesNotContain(secret);
+    for (LocalNode node : extension.getCluster().getNodes()) {
+      for (String path : List.of("/v1/streams", "/v1/changes", "/v1/applications", "/metrics")) {
+        assertThat(NodeHttp.fetchText(node.getAddress(), path)).doesNotContain(secret);
+      }
+    }
+  }
+
+  private String runCommand(String... arguments) {
+    return extension.runCommand(arguments).requireSuccess().output();
   }
 
   private void deleteTicket(int index) {
