@@ -8,6 +8,6 @@ Found by a model tester of resets.
 
 **Fix.** The planner also orders the timers of the stored history. A firing keeps its stored order only if that history already had it out of order, as earlier releases could.
 
-**Cost.** A second sorted set of timers for each reset. If both timers have fired, the reset fails with `CONFLICT`, as it does for unequal due times.
+**Cost.** A second sorted set of timers for each reset. The reset fails with `CONFLICT`, as it does for unequal due times.
 
-**Test.** `ResetPlannerTest.firedTimerIsRestoredBehindATiedTimerThatTheUndoneSignalRestarted` and `firingThatWasStoredOutOfOrderKeepsThatOrder`.
+**Test.** `ResetPlannerTest.firingThatWouldOvertakeATiedTimerThatTheUndoneSignalRestartedFailsTheReset` and `firingThatWasStoredOutOfOrderKeepsThatOrder`.

@@ -6,8 +6,10 @@ Found by a model tester of histories.
 
 **Cause.** The planner reapplied a stored firing without looking for an earlier timer of the restored state.
 
-**Fix.** Such a timer stays pending, so both fire after the reset in due order. The reset fails with `CONFLICT` if that could repeat an effect, a signal or an event of a stored firing, or if a later record must be reapplied. Executing the earlier timer inside the reset was rejected by reading: its step has no position of its own.
+**Fix.** The reset fails with `CONFLICT`, and names both timers.
+
+**What failed.** Leaving the fired timer pending, so that both fire after the reset, [changed the later steps](reset-defers-fired-timers.md).
 
 **Cost and limits.** One sorted set of timers for each reset. After the refusal, `--exact` remains, which does not fire the later timer again. Firings that an earlier release stored out of order keep that order.
 
-**Test.** `ResetPlannerTest.firedTimerIsRestoredBehindAnEarlierTimer` and `timerThatCannotFireAgainBehindAnEarlierTimerFailsTheReset`.
+**Test.** `ResetPlannerTest.firingThatWouldOvertakeAnEarlierTimerFailsTheReset` and `timerThatCannotFireAgainBehindAnEarlierTimerFailsTheReset`.

@@ -46,8 +46,10 @@ import org.jspecify.annotations.Nullable;
  * <p>Each task of the restored state continues, or its outcome reaches the logic, or the reset is
  * refused. A task that has since finished must not run again, so its stored outcome is applied. If
  * that step decides an effect or a signal that equals one of the stored step, the restored state
- * adopts the original task, and the same holds for its outcome. A fired timer that an earlier timer
- * of the restored state precedes is deferred: it fires again after the reset.
+ * adopts the original task, and the same holds for its outcome.
+ *
+ * <p>A stored firing is never left to fire again after the reset. Its step would run at another
+ * time, and neither its decisions nor their stored outcomes could be paired.
  */
 public final class ResetPlanner {
   /** Bounds the lists of a {@link ResetSummary}. */
@@ -75,9 +77,6 @@ public final class ResetPlanner {
   /** {@code task} lacks its payload, so that a long history fits in memory. */
   private record UnpairedTask(Task task, ByteString requestHash) {}
 
-  /** The timer that fired at {@code firing} must follow {@code earlierTimer}. */
-  private record Deferral(StreamRecord firing, Task earlierTimer) {}
-
   private final ResetWorkflowRequest request;
   private final ResetTarget target;
   private final InputExecutor executor;
@@ -103,7 +102,6 @@ public final class ResetPlanner {
 
   private WorkflowInstance instance;
   private boolean completed;
-  private @Nullable Deferral firstDeferral;
   private StreamRecord lastRecord = StreamRecord.getDefaultInstance();
 
   /** {@code instance} is the workflow after the record at the position of {@code target}. */
@@ -170,10 +168,6 @@ public final class ResetPlanner {
       }
     } else if (record.getTaskId().startsWith(Tasks.TIMER_ID_PREFIX)) {
       addTimerOutcome(record, finished, endsFirstTimer);
-      // A deferred timer, or one that it starts, would repeat these decisions as new ones.
-      if (record.getDecisionsList().stream().anyMatch(ResetPlanner::isOutput)) {
-        checkNoDeferral(record);
-      }
     } else if (!record.getTaskId().isEmpty()) {
       addOutcome(record);
     } else if (record.getKind() == RecordKind.RESET) {
@@ -259,8 +253,8 @@ public final class ResetPlanner {
       // Otherwise no position would reopen a workflow that has expired.
       boolean isReapplied =
           !request.getExact() && !(request.hasToPosition() && ResetTarget.closesWorkflow(record));
-      if (isReapplied && tryDeferTimer(record, endsFirstTimer)) {
-        return;
+      if (isReapplied) {
+        checkTimerOrder(record, endsFirstTimer);
       }
       if (isSameTimer || isReapplied) {
         restoredTasks.deleteTask(record.getTaskId());
@@ -271,10 +265,10 @@ public final class ResetPlanner {
     }
   }
 
-  /** Returns whether the timer of {@code firing} stays pending, behind an earlier timer. */
-  private boolean tryDeferTimer(StreamRecord firing, boolean wasStoredInOrder) {
+  /** Throws {@code CONFLICT} if {@code firing} would overtake a timer of the restored state. */
+  private void checkTimerOrder(StreamRecord firing, boolean wasStoredInOrder) {
     if (completed || target.undonePositions().contains(firing.getPosition())) {
-      return false;
+      return;
     }
     Task firstTimer = timerOrder.getFirstTimer();
     Task storedTimer = storedTasks.findTask(firstTimer.getTaskId());
@@ -283,34 +277,16 @@ public final class ResetPlanner {
         || (!wasStoredInOrder
             && storedTimer != null
             && storedTimer.getDueTimeMs() == firstTimer.getDueTimeMs())) {
-      return false;
+      return;
     }
-    if (firstDeferral == null) {
-      firstDeferral = new Deferral(firing, firstTimer);
-    }
-    return true;
-  }
-
-  /** Throws {@code CONFLICT} if {@code record} follows the stored firing of a deferred timer. */
-  private void checkNoDeferral(StreamRecord record) {
-    if (firstDeferral != null) {
-      throw new PinlogException(
-          ErrorCode.CONFLICT,
-          "Stream %s: expected the restored state's %s to fire before %s, which fired at position %d. Firing that again would repeat or reorder the step at position %d. Use --exact, which does not fire it again, or send a signal that corrects the state"
-              .formatted(
-                  request.getStreamId(),
-                  firstDeferral.earlierTimer().getTaskId(),
-                  firstDeferral.firing().getTaskId(),
-                  firstDeferral.firing().getPosition(),
-                  record.getPosition()));
-    }
-  }
-
-  private static boolean isOutput(Decision decision) {
-    return switch (decision.getKind()) {
-      case EMIT_EVENT, SCHEDULE_EFFECT, SEND_SIGNAL -> true;
-      default -> false;
-    };
+    throw new PinlogException(
+        ErrorCode.CONFLICT,
+        "Stream %s: expected the restored state's %s to fire before %s, which fired at position %d. Use --exact, which applies no later record, or send a signal that corrects the state"
+            .formatted(
+                request.getStreamId(),
+                firstTimer.getTaskId(),
+                firing.getTaskId(),
+                firing.getPosition()));
   }
 
   private void addOutcome(StreamRecord record) {
@@ -390,7 +366,6 @@ public final class ResetPlanner {
     if (request.getExact() || target.undonePositions().contains(record.getPosition())) {
       return;
     }
-    checkNoDeferral(record);
     discardedOutcomePositions.remove(record.getPosition());
     boolean isSignal = record.getKind() == RecordKind.SIGNAL;
     if (!completed) {
@@ -539,12 +514,15 @@ public final class ResetPlanner {
   private PinlogException createChangedRequestException(Task stored) {
     return new PinlogException(
         ErrorCode.CONFLICT,
-        "Stream %s: expected the restored state to repeat or omit %s, which may have run, found another request for %s in its place. Reset to a position before %d with --to, or use --exact, and compensate for that task"
+        "Stream %s: expected the restored state to repeat or omit %s, which may have run, found another request for %s in its place. %s --exact, and compensate for that task"
             .formatted(
                 request.getStreamId(),
                 stored.getTaskId(),
                 stored.getDecision().getName(),
-                stored.getPosition()));
+                request.hasToPosition()
+                    ? "Use"
+                    : "Reset to a position before %d with --to, or use"
+                        .formatted(stored.getPosition())));
   }
 
   private static Decision removeDueTime(Decision decision) {

@@ -135,24 +135,21 @@ class ResetPlannerTest {
 
   @ParameterizedTest
   @CsvSource({"5, ''", "15, ''", "5, return context.completeWorkflow(state);"})
-  void firedTimerIsRestoredBehindAnEarlierTimer(int paySeconds, String closeStatement) {
-    assertThat(
-            planUndo(TIMER_SOURCE.formatted(paySeconds, closeStatement), "Open Hold closed")
-                .getDecisionsList())
-        .extracting(Decision::getName)
-        .containsExactly("pay", "close");
+  void firingThatWouldOvertakeAnEarlierTimerFailsTheReset(int paySeconds, String closeStatement) {
+    assertThatThrownBy(
+            () -> planUndo(TIMER_SOURCE.formatted(paySeconds, closeStatement), "Open Hold closed"))
+        .hasMessageContainingAll("timer:pay", "timer:close", "position 2");
   }
 
   @Test
-  void firedTimerIsRestoredBehindATiedTimerThatTheUndoneSignalRestarted() {
+  void firingThatWouldOvertakeATiedTimerThatTheUndoneSignalRestartedFailsTheReset() {
     String source =
         TIMER_SOURCE
             .formatted(15, "")
             .replace(
                 "cancelTimer(\"pay\")", "startTimer(\"pay\", Duration.ofSeconds(15), new Pay())");
-    assertThat(planUndo(source, "Open Hold closed").getDecisionsList())
-        .extracting(Decision::getName)
-        .containsExactly("pay", "close");
+    assertThatThrownBy(() -> planUndo(source, "Open Hold closed"))
+        .hasMessageContainingAll("timer:pay", "timer:close", "position 2");
   }
 
   @Test

@@ -1,0 +1,244 @@
+package io.pinlog.testkit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ResetWorkflowRequest;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.sdk.Context;
+import io.pinlog.sdk.Logic;
+import io.pinlog.sdk.Workflow;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Undoes one signal in random histories with cancelled, periodic, replaced and tied timers. The
+ * oracles are a workflow that never gets that signal, and a model of a timer queue.
+ */
+class ResetTimerPropertyTest {
+  private static final String STREAM = "timers/reset";
+  private static final String ORACLE_STREAM = "timers/oracle";
+  private static final int SEED_COUNT = 1000;
+
+  // Inputs are numbered: first the timers, then the signals in the order of their arrival.
+  private static final int TIMER_COUNT = 4;
+  private static final int INPUT_COUNT = TIMER_COUNT + 5;
+
+  private enum Outcome {
+    EQUAL_TO_ORACLE,
+    LATE_TIMER,
+    REFUSED
+  }
+
+  enum Operation {
+    START,
+    CANCEL,
+    COMPLETE
+  }
+
+  record Action(Operation operation, int timer, long delayMs) {}
+
+  sealed interface Event {
+    int input();
+  }
+
+  /** {@code program} has the actions of each input. */
+  record Valid(int input, List<List<Action>> program) implements Event {}
+
+  record Undone(int input) implements Event {}
+
+  record Fired(int input, int origin) implements Event {}
+
+  /** {@code origin} is the signal that has caused the step, through any number of timers. */
+  record Step(int input, long timeMs, int origin) {}
+
+  record State(List<List<Action>> program, List<Step> steps) {}
+
+  @Workflow(type = "timers", version = 1, startsOn = Valid.class)
+  static class ProgramLogic implements Logic<State, Event> {
+    @Override
+    public State createInitialState() {
+      return new State(List.of(), List.of());
+    }
+
+    @Override
+    public State applyEvent(State state, Event event, Context context) {
+      long timeMs = context.getTime().toEpochMilli();
+      int origin = event instanceof Fired fired ? fired.origin() : event.input();
+      Step step = new Step(event.input(), timeMs, origin);
+      List<Step> steps = new ArrayList<>(state.steps());
+      steps.add(step);
+      State next =
+          new State(event instanceof Valid valid ? valid.program() : state.program(), steps);
+      for (Action action : next.program().get(step.input())) {
+        String name = "t" + action.timer();
+        switch (action.operation()) {
+          case START ->
+              context.startTimer(
+                  name,
+                  Duration.ofMillis(action.delayMs()),
+                  new Fired(action.timer(), step.origin()));
+          case CANCEL -> context.cancelTimer(name);
+          case COMPLETE -> {
+            return context.completeWorkflow(next);
+          }
+        }
+      }
+      return next;
+    }
+  }
+
+  @Test
+  void undoAgreesWithTheOraclesOrStoresNothing() {
+    Map<Outcome, Integer> counts = new EnumMap<>(Outcome.class);
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      try (WorkflowTester tester = WorkflowTester.fromClasses(ProgramLogic.class)) {
+        counts.merge(checkUndo(tester, new SplittableRandom(seed)), 1, Integer::sum);
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("Seed " + seed, e);
+      }
+    }
+    assertThat(counts).containsOnlyKeys(Outcome.values());
+    assertThat(counts.values()).allMatch(count -> count >= SEED_COUNT / 20);
+  }
+
+  private static Outcome checkUndo(WorkflowTester tester, SplittableRandom random) {
+    List<List<Action>> program = createProgram(random);
+    int undoneInput = TIMER_COUNT + random.nextInt(1, 3);
+    runHistory(tester, random, program, undoneInput);
+    List<Step> storedSteps = getSteps(tester, STREAM);
+    List<StreamRecord> history = tester.getHistory(STREAM);
+    List<Step> oracleSteps = getSteps(tester, ORACLE_STREAM);
+    try {
+      tester.resetWorkflow(
+          ResetWorkflowRequest.newBuilder()
+              .setStreamId(STREAM)
+              .setRequestId("reset")
+              .setUndoSignal("Undone")
+              .build());
+    } catch (PinlogException e) {
+      assertThat(containsInputs(storedSteps, oracleSteps, /* allowsOvertaking= */ false))
+          .as("Refusal of %s for %s", storedSteps, oracleSteps)
+          .isFalse();
+      assertThat(e.getCode()).isEqualTo(ErrorCode.CONFLICT);
+      assertThat(e).hasMessageContaining("timer:t");
+      assertThat(tester.getHistory(STREAM)).isEqualTo(history);
+      return Outcome.REFUSED;
+    }
+    tester.advanceTime(Duration.ofMillis(8));
+
+    List<Step> steps = getSteps(tester, STREAM);
+    assertThat(steps)
+        .noneMatch(step -> step.origin() == undoneInput)
+        .containsSubsequence(
+            storedSteps.stream().filter(step -> step.origin() != undoneInput).toList());
+    checkTimerQueue(program, steps, tester.getTime().toEpochMilli());
+    if (!containsInputs(storedSteps, oracleSteps, /* allowsOvertaking= */ true)) {
+      return Outcome.LATE_TIMER;
+    }
+    assertThat(steps).isEqualTo(getSteps(tester, ORACLE_STREAM));
+    assertThat(tester.getStatus(STREAM)).isEqualTo(tester.getStatus(ORACLE_STREAM));
+    return Outcome.EQUAL_TO_ORACLE;
+  }
+
+  /** The delays are short, so that due times are often equal. */
+  private static List<List<Action>> createProgram(SplittableRandom random) {
+    List<List<Action>> program = new ArrayList<>();
+    for (int input = 0; input < INPUT_COUNT; input++) {
+      List<Action> actions = new ArrayList<>();
+      for (int timer = 0; timer < TIMER_COUNT; timer++) {
+        if (input == TIMER_COUNT || (input == timer && random.nextInt(3) == 0)) {
+          actions.add(new Action(Operation.START, timer, random.nextInt(2, 8)));
+        }
+      }
+      for (int count = random.nextInt(3); count > 0; count--) {
+        Operation operation = random.nextBoolean() ? Operation.START : Operation.CANCEL;
+        actions.add(new Action(operation, random.nextInt(TIMER_COUNT), random.nextInt(2, 8)));
+      }
+      if ((input < TIMER_COUNT || input > TIMER_COUNT + 1) && random.nextInt(12) == 0) {
+        actions.add(new Action(Operation.COMPLETE, 0, 0));
+      }
+      program.add(actions);
+    }
+    return program;
+  }
+
+  private static void runHistory(
+      WorkflowTester tester, SplittableRandom random, List<List<Action>> program, int undoneInput) {
+    int lastInput = random.nextInt(undoneInput, INPUT_COUNT);
+    for (int input = TIMER_COUNT; input <= lastInput && !isClosed(tester, STREAM); input++) {
+      if (input == undoneInput) {
+        // No timer is due yet, so the workflow is still open.
+        tester.advanceTime(Duration.ofMillis(random.nextInt(2)));
+        tester.sendSignal(STREAM, new Undone(input));
+      } else {
+        tester.sendSignal(STREAM, new Valid(input, program));
+        if (!isClosed(tester, ORACLE_STREAM)) {
+          tester.sendSignal(ORACLE_STREAM, new Valid(input, program));
+        }
+      }
+      if (input >= undoneInput) {
+        tester.advanceTime(Duration.ofMillis(random.nextInt(7)));
+      }
+    }
+  }
+
+  /** Each firing must be that of the queue's first timer, and no due timer may remain. */
+  private static void checkTimerQueue(List<List<Action>> program, List<Step> steps, long endMs) {
+    List<Step> queue = new ArrayList<>();
+    for (Step step : steps) {
+      if (step.input() < TIMER_COUNT) {
+        Step first = queue.remove(0);
+        assertThat(step)
+            .isEqualTo(
+                new Step(first.input(), Math.max(first.timeMs(), step.timeMs()), first.origin()));
+      }
+      for (Action action : program.get(step.input())) {
+        queue.removeIf(
+            timer -> timer.input() == action.timer() || action.operation() == Operation.COMPLETE);
+        if (action.operation() == Operation.START) {
+          queue.add(new Step(action.timer(), step.timeMs() + action.delayMs(), step.origin()));
+        }
+      }
+      queue.sort(Comparator.comparingLong(Step::timeMs));
+    }
+    assertThat(queue).allMatch(timer -> timer.timeMs() > endMs);
+  }
+
+  /**
+   * Returns whether {@code steps} has each input of {@code expected}, in order and at its time.
+   * Only with {@code allowsOvertaking} may an additional firing precede a tied one.
+   */
+  private static boolean containsInputs(
+      List<Step> steps, List<Step> expected, boolean allowsOvertaking) {
+    int matchCount = 0;
+    for (Step step : steps) {
+      if (matchCount < expected.size() && step.timeMs() == expected.get(matchCount).timeMs()) {
+        int expectedInput = expected.get(matchCount).input();
+        if (step.input() == expectedInput) {
+          matchCount++;
+        } else if (!allowsOvertaking && step.input() < TIMER_COUNT && expectedInput < TIMER_COUNT) {
+          return false;
+        }
+      }
+    }
+    return matchCount == expected.size();
+  }
+
+  private static boolean isClosed(WorkflowTester tester, String streamId) {
+    return !tester.getHistory(streamId).isEmpty()
+        && tester.getStatus(streamId) != StreamStatus.STREAM_OPEN;
+  }
+
+  private static List<Step> getSteps(WorkflowTester tester, String streamId) {
+    return tester.getState(streamId, State.class).steps();
+  }
+}
