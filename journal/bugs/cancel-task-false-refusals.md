@@ -12,7 +12,7 @@ The failure event is stored under the effect's request ID, not the operator's. T
 
 ## Fix
 
-From feature level 3, the failure event's record names the cancelling request, and `TASK_CANCELLED` needs no release.
+From feature level 3, the failure event's record has the ID of the cancelling request, and `TASK_CANCELLED` needs no release.
 
 ## Cost
 

@@ -29,10 +29,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -536,6 +538,43 @@ class ResetTest extends WorkerTestBase {
 
     assertThat(TestWorker.parseBalance(Futures.await(cancelTask("effect:1:0", "request"))))
         .isEqualTo(1);
+  }
+
+  @Test
+  void requestIdOfAnEffectsCancellationHasNoOtherUse() {
+    setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    worker.sendDeposit(STREAM, 0);
+    callEffect("hourly", "fail");
+    callEffect("hourly", "fail");
+    startTimer("first", 3_600_000);
+
+    Futures.await(cancelTask("effect:1:0", "request"));
+
+    assertFailure(cancelTask("effect:2:0", "request"), ErrorCode.CONFLICT);
+    assertFailure(cancelTask("timer:first", "request"), ErrorCode.CONFLICT);
+    assertFailure(
+        startReset(createRequest().setRequestId("request").setToPosition(0)), ErrorCode.CONFLICT);
+    assertThat(listTasks()).hasSize(2);
+  }
+
+  @Test
+  void overlappingAttemptsOfAnEffectsCancellationSucceed() {
+    setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    worker.sendDeposit(STREAM, 0);
+    int effectCount = 20;
+    for (int index = 0; index < effectCount; index++) {
+      callEffect("hourly", "fail");
+      String taskId = "effect:%d:0".formatted(1 + 2 * index);
+      List<CompletableFuture<GetWorkflowResponse>> attempts = new ArrayList<>();
+      // The attempts start in different phases of the first one.
+      do {
+        attempts.add(cancelTask(taskId, "request-" + index));
+        LockSupport.parkNanos(50_000);
+      } while (!attempts.getFirst().isDone() && attempts.size() < 32);
+      attempts.forEach(Futures::await);
+    }
+
+    assertThat(worker.getBalance(STREAM)).isEqualTo(effectCount);
   }
 
   @Test

@@ -27,7 +27,6 @@ final class LogEntryTest {
         payload { data: "p" } delivered_payload { data: "d" } time_ms: 4 digest: "g"
         decisions { name: "a" } decisions { name: "b" } pin { logic_version: 5 } task_id: "t"
         completion {} delivery_id {} refused_signal {} reset {} tombstone {}
-        cancellation_request_id: "c"
         """,
             StreamRecord.class);
     assertThat(record.getAllFields().keySet())
@@ -58,7 +57,6 @@ final class LogEntryTest {
                 .clearCompletion()
                 .clearRefusedSignal()
                 .clearReset()
-                .clearCancellationRequestId()
                 .getAllFields());
   }
 

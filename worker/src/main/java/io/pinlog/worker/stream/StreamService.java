@@ -278,9 +278,16 @@ public final class StreamService {
    */
   public CompletableFuture<?> finishTask(
       OwnedPartition partition, Task task, LongFunction<StreamRecord> inputFactory) {
-    var step =
-        new Operation.Step(
-            0, Tasks.createRequestId(task), task, inputFactory, new CompletableFuture<>());
+    return finishTask(partition, task, Tasks.createRequestId(task), inputFactory);
+  }
+
+  /** The input of {@code inputFactory} must have {@code requestId}. */
+  public CompletableFuture<?> finishTask(
+      OwnedPartition partition,
+      Task task,
+      String requestId,
+      LongFunction<StreamRecord> inputFactory) {
+    var step = new Operation.Step(0, requestId, task, inputFactory, new CompletableFuture<>());
     scheduler.submitOperation(partition, task.getStreamId(), step);
     return step.result();
   }

@@ -24,13 +24,10 @@ import io.pinlog.worker.stream.StreamService;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /** Lists, retries and cancels the pending tasks of one workflow for an operator. Does not block. */
 public final class TaskRepair {
   private static final int PAGE_TASK_COUNT = 100;
-  private static final Pattern EFFECT_ID_PATTERN = Pattern.compile("effect:([0-9]{1,18}):[0-9]+");
 
   private final StreamService streams;
   private final EffectRunner effects;
@@ -96,6 +93,20 @@ public final class TaskRepair {
   }
 
   private void endTask(OwnedPartition partition, CancelTaskRequest request) {
+    if (isCancellationStored(request)) {
+      return;
+    }
+    try {
+      storeCancellation(partition, request);
+    } catch (PinlogException e) {
+      // An overlapping attempt of the same request may have ended the task.
+      if (!isCancellationStored(request)) {
+        throw e;
+      }
+    }
+  }
+
+  private void storeCancellation(OwnedPartition partition, CancelTaskRequest request) {
     String taskId = request.getTaskId();
     if (taskId.startsWith(Tasks.SIGNAL_ID_PREFIX)) {
       Futures.await(
@@ -110,16 +121,30 @@ public final class TaskRepair {
 
   private void deleteTask(OwnedPartition partition, CancelTaskRequest request) {
     long position = Futures.await(streams.deleteTask(partition, request)).getPosition();
-    String storedTaskId =
-        Futures.await(store.readRecord(request.getStreamId(), position)).getTaskId();
-    if (!storedTaskId.equals(request.getTaskId())) {
+    checkSameTask(request, Futures.await(store.readRecord(request.getStreamId(), position)));
+  }
+
+  /** Throws {@code CONFLICT} if the ID of {@code request} has another use. */
+  private boolean isCancellationStored(CancelTaskRequest request) {
+    FindRecordResponse found = findRecord(request.getStreamId(), request.getRequestId());
+    if (found.hasRecord()) {
+      checkSameTask(request, found.getRecord());
+    }
+    return found.hasRecord();
+  }
+
+  /** Only a cancellation has both a task ID and a client's request ID. */
+  private static void checkSameTask(CancelTaskRequest request, StreamRecord stored) {
+    if (!stored.getTaskId().equals(request.getTaskId())) {
       throw new PinlogException(
           ErrorCode.CONFLICT,
-          "Stream %s: expected request ID %s to repeat the cancellation of %s, found %s; use a new request ID"
+          "Stream %s: expected request ID %s to repeat the %s, found %s; use a new request ID"
               .formatted(
                   request.getStreamId(),
                   request.getRequestId(),
-                  storedTaskId,
+                  stored.getTaskId().isEmpty()
+                      ? stored.getKind().name()
+                      : "cancellation of " + stored.getTaskId(),
                   request.getTaskId()));
     }
   }
@@ -130,34 +155,8 @@ public final class TaskRepair {
             FindRecordRequest.newBuilder().setStreamId(streamId).setRequestId(requestId).build()));
   }
 
-  /** Returns whether {@code request} has stored the failure event of its effect. */
-  private boolean hasFailedEffect(CancelTaskRequest request) {
-    Matcher effectId = EFFECT_ID_PATTERN.matcher(request.getTaskId());
-    if (!effectId.matches()) {
-      return false;
-    }
-    Task task =
-        Task.newBuilder()
-            .setTaskId(request.getTaskId())
-            .setPosition(Long.parseLong(effectId.group(1)))
-            .build();
-    return findRecord(request.getStreamId(), Tasks.createRequestId(task))
-        .getRecord()
-        .getCancellationRequestId()
-        .equals(request.getRequestId());
-  }
-
-  /**
-   * Returns false if the stream is parked, no handler can create the failure event, or a record has
-   * the request's ID.
-   */
+  /** Returns false if the stream is parked, or no handler can create the failure event. */
   private boolean tryFailEffect(OwnedPartition partition, CancelTaskRequest request) {
-    if (hasFailedEffect(request)) {
-      return true;
-    }
-    if (findRecord(request.getStreamId(), request.getRequestId()).hasRecord()) {
-      return false;
-    }
     Task task = Futures.await(store.getTask(request.getStreamId(), request.getTaskId()));
     EffectRunner.Handler handler =
         Futures.await(streams.prepareTask(partition, task))
@@ -183,18 +182,23 @@ public final class TaskRepair {
     } catch (InterruptedException e) {
       throw Waits.translateInterrupt(e);
     }
-    String cancellationId =
-        partition.getFeatureLevel() >= FeatureLevels.THIRD_LEVEL ? request.getRequestId() : "";
+    // The store indexes one request ID for each record, and refuses its reuse.
+    String requestId =
+        partition.getFeatureLevel() >= FeatureLevels.THIRD_LEVEL
+            ? request.getRequestId()
+            : Tasks.createRequestId(task);
     Futures.await(
         streams.finishTask(
             partition,
             task,
+            requestId,
             timeMs ->
                 Inputs.createEffectFinished(task, event.orElse(null), timeMs).toBuilder()
-                    .setCancellationRequestId(cancellationId)
+                    .setRequestId(requestId)
                     .build()));
-    StreamRecord outcome = findRecord(task.getStreamId(), Tasks.createRequestId(task)).getRecord();
-    if (!outcome.getPayload().equals(event.orElse(Payload.getDefaultInstance()))) {
+    StreamRecord outcome = findRecord(task.getStreamId(), requestId).getRecord();
+    if (!outcome.getTaskId().equals(task.getTaskId())
+        || !outcome.getPayload().equals(event.orElse(Payload.getDefaultInstance()))) {
       throw new PinlogException(
           ErrorCode.CONFLICT,
           "Stream %s: %s ended before it could be cancelled"
