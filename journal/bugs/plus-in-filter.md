@@ -6,8 +6,8 @@ Found by a model tester of the clients.
 
 **Cause.** The query was decoded as a form.
 
-**Fix.** A value with an unencoded slash is decoded like a path. Form encoders write a slash as `%2F`, so their plus sign still is a space; treating every plus sign literally would have emptied their lists.
+**Fix.** A value with an unencoded slash and an unencoded plus sign is refused. A first fix decoded it like a path, but a model tester showed that some form encoders keep the slash, and then got 0 of 6 streams. From level 3, a page's `next` never contains such a value.
 
-**Cost.** A client that joins an unencoded `TYPE/` to a form-encoded key must write a space as `%20`, as in a path.
+**Cost.** A client that leaves `/` unencoded must write `%20` or `%2B`.
 
 **Test.** `HttpCallTest`.

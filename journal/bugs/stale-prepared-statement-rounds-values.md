@@ -6,10 +6,10 @@ Found by a model tester of external systems.
 
 **Cause.** A server-side prepared statement keeps the parameter types that were first inferred. The driver discards it only if its own session changes `search_path` or runs DDL, but another node had renamed the schemas.
 
-**Fix.** A projector's statements start with a comment that names the build, so the driver's cache has separate entries for each.
+**Fix.** A projector's statements start with a comment that counts the pages, so no prepared statement outlives its transaction. A first fix named only the build, and a model tester got the same rounding from a manual `ALTER COLUMN`.
 
-**Cost.** A few bytes for each pipeline.
+**Cost.** The server parses each page's statements again; that was not measured.
 
 **Rejected, or still open.** `prepareThreshold=0` works too, but parses every statement again.
 
-**Test.** `ProjectionExactnessTest.statementsOfAnotherBuildGetItsParameterTypes`
+**Test.** `ProjectionExactnessTest.statementsOfAnotherBuildGetItsParameterTypes` and `JdbcProjectionTest.parameterGetsTheTypeOfAnAlteredColumn`

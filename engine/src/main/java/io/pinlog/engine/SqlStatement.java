@@ -33,6 +33,22 @@ public record SqlStatement(String sql, List<@Nullable Object> parameters, String
           UUID.class,
           LocalDate.class);
 
+  /** Approximates the memory that a statement or a parameter needs besides its content. */
+  private static final int OVERHEAD_BYTES = 64;
+
+  /** Counts one byte for each character. */
+  public long estimateBytes() {
+    long byteCount = OVERHEAD_BYTES * (1L + parameters.size()) + sql.length() + origin.length();
+    for (Object parameter : parameters) {
+      if (parameter instanceof String text) {
+        byteCount += text.length();
+      } else if (parameter instanceof byte[] bytes) {
+        byteCount += bytes.length;
+      }
+    }
+    return byteCount;
+  }
+
   static SqlStatement create(String sql, @Nullable Object[] values, String origin) {
     checkEncodable(requireNonNull(sql, "sql"), "the SQL statement");
     List<@Nullable Object> parameters = new ArrayList<>();

@@ -17,27 +17,21 @@ import java.util.function.Supplier;
 final class StatePartCache {
   private record Key(String streamId, ByteString stateHash) {}
 
-  private final Cache<Key, ByteString> states =
+  private final Cache<Key, GetWorkflowResponse> states =
       CacheBuilder.newBuilder().softValues().maximumSize(8).build();
 
-  /** Only a part that comes from {@code query} has the fields beside the state. */
+  /** Runs {@code query} for every part, so that a deleted stream fails instead of being served. */
   CompletableFuture<GetWorkflowResponse> readPart(
       GetWorkflowRequest request, Supplier<CompletableFuture<GetWorkflowResponse>> query) {
-    ByteString state = states.getIfPresent(new Key(request.getStreamId(), request.getStateHash()));
-    if (state != null) {
-      return CompletableFuture.completedFuture(
-          StateParts.selectPart(
-              GetWorkflowResponse.newBuilder().setState(state).build(),
-              request.getStateHash(),
-              request.getStateOffset()));
-    }
-    return query
-        .get()
-        .thenApply(
-            workflow -> {
-              ByteString hash = Hashes.computeSha256(workflow.getState().toByteArray());
-              states.put(new Key(request.getStreamId(), hash), workflow.getState());
-              return StateParts.selectPart(workflow, hash, request.getStateOffset());
-            });
+    return query.get().thenApply(workflow -> {
+      ByteString hash = request.getStateHash();
+      GetWorkflowResponse kept = states.getIfPresent(new Key(request.getStreamId(), hash));
+      if (kept == null) {
+        kept = workflow;
+        hash = Hashes.computeSha256(workflow.getState().toByteArray());
+        states.put(new Key(request.getStreamId(), hash), kept);
+      }
+      return StateParts.selectPart(kept, hash, request.getStateOffset());
+    });
   }
 }

@@ -39,15 +39,17 @@ record HttpCall(
   }
 
   /**
-   * Returns the query parameters, which must be among {@code names}. Form encoding, in which a plus
-   * sign is a space, leaves no slash, so a value with a slash is decoded like a path.
+   * Returns the query parameters, which must be among {@code names}. A plus sign is a space,
+   * as form encoders write it. Beside an unencoded slash, it may also be part of a stream ID.
    */
   static InputFields parseQuery(QueryStringDecoder target, List<String> names) {
-    String query =
-        Splitter.on('&')
-            .splitToStream(target.rawQuery())
-            .map(parameter -> parameter.contains("/") ? parameter.replace("+", "%2B") : parameter)
-            .collect(Collectors.joining("&"));
+    String query = target.rawQuery();
+    for (String parameter : Splitter.on('&').split(query)) {
+      if (parameter.contains("/") && parameter.contains("+")) {
+        throw new PinlogException(ErrorCode.INVALID_ARGUMENT,
+            "The + in the query parameter \"" + parameter + "\" is ambiguous: write %2B for a plus sign, or %20 for a space");
+      }
+    }
     try {
       return InputFields.parseQuery(
           Maps.transformValues(

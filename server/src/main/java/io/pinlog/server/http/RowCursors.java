@@ -11,9 +11,9 @@ final class RowCursors {
 
   private RowCursors() {}
 
-  /** See {@link HttpCall#parseQuery} for keys with a slash. */
+  /** {@link HttpCall#parseQuery} refuses a form-encoded space beside an unencoded slash. */
   static boolean needsEncoding(String key) {
-    return (key.contains("+") && !key.contains("/")) || isEncoded(key);
+    return key.contains("+") || (key.contains(" ") && key.contains("/")) || isEncoded(key);
   }
 
   static boolean isEncoded(String cursor) {

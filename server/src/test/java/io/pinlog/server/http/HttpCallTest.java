@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HttpCallTest {
   @ParameterizedTest
   @CsvSource({
-    "prefix=phone/+1555, phone/+1555",
+    "prefix=phone/%2B1555, phone/+1555",
     "prefix=phone%2F%2B1555, phone/+1555",
     "prefix=city/New%20York, city/New York",
     "prefix=city%2FNew+York, city/New York",
@@ -24,6 +24,12 @@ class HttpCallTest {
             new QueryStringDecoder("/v1/workflows?" + query), List.of("prefix", "sender"));
 
     assertThat(fields.getString("prefix")).isEqualTo(expectedPrefix);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"phone/+1555", "city/New+York"})
+  void refusesAnAmbiguousPlus(String value) {
+    assertThatThrownBy(() -> parseAfterKey(value)).hasMessageContainingAll("%2B", "%20", value);
   }
 
   /** Netty presents each byte of the request line as one character. */

@@ -13,6 +13,9 @@ public interface HandlerExecutor {
   /** Only a process that has stopped responding reaches it, because each step has a deadline. */
   Duration CALL_TIMEOUT = Duration.ofMinutes(5);
 
+  /** A page of several records whose statements are larger fails with {@code LIMIT_EXCEEDED}. */
+  int MAX_PAGE_BYTES = 8 << 20;
+
   /**
    * A running request.
    *

@@ -1,4 +1,5 @@
 package io.pinlog.worker.handler;
+import io.pinlog.api.v1.ErrorCode;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
@@ -106,6 +107,7 @@ public final class LocalHandlerExecutor implements HandlerExecutor {
 
   private List<SqlStatement> projectPage(HandlerRequest.ProjectedPage page, LogicRunner runner) {
     List<SqlStatement> statements = new ArrayList<>();
+    long byteCount = 0;
     for (HandlerRequest.ProjectedRecord record : page.getRecordsList()) {
       ProjectionStep step =
           new ProjectionStep(
@@ -116,10 +118,16 @@ public final class LocalHandlerExecutor implements HandlerExecutor {
               record.getStreamId(),
               record.getRecord(),
               record.getEventsList());
-      statements.addAll(
+      List<SqlStatement> added =
           runner.runLogic(
               new LogicRunner.CallKey(LogicRunner.CallKind.STEP, record.getRelease()),
-              step::createStatements));
+              step::createStatements);
+      statements.addAll(added);
+      byteCount += added.stream().mapToLong(SqlStatement::estimateBytes).sum();
+      if (byteCount > MAX_PAGE_BYTES && page.getRecordsCount() > 1) {
+        throw new PinlogException(ErrorCode.LIMIT_EXCEEDED,
+            "Expected at most %d bytes of statements from a page of %d records, found %d".formatted(MAX_PAGE_BYTES, page.getRecordsCount(), byteCount));
+      }
     }
     return statements;
   }

@@ -336,7 +336,6 @@ final class JdbcCatalog {
           if (!states.isEmpty()) {
             schema.checkLiveSchema(getLiveSchema());
             session.executeStatements(
-                next.getBuildId(),
                 states.contains("live")
                     ? quoteLiveSchema()
                     : schema.getBuildSchema(next.getBuildId()),
@@ -394,7 +393,7 @@ final class JdbcCatalog {
     // Fails if the schema exists, so a schema that Pinlog did not create is never dropped.
     schema.executeSql("CREATE SCHEMA " + buildSchema);
     schema.createWatermarkView(buildSchema, buildId);
-    session.executeStatements(buildId, buildSchema, plan.statements());
+    session.executeStatements(buildSchema, plan.statements());
     for (Map.Entry<Integer, ProjectionBuild> entry : plan.checkpoints().entrySet()) {
       SlotRange slots = entry.getValue().getCursor().getSlots();
       schema.executeSql(

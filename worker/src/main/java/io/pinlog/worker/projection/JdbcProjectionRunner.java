@@ -300,8 +300,12 @@ final class JdbcProjectionRunner extends ProjectionRunner {
    * Also commits an empty page, so that SQL readers can tell an idle projection from a stopped one.
    */
   private Page applyPage(ProjectionBuild stored, Optional<ProjectionBuild> pending) {
+    return applyPage(stored, pending, MAX_PAGE_RECORD_COUNT);
+  }
+
+  private Page applyPage(ProjectionBuild stored, Optional<ProjectionBuild> pending, int pageRecordCount) {
     ProjectionBuild.Builder next = adoptRelease(stored).toBuilder();
-    Page page = readPage(next, pending, MAX_PAGE_RECORD_COUNT);
+    Page page = readPage(next, pending, pageRecordCount);
     if (mayHaveBeenRemoved(stored)
         && page.changes().stream().anyMatch(ProjectionRunner::isDeletion)) {
       next.setOmitsDeletedStreams(true);
@@ -315,8 +319,16 @@ final class JdbcProjectionRunner extends ProjectionRunner {
       next.setOmitsDeletedStreams(true);
     }
     next.setHistory(AppliedHistories.addChanges(stored, page.changes(), next.getCursor()));
-    List<SqlStatement> statements =
-        projector.createStatements(createSteps(next.build(), page.changes()));
+    List<SqlStatement> statements;
+    try {
+      statements = projector.createStatements(createSteps(next.build(), page.changes()));
+    } catch (PinlogException e) {
+      int halfCount = Math.min(pageRecordCount, page.changes().size()) / 2;
+      if (e.getCode() != ErrorCode.LIMIT_EXCEEDED || halfCount == 0) {
+        throw e;
+      }
+      return applyPage(stored, pending, halfCount);
+    }
     catalog.commitPage(stored, next.build(), statements);
     refreshBuilds();
     return page;

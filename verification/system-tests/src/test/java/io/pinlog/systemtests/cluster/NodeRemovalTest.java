@@ -1,4 +1,6 @@
 package io.pinlog.systemtests.cluster;
+import java.time.Duration;
+import io.pinlog.local.cluster.Polling;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -41,6 +43,7 @@ final class NodeRemovalTest {
       // After a restart of every node, the groups of the lost node have no quorum.
       cluster.getNodes().forEach(LocalNode::kill);
       cluster.getNodes().subList(2, 5).forEach(LocalNode::start);
+      assertThat(cluster.getNodes().subList(2, 5)).allMatch(node -> Polling.waitUntil(node::isLive, Duration.ofMinutes(2)));
       assertRefused("Add --yes to confirm", "cluster", "remove", lostNode.getAddress(), "--lost");
       CLUSTER
           .runCommand("cluster", "remove", lostNode.getAddress(), "--lost", "--yes")

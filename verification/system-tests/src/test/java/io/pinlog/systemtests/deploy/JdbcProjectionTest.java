@@ -214,6 +214,33 @@ class JdbcProjectionTest {
   }
 
   @Test
+  void pageWhoseStatementsExceedAMessageIsDivided() throws IOException {
+    selectApplication("wide");
+    deployLedger(1, "reports", "?");
+    int recordCount = 70;
+    IntStream.range(0, recordCount).forEach(_ -> await(application.sendAdd("a", 1)));
+
+    deployLedger(2, "reports", "2 * ?", "sql.addStatement(\"DELETE FROM entries WHERE stream = ?\", \"x\".repeat(1 << 20));");
+
+    waitUntilCaughtUp();
+    assertThat(ledger.readTotal()).isEqualTo(2 * recordCount);
+  }
+
+  @Test
+  void parameterGetsTheTypeOfAnAlteredColumn() throws IOException {
+    selectApplication("altered");
+    ledger.queryColumn("CREATE TABLE public.price AS SELECT 0::real AS amount");
+    deployLedger(1, "reports", "?", "sql.addStatement(\"UPDATE public.price SET amount = ?\", \"1234567.89\");");
+    // The driver prepares a statement on the server from its fifth execution.
+    IntStream.range(0, 8).forEach(_ -> sendAndAwait("a", 1));
+
+    ledger.queryColumn("ALTER TABLE public.price ALTER amount TYPE numeric");
+    sendAndAwait("a", 1);
+
+    assertThat(ledger.queryColumn("SELECT amount FROM public.price")).containsExactly("1234567.89");
+  }
+
+  @Test
   void reportsMisconfigurationAndKeepsForeignData() throws IOException {
     selectApplication("misconfigured");
     deployLedger(1, "absent", "?");
@@ -454,11 +481,15 @@ class JdbcProjectionTest {
   }
 
   private void deployLedger(int version, String secret, String amountSql) throws IOException {
+    deployLedger(version, secret, amountSql, "");
+  }
+
+  private void deployLedger(int version, String secret, String amountSql, String extraCode) throws IOException {
     await(
         new DeployClient(CLUSTER.getClient())
             .deployRelease(
                 ledger.buildRelease(
-                    CLUSTER.getCluster().getDirectory(), version, secret, amountSql)));
+                    CLUSTER.getCluster().getDirectory(), version, secret, amountSql, extraCode)));
   }
 
   private void sendAndAwait(String key, long amount) {

@@ -30,6 +30,11 @@ final class SqlLedger {
   /** {@code amountSql} computes what an event adds to the total; its parameter is the amount. */
   Path buildRelease(Path outputDirectory, int version, String secret, String amountSql)
       throws IOException {
+    return buildRelease(outputDirectory, version, secret, amountSql, "");
+  }
+
+  /** The projector also runs the Java statements of {@code extraCode} for each event. */
+  Path buildRelease(Path outputDirectory, int version, String secret, String amountSql, String extraCode) throws IOException {
     return Files.write(
         Files.createTempFile(outputDirectory, name, ".jar"),
         ReleaseCompiler.compileRelease(
@@ -54,10 +59,11 @@ final class SqlLedger {
           sql.addStatement("INSERT INTO entries VALUES (?, ?, ?)",
               record.streamId(), record.position(), record.time());
           sql.addStatement("UPDATE total SET amount = amount + %4$s", add.amount());
+          %5$s
         }
       }
       """
-                .formatted(name, version, secret, amountSql)));
+                .formatted(name, version, secret, amountSql, extraCode)));
   }
 
   long readTotal() {
