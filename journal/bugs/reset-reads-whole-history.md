@@ -8,7 +8,7 @@ Found by a model tester of handoffs.
 
 **Fix.** From 5,000 records, `ResetPlans` runs them outside of the queue, and adds the later records in it. A retry joins the running attempt.
 
-**Cost.** Signals that arrive during the read precede the `RESET` record instead of waiting behind it. An undo applies them again, and `--to` and `--exact` discard them like every other later signal.
+**Cost.** Signals that arrive during the read precede the `RESET` record instead of waiting behind it. An undo applies them again. `--to` and `--exact` discarded them, which is worse than the wait, so those read within the queue again.
 
 **What remains.** A deploy during the read, or a record that may change an undo's target, repeats the read within the queue.
 

@@ -23,15 +23,18 @@ final class StatePartCache {
   /** Runs {@code query} for every part, so that a deleted stream fails instead of being served. */
   CompletableFuture<GetWorkflowResponse> readPart(
       GetWorkflowRequest request, Supplier<CompletableFuture<GetWorkflowResponse>> query) {
-    return query.get().thenApply(workflow -> {
-      ByteString hash = request.getStateHash();
-      GetWorkflowResponse kept = states.getIfPresent(new Key(request.getStreamId(), hash));
-      if (kept == null) {
-        kept = workflow;
-        hash = Hashes.computeSha256(workflow.getState().toByteArray());
-        states.put(new Key(request.getStreamId(), hash), kept);
-      }
-      return StateParts.selectPart(kept, hash, request.getStateOffset());
-    });
+    return query
+        .get()
+        .thenApply(
+            workflow -> {
+              ByteString hash = request.getStateHash();
+              GetWorkflowResponse kept = states.getIfPresent(new Key(request.getStreamId(), hash));
+              if (kept == null) {
+                kept = workflow;
+                hash = Hashes.computeSha256(workflow.getState().toByteArray());
+                states.put(new Key(request.getStreamId(), hash), kept);
+              }
+              return StateParts.selectPart(kept, hash, request.getStateOffset());
+            });
   }
 }

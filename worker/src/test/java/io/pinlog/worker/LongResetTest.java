@@ -49,7 +49,7 @@ class LongResetTest extends WorkerTestBase {
 
   @Test
   void retryJoinsTheRunningReset() {
-    request.setToPosition(9);
+    request.setUndoSignal("Withdraw");
     CompletableFuture<CompletableFuture<ResetWorkflowResponse>> retry = new CompletableFuture<>();
     ResetWorkflowResponse response =
         await(
@@ -63,7 +63,20 @@ class LongResetTest extends WorkerTestBase {
         .isEqualTo(response.getRecord().getDigest());
     assertThat(scanCount).hasValue(2);
     assertThat(response.getRecord().getPosition()).isEqualTo(DEPOSIT_COUNT + 2);
-    assertThat(worker.getBalance(STREAM)).isEqualTo(10);
+    assertThat(worker.getBalance(STREAM)).isEqualTo(DEPOSIT_COUNT + 7);
+  }
+
+  @Test
+  void resetToAPositionKeepsAConcurrentSignal() {
+    holdScans();
+    var reset = worker.client.resetWorkflow(request.setToPosition(9).build());
+    waitUntil(() -> scanCount.get() > 0);
+    var deposit = worker.startDeposit(STREAM, "concurrent", 7);
+    worker.awaitLink();
+    scansAllowed.complete(true);
+
+    assertThat(await(deposit).getPosition()).isGreaterThan(await(reset).getRecord().getPosition());
+    assertThat(worker.getBalance(STREAM)).isEqualTo(17);
   }
 
   @Test
@@ -105,8 +118,7 @@ class LongResetTest extends WorkerTestBase {
     assertThat(scanCount).hasValue(1);
   }
 
-  /** Deposits 7 and runs {@code action} while the reset's first scan is held. */
-  private CompletableFuture<ResetWorkflowResponse> resetDuring(Runnable action) {
+  private void holdScans() {
     worker.network =
         storeRequest -> {
           StoreQuery query = storeRequest.getStoreQuery();
@@ -116,6 +128,11 @@ class LongResetTest extends WorkerTestBase {
           scanCount.incrementAndGet();
           return scansAllowed.thenCompose(_ -> partition.execute(storeRequest));
         };
+  }
+
+  /** Deposits 7 and runs {@code action} while the reset's first scan is held. */
+  private CompletableFuture<ResetWorkflowResponse> resetDuring(Runnable action) {
+    holdScans();
     CompletableFuture<ResetWorkflowResponse> reset = worker.client.resetWorkflow(request.build());
     try {
       waitUntil(() -> scanCount.get() > 0);

@@ -14,11 +14,20 @@ class StatePartCacheTest {
   @Test
   void keptStateOfADeletedStreamIsNotServed() {
     StatePartCache cache = new StatePartCache();
-    GetWorkflowRequest.Builder request = GetWorkflowRequest.newBuilder().setStreamId("claim/a").setStateOffset(0);
-    GetWorkflowResponse workflow = GetWorkflowResponse.newBuilder().setState(ByteString.copyFromUtf8("{}")).build();
-    request.setStateHash(cache.readPart(request.build(), () -> CompletableFuture.completedFuture(workflow)).join().getStateHash());
-    PinlogException deletion = new PinlogException(ErrorCode.NOT_FOUND, "Stream claim/a is deleted");
+    GetWorkflowRequest.Builder request =
+        GetWorkflowRequest.newBuilder().setStreamId("claim/a").setStateOffset(0);
+    GetWorkflowResponse workflow =
+        GetWorkflowResponse.newBuilder().setState(ByteString.copyFromUtf8("{}")).build();
+    request.setStateHash(
+        cache
+            .readPart(request.build(), () -> CompletableFuture.completedFuture(workflow))
+            .join()
+            .getStateHash());
+    PinlogException deletion =
+        new PinlogException(ErrorCode.NOT_FOUND, "Stream claim/a is deleted");
 
-    assertThatThrownBy(cache.readPart(request.build(), () -> CompletableFuture.failedFuture(deletion))::join).hasCause(deletion);
+    assertThatThrownBy(
+            cache.readPart(request.build(), () -> CompletableFuture.failedFuture(deletion))::join)
+        .hasCause(deletion);
   }
 }

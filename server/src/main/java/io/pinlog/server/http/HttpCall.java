@@ -13,7 +13,6 @@ import io.pinlog.server.forward.ReleaseUpload;
 import java.net.URLDecoder;
 import java.util.List;
 import java.util.regex.MatchResult;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,15 +38,18 @@ record HttpCall(
   }
 
   /**
-   * Returns the query parameters, which must be among {@code names}. A plus sign is a space,
-   * as form encoders write it. Beside an unencoded slash, it may also be part of a stream ID.
+   * Returns the query parameters, which must be among {@code names}. A plus sign is a space, as
+   * form encoders write it. Beside an unencoded slash, it may also be part of a stream ID.
    */
   static InputFields parseQuery(QueryStringDecoder target, List<String> names) {
     String query = target.rawQuery();
     for (String parameter : Splitter.on('&').split(query)) {
       if (parameter.contains("/") && parameter.contains("+")) {
-        throw new PinlogException(ErrorCode.INVALID_ARGUMENT,
-            "The + in the query parameter \"" + parameter + "\" is ambiguous: write %2B for a plus sign, or %20 for a space");
+        throw new PinlogException(
+            ErrorCode.INVALID_ARGUMENT,
+            "The + in the query parameter \""
+                + parameter
+                + "\" is ambiguous: write %2B for a plus sign, or %20 for a space");
       }
     }
     try {

@@ -1,8 +1,8 @@
 package io.pinlog.worker.handler;
-import io.pinlog.api.v1.ErrorCode;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.HandlerRequest;
 import io.pinlog.api.v1.HandlerResponse;
 import io.pinlog.api.v1.Payload;
@@ -125,8 +125,10 @@ public final class LocalHandlerExecutor implements HandlerExecutor {
       statements.addAll(added);
       byteCount += added.stream().mapToLong(SqlStatement::estimateBytes).sum();
       if (byteCount > MAX_PAGE_BYTES && page.getRecordsCount() > 1) {
-        throw new PinlogException(ErrorCode.LIMIT_EXCEEDED,
-            "Expected at most %d bytes of statements from a page of %d records, found %d".formatted(MAX_PAGE_BYTES, page.getRecordsCount(), byteCount));
+        throw new PinlogException(
+            ErrorCode.LIMIT_EXCEEDED,
+            "Expected at most %d bytes of statements from a page of %d records, found %d"
+                .formatted(MAX_PAGE_BYTES, page.getRecordsCount(), byteCount));
       }
     }
     return statements;

@@ -303,7 +303,8 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     return applyPage(stored, pending, MAX_PAGE_RECORD_COUNT);
   }
 
-  private Page applyPage(ProjectionBuild stored, Optional<ProjectionBuild> pending, int pageRecordCount) {
+  private Page applyPage(
+      ProjectionBuild stored, Optional<ProjectionBuild> pending, int pageRecordCount) {
     ProjectionBuild.Builder next = adoptRelease(stored).toBuilder();
     Page page = readPage(next, pending, pageRecordCount);
     if (mayHaveBeenRemoved(stored)

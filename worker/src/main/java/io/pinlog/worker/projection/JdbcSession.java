@@ -157,8 +157,7 @@ final class JdbcSession implements AutoCloseable {
   }
 
   /** Executes a projector's statements in {@code schema}, several per round trip. */
-  void executeStatements(String schema, List<SqlStatement> statements)
-      throws SQLException {
+  void executeStatements(String schema, List<SqlStatement> statements) throws SQLException {
     if (statements.isEmpty()) {
       return;
     }

@@ -55,9 +55,14 @@ final class StreamReset {
     watchdog = session.services.watchdog();
   }
 
-  /** Returns the plans of a new reset whose history is too long to be read within a session. */
+  /**
+   * Returns the plans of a new reset whose history is too long to be read within a session. One
+   * that discards later signals holds its stream, so that it discards none that arrives meanwhile.
+   */
   Optional<ResetPlans> createBackgroundPlans() {
     return session.getHead().getNextPosition() >= MIN_BACKGROUND_RECORD_COUNT
+            && !request.hasToPosition()
+            && !request.getExact()
             && findOriginalRecord() == null
         ? Optional.of(new ResetPlans(session, request))
         : Optional.empty();

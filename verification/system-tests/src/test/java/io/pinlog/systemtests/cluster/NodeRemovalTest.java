@@ -1,6 +1,4 @@
 package io.pinlog.systemtests.cluster;
-import java.time.Duration;
-import io.pinlog.local.cluster.Polling;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,7 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.local.cluster.LocalCluster;
 import io.pinlog.local.cluster.LocalNode;
+import io.pinlog.local.cluster.Polling;
 import io.pinlog.systemtests.ClusterExtension;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -43,7 +43,8 @@ final class NodeRemovalTest {
       // After a restart of every node, the groups of the lost node have no quorum.
       cluster.getNodes().forEach(LocalNode::kill);
       cluster.getNodes().subList(2, 5).forEach(LocalNode::start);
-      assertThat(cluster.getNodes().subList(2, 5)).allMatch(node -> Polling.waitUntil(node::isLive, Duration.ofMinutes(2)));
+      assertThat(cluster.getNodes().subList(2, 5))
+          .allMatch(node -> Polling.waitUntil(node::isLive, Duration.ofMinutes(2)));
       assertRefused("Add --yes to confirm", "cluster", "remove", lostNode.getAddress(), "--lost");
       CLUSTER
           .runCommand("cluster", "remove", lostNode.getAddress(), "--lost", "--yes")

@@ -220,17 +220,25 @@ class JdbcProjectionTest {
     int recordCount = 70;
     IntStream.range(0, recordCount).forEach(_ -> await(application.sendAdd("a", 1)));
 
-    deployLedger(2, "reports", "2 * ?", "sql.addStatement(\"DELETE FROM entries WHERE stream = ?\", \"x\".repeat(1 << 20));");
+    deployLedger(
+        2,
+        "reports",
+        "2 * ?",
+        "sql.addStatement(\"DELETE FROM entries WHERE stream = ?\", \"x\".repeat(1 << 20));");
 
     waitUntilCaughtUp();
-    assertThat(ledger.readTotal()).isEqualTo(2 * recordCount);
+    assertThat(ledger.readTotal()).isEqualTo(2L * recordCount);
   }
 
   @Test
   void parameterGetsTheTypeOfAnAlteredColumn() throws IOException {
     selectApplication("altered");
     ledger.queryColumn("CREATE TABLE public.price AS SELECT 0::real AS amount");
-    deployLedger(1, "reports", "?", "sql.addStatement(\"UPDATE public.price SET amount = ?\", \"1234567.89\");");
+    deployLedger(
+        1,
+        "reports",
+        "?",
+        "sql.addStatement(\"UPDATE public.price SET amount = ?\", \"1234567.89\");");
     // The driver prepares a statement on the server from its fifth execution.
     IntStream.range(0, 8).forEach(_ -> sendAndAwait("a", 1));
 
@@ -484,7 +492,8 @@ class JdbcProjectionTest {
     deployLedger(version, secret, amountSql, "");
   }
 
-  private void deployLedger(int version, String secret, String amountSql, String extraCode) throws IOException {
+  private void deployLedger(int version, String secret, String amountSql, String extraCode)
+      throws IOException {
     await(
         new DeployClient(CLUSTER.getClient())
             .deployRelease(

@@ -34,7 +34,9 @@ final class SqlLedger {
   }
 
   /** The projector also runs the Java statements of {@code extraCode} for each event. */
-  Path buildRelease(Path outputDirectory, int version, String secret, String amountSql, String extraCode) throws IOException {
+  Path buildRelease(
+      Path outputDirectory, int version, String secret, String amountSql, String extraCode)
+      throws IOException {
     return Files.write(
         Files.createTempFile(outputDirectory, name, ".jar"),
         ReleaseCompiler.compileRelease(
