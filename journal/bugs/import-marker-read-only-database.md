@@ -6,8 +6,8 @@ Found by a model tester of markers.
 
 **Cause.** Creating a temporary function counts as a write.
 
-**Fix.** The functions are created in a `READ WRITE` transaction. The session's default stays, because a pool may give that session to a writer.
+**Fix.** The session is writable while the functions are created. Its default is then restored, because a pool may give that session to a writer.
 
-**Cost.** The SQL commits, so it cannot be part of a larger transaction.
+**Cost.** The first fix, a `READ WRITE` transaction, [committed the caller's](import-marker-commits-transaction.md).
 
 **Test.** `PostgresValueTest#markerIsComputedInAReadOnlyDatabase`.

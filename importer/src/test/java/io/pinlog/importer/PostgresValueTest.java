@@ -12,8 +12,11 @@ import io.pinlog.importer.source.RowSet;
 import io.pinlog.importer.state.ImportRegistry;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.Statement;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -300,6 +303,28 @@ final class PostgresValueTest extends PostgresTestBase {
   }
 
   @Test
+  void markerKeepsTheLocksOfItsTransaction() throws Exception {
+    computeMarker(
+        openSession("BEGIN; LOCK TABLE claims IN EXCLUSIVE MODE; SELECT"),
+        generateMarkerSql("[{name: claims, streamKey: id}]"));
+    assertSqlState("55P03", () -> executeSql("BEGIN; LOCK claims IN ROW EXCLUSIVE MODE NOWAIT"));
+  }
+
+  @Test
+  void autocommittedMarkerStatementsLeaveTheSessionReadOnly() throws Exception {
+    Connection session = openSession("SET default_transaction_read_only = on");
+    // As in psql, each top-level statement is a transaction.
+    Matcher statements =
+        Pattern.compile("(?s)(?:(\\$\\w*\\$).*?\\1|[^;$]++)+;")
+            .matcher(generateMarkerSql("[{name: claims, streamKey: id}]"));
+    while (statements.find()) {
+      executeSql(session, statements.group());
+    }
+    executeSql(session, "SELECT pg_temp.pinlog_find_ambiguous_key('{}')");
+    assertSqlState("25006", () -> executeSql(session, "DELETE FROM claims"));
+  }
+
+  @Test
   void markerIsComputedInAReadOnlyDatabase() throws Exception {
     executeSql("ALTER DATABASE legacy SET default_transaction_read_only = on");
     assertThat(computeMarker("[{name: claims, streamKey: id}]").at("/tables/claims/rows").asInt())
@@ -352,18 +377,11 @@ final class PostgresValueTest extends PostgresTestBase {
   }
 
   private JsonNode computeMarker(String tables) throws Exception {
-    Path file =
-        Files.writeString(
-            directory.resolve("log.yaml"),
-            "{name: log, streamPrefix: claim/log, source: {type: changelog, path: log}, tables: "
-                + tables
-                + "}");
-    String sql =
-        MarkerSql.generateSql(
-            ConfigurationParser.parseFile(file).mapping(),
-            MarkerSql.Dialect.POSTGRES,
-            "cutover's ID");
-    try (Statement statement = openSession("SELECT").createStatement()) {
+    return computeMarker(openSession("SELECT"), generateMarkerSql(tables));
+  }
+
+  private JsonNode computeMarker(Connection session, String sql) throws Exception {
+    try (Statement statement = session.createStatement()) {
       boolean hasRows = statement.execute(sql);
       while (!hasRows) {
         hasRows = statement.getMoreResults();
@@ -372,5 +390,16 @@ final class PostgresValueTest extends PostgresTestBase {
       result.next();
       return parseJson(result.getString(1));
     }
+  }
+
+  private String generateMarkerSql(String tables) throws Exception {
+    Path file =
+        Files.writeString(
+            directory.resolve("log.yaml"),
+            "{name: log, streamPrefix: claim/log, source: {type: changelog, path: log}, tables: "
+                + tables
+                + "}");
+    return MarkerSql.generateSql(
+        ConfigurationParser.parseFile(file).mapping(), MarkerSql.Dialect.POSTGRES, "cutover's ID");
   }
 }

@@ -2,7 +2,13 @@
 SET standard_conforming_strings = on;
 SET row_security = off;
 -- Temporary functions count as writes, which default_transaction_read_only may have stopped.
-BEGIN READ WRITE;
+-- No statement may end a transaction: the caller's may hold the locks that stop the writers.
+SET transaction_read_only = off;
+DO $$ BEGIN
+  IF set_config('pinlog.was_read_only', current_setting('default_transaction_read_only'), false)::boolean THEN
+    SET default_transaction_read_only = off;
+  END IF;
+END $$;
 
 -- Matches names as the importer does. Of several tables, it prefers one in the search_path.
 CREATE OR REPLACE FUNCTION pg_temp.pinlog_find_table(table_name text, mapped_names text[])
@@ -167,7 +173,12 @@ BEGIN
   RETURN ambiguous_key;
 END
 $function$;
-COMMIT;
+
+DO $$ BEGIN
+  IF current_setting('pinlog.was_read_only')::boolean THEN
+    SET default_transaction_read_only = on;
+  END IF;
+END $$;
 
 SELECT jsonb_build_object(
   'pinlog', 'fence',
