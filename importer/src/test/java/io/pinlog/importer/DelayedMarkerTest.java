@@ -209,6 +209,13 @@ final class DelayedMarkerTest extends ChangeLogTestBase {
   }
 
   @Test
+  void markerOfAnotherImportSupersedesOneWithoutAnId() throws Exception {
+    appendText(INSERT + MARKER + "{\"pinlog\":\"fence\",\"cutoverId\":\"abandoned\"}\n");
+    startImporter();
+    assertNewMarkerIsNeeded(0);
+  }
+
+  @Test
   void abortDoesNotHideATakeover() throws Exception {
     appendText(INSERT);
     RunningImporter first = startStreaming();

@@ -35,7 +35,7 @@ final class MarkerCheck {
 
   /**
    * Waits for the cutover to reach the marker. Returns false if the marker is void, or if a later
-   * marker of the same cutover supersedes it.
+   * marker supersedes it.
    *
    * @param followingLines starts after the marker
    * @param isRedelivery tests whether a change is already stored
@@ -57,7 +57,7 @@ final class MarkerCheck {
         }
         Thread.sleep(POLL_INTERVAL_MS);
       } else if (entry.event() instanceof LogEvent.Marker laterMarker
-          && laterMarker.cutoverId().equals(marker.cutoverId())
+          && isSuperseded(marker, laterMarker)
           && format != LogFormat.VERSION_1) {
         voidMarker(feedOffset);
         return false;
@@ -72,6 +72,14 @@ final class MarkerCheck {
         }
       }
     }
+  }
+
+  /**
+   * A marker with another ID may be a late one of an earlier cutover. None precedes the cutover
+   * that has no ID, so any marker supersedes that one's.
+   */
+  private static boolean isSuperseded(LogEvent.Marker marker, LogEvent.Marker laterMarker) {
+    return marker.cutoverId().isEmpty() || marker.cutoverId().equals(laterMarker.cutoverId());
   }
 
   private void voidMarker(long feedOffset) {
