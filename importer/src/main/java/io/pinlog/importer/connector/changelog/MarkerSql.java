@@ -85,14 +85,23 @@ public final class MarkerSql {
                         .collect(joining(", ")))));
   }
 
-  /** Selects each key's spelling and its parts. */
+  /**
+   * Selects each key's spelling, its parts, and the character set of each part with a _bin
+   * collation.
+   */
   private static String generateMysqlKeySelect(ImportMapping.Table table) {
     List<String> parts = table.streamKey().stream().map(MarkerSql::formatMysqlKey).toList();
     return "SELECT CAST(CONCAT_WS(':', %s) AS BINARY) AS spelling, %s"
         .formatted(
             String.join(", ", parts),
             IntStream.range(0, parts.size())
-                .mapToObj(index -> "%s AS part_%d, ".formatted(parts.get(index), index + 1))
+                .mapToObj(
+                    index ->
+                        "%1$s AS part_%2$d, CAST(IF(RIGHT(COLLATION(%3$s), 4) = '_bin', CHARSET(%3$s), '') AS BINARY) AS part_%2$d_bin_charset, "
+                            .formatted(
+                                parts.get(index),
+                                index + 1,
+                                quoteMysqlName(table.streamKey().get(index))))
                 .collect(joining()));
   }
 

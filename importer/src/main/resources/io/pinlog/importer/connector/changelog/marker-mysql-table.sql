@@ -1,5 +1,5 @@
 -- The name matches in any letter case, as in the importer.
-SET @pinlog_database = ${database}, @pinlog_table = ${table};
+SET @pinlog_database = ${database}, @pinlog_table = ${table}, @pinlog_table_index = @pinlog_table_index + 1;
 SELECT table_schema, table_name INTO @pinlog_database, @pinlog_table FROM information_schema.tables
 WHERE CAST(LOWER(table_schema) AS BINARY) = CAST(LOWER(${database}) AS BINARY)
   AND CAST(LOWER(table_name) AS BINARY) = CAST(LOWER(${table}) AS BINARY)
@@ -9,21 +9,33 @@ SET @pinlog_sql_name = CONCAT('`', REPLACE(CONVERT(@pinlog_database USING utf8mb
 
 -- Groups the keys of all tables under this table's collations, which may ignore trailing spaces.
 -- A part that this table's character set cannot represent equals none of its keys.
+-- One whose _bin collation takes precedence in a join is compared only under that collation.
 SELECT GROUP_CONCAT(IF(collation_name IS NULL, CONCAT('CAST(', part, ' AS BINARY)'),
     REPLACE(CONCAT('IF(HEX(CONVERT(? USING utf8mb4)) = HEX(', part, '), SHA2(WEIGHT_STRING(IF(? = RTRIM(?), RTRIM(?), ?)), 256), NULL)'), '?',
       CONCAT('(CONVERT(', part, ' USING ', character_set_name, ') COLLATE ', collation_name, ')'))) ORDER BY part),
-  COUNT(collation_name) > 0 INTO @pinlog_weights, @pinlog_has_text_key
+  GROUP_CONCAT(IF(RIGHT(collation_name, 4) <> '_bin',
+    CONCAT(part, '_bin_charset NOT IN (''utf8mb4'', ''', character_set_name, ''')'), 'TRUE') ORDER BY part SEPARATOR ' AND '),
+  COUNT(collation_name) > 0 INTO @pinlog_weights, @pinlog_is_comparable, @pinlog_has_text_key
 FROM (
   SELECT CONCAT('part_', FIELD(CAST(LOWER(column_name) AS BINARY), ${keyNames})) AS part, character_set_name, collation_name
   FROM information_schema.columns WHERE table_schema = @pinlog_database AND table_name = @pinlog_table
 ) AS key_columns WHERE part <> 'part_0';
 SET @pinlog_equality = CONCAT('''', LEFT(SHA2(@pinlog_weights, 256), 16), '''');
 SET @pinlog_comparison = CONCAT('SELECT MIN(spelling) AS spelling FROM (?) AS spellings GROUP BY ', @pinlog_weights,
-  ' HAVING COUNT(DISTINCT spelling) > 1 AND MAX(equality = ', @pinlog_equality, ')');
+  ' HAVING COUNT(DISTINCT IF(', @pinlog_is_comparable, ', spelling, NULL)) > 1',
+  ' AND COUNT(DISTINCT spelling) > GREATEST(#) AND MAX(equality = ', @pinlog_equality, ')');
 SET @pinlog_keys = IF(@pinlog_has_text_key,
-    CONCAT_WS(' UNION ALL ', @pinlog_keys, CONCAT(${keySelect}, @pinlog_equality, ' AS equality FROM ', @pinlog_sql_name)), @pinlog_keys),
+    CONCAT_WS(' UNION ALL ', @pinlog_keys, CONCAT(${keySelect}, @pinlog_equality, ' AS equality, ',
+      @pinlog_table_index, ' AS table_index FROM ', @pinlog_sql_name)), @pinlog_keys),
   @pinlog_comparisons = IF(@pinlog_has_text_key AND LOCATE(@pinlog_comparison, @pinlog_comparisons) = 0,
     CONCAT(@pinlog_comparisons, ' UNION ALL ', @pinlog_comparison), @pinlog_comparisons);
+-- Spellings are distinct keys if one unique index on the stream key holds them all.
+SELECT CONCAT(@pinlog_key_counts, IF(COUNT(*) > 0, CONCAT(', SUM(table_index = ', @pinlog_table_index, ')'), '')) INTO @pinlog_key_counts
+FROM (
+  SELECT index_name FROM information_schema.statistics
+  WHERE table_schema = @pinlog_database AND table_name = @pinlog_table AND non_unique = 0
+  GROUP BY index_name HAVING SUM(LOWER(column_name) IN (${keyNames})) = COUNT(*)
+) AS unique_indexes;
 
 SELECT CONCAT(${key}, IF(COUNT(*) > 0, ', id + 0', '')) INTO @pinlog_row_id
 FROM information_schema.columns
