@@ -80,6 +80,7 @@ public final class Deployments {
     Set<ByteString> releases = new LinkedHashSet<>();
     releases.add(deployment.getCurrentRelease());
     deployment.getSuppliersList().forEach(supplier -> releases.add(supplier.getRelease()));
+    deployment.getPatchedProjectorsList().forEach(entry -> releases.add(entry.getPatched()));
     deployment
         .getSuspendedProjectorsList()
         .forEach(supplier -> releases.add(supplier.getRelease()));

@@ -2,7 +2,9 @@ package io.pinlog.api;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.PatchOptions;
 import io.pinlog.api.v1.ProjectionChange;
+import io.pinlog.api.v1.ProjectorManifest;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.Supplier;
 import io.pinlog.api.v1.SupplierKind;
@@ -113,6 +115,42 @@ public final class Suppliers {
     return listNonEmpty(releases);
   }
 
+  public static List<Supplier> listFallbackProjectors(
+      Deployment deployment, String projectionName) {
+    return deployment.getSuppliersList().stream()
+        .filter(matchName(SupplierKind.SUPPLIER_FALLBACK_PROJECTOR, projectionName))
+        .toList();
+  }
+
+  /**
+   * Returns the logic versions whose emitted events select one of {@code fallbacks}, in addition to
+   * those above the start version.
+   */
+  public static Set<Integer> listFallbackVersions(
+      Deployment deployment, String streamType, List<Supplier> fallbacks) {
+    StreamTypeDeployment type = Deployments.findStreamType(deployment, streamType);
+    Set<Integer> versions = new LinkedHashSet<>();
+    for (Supplier fallback : fallbacks) {
+      versions.addAll(fallback.getLogicVersionsList());
+      if (type != null) {
+        type.getVersionsList().stream()
+            .filter(assignment -> assignment.getRelease().equals(fallback.getRelease()))
+            .forEach(assignment -> versions.add(assignment.getLogicVersion()));
+      }
+    }
+    return versions;
+  }
+
+  /** Returns the replacement of {@code release}, or {@code release} if it has none. */
+  public static ByteString applyReplacements(
+      List<PatchOptions.Replacement> replacements, ByteString release) {
+    return replacements.stream()
+        .filter(replacement -> replacement.getOriginal().equals(release))
+        .map(PatchOptions.Replacement::getPatched)
+        .findFirst()
+        .orElse(release);
+  }
+
   /** Returns the releases whose projectors {@code rollback --park} has suspended. */
   public static List<ByteString> listSuspendedReleases(Deployment deployment, String streamType) {
     StreamTypeDeployment type = Deployments.findStreamType(deployment, streamType);
@@ -127,6 +165,11 @@ public final class Suppliers {
         .filter(supplier -> supplier.getStreamType().equals(streamType))
         .forEach(supplier -> releases.add(supplier.getRelease()));
     return List.copyOf(releases);
+  }
+
+  public static boolean canShareRows(ProjectorManifest left, ProjectorManifest right) {
+    return Deployments.haveSameRows(left.getProjection(), right.getProjection())
+        && left.getRowShape().equals(right.getRowShape());
   }
 
   /** Returns the last change of a projection, which has generation 0 if none is recorded. */

@@ -8,6 +8,7 @@ import io.pinlog.api.Digests;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.EventSchema;
 import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.PendingTask;
@@ -373,6 +374,27 @@ public final class WorkflowDefinition {
 
   List<PayloadCodec> getEventCodecs() {
     return eventCodecs;
+  }
+
+  /** Returns the upcaster of an entry of the manifest. */
+  public Converter getUpcaster(EventSchema source) {
+    Class<?> sourceClass = eventReader.getCodec(createEmptyPayload(source)).type();
+    return upcasters.stream()
+        .filter(upcaster -> upcaster.getSourceClass().equals(sourceClass))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** Returns the downcaster of an entry of the manifest. */
+  public Converter getDowncaster(EventSchema source) {
+    return downcasters.findEdge(createEmptyPayload(source)).orElseThrow().converter();
+  }
+
+  private static Payload createEmptyPayload(EventSchema schema) {
+    return Payload.newBuilder()
+        .setType(schema.getType())
+        .setSchemaVersion(schema.getSchemaVersion())
+        .build();
   }
 
   List<Converter> getUpcasters() {

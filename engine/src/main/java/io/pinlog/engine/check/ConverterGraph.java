@@ -7,8 +7,8 @@ import io.pinlog.api.v1.DowncasterManifest;
 import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.UpcasterManifest;
-import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -34,23 +34,30 @@ public final class ConverterGraph {
   }
 
   public static List<Edge> listEdges(ReleaseManifest release) {
-    List<Edge> edges = new ArrayList<>();
+    return List.copyOf(listFingerprints(release).keySet());
+  }
+
+  /** Returns the fingerprint of the first converter of each edge. */
+  public static Map<Edge, ByteString> listFingerprints(ReleaseManifest release) {
+    Map<Edge, ByteString> edges = new LinkedHashMap<>();
     for (LogicManifest logic : release.getLogicList()) {
       for (DowncasterManifest downcaster : logic.getDowncastersList()) {
-        edges.add(
+        edges.putIfAbsent(
             new Edge(
                 logic.getStreamType(),
                 new SchemaKey(downcaster.getSource()),
                 Set.of(new SchemaKey(downcaster.getTarget())),
-                false));
+                false),
+            downcaster.getFingerprint());
       }
       for (UpcasterManifest upcaster : logic.getUpcastersList()) {
-        edges.add(
+        edges.putIfAbsent(
             new Edge(
                 logic.getStreamType(),
                 new SchemaKey(upcaster.getSource()),
                 SchemaKey.collectKeys(upcaster.getTargetsList()),
-                upcaster.getReturnsList()));
+                upcaster.getReturnsList()),
+            upcaster.getFingerprint());
       }
     }
     return edges;

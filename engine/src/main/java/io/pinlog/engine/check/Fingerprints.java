@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.engine.loading.ReleaseArchive;
+import io.pinlog.engine.schema.Converter;
 import io.pinlog.sdk.TimeZones;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
@@ -37,8 +38,13 @@ final class Fingerprints {
       Reachability reachability, ReleaseArchive archive, boolean includesPermits) {
     MessageDigest digest = Hashes.createSha256();
     for (ClassNode node : reachability.getClasses()) {
-      updateDigest(digest, normalizeClass(node, reachability, includesPermits));
+      updateDigest(digest, writeClass(normalizeClass(node, reachability, includesPermits)));
     }
+    return completeDigest(digest, reachability, archive);
+  }
+
+  private static ByteString completeDigest(
+      MessageDigest digest, Reachability reachability, ReleaseArchive archive) {
     for (String resource : listResources(reachability, archive)) {
       updateDigest(digest, resource.getBytes(UTF_8));
       updateDigest(digest, requireNonNull(archive.readEntry(resource)));
@@ -46,7 +52,33 @@ final class Fingerprints {
     return ByteString.copyFrom(digest.digest());
   }
 
-  private static byte[] normalizeClass(
+  /**
+   * Hashes what {@code converter} can execute. Class declarations do not count, because that of the
+   * logic differs in every version.
+   */
+  static ByteString computeConverterFingerprint(
+      Converter converter,
+      List<Class<?>> receiverClasses,
+      ClassHierarchy hierarchy,
+      ReleaseArchive archive) {
+    Reachability reachability = new Reachability(hierarchy, List.of());
+    reachability.addDecodedClasses(List.of(converter.getSourceClass()));
+    reachability.addReceiverClasses(receiverClasses);
+    reachability.addCall(converter.method());
+    MessageDigest digest = Hashes.createSha256();
+    for (ClassNode original : reachability.getClasses()) {
+      ClassNode methods = new ClassNode();
+      methods.visit(Opcodes.V17, 0, "Methods", null, "java/lang/Object", null);
+      methods.methods =
+          normalizeClass(original, reachability, /* includesPermits= */ false).methods;
+      if (!methods.methods.isEmpty()) {
+        updateDigest(digest, writeClass(methods));
+      }
+    }
+    return completeDigest(digest, reachability, archive);
+  }
+
+  private static ClassNode normalizeClass(
       ClassNode original, Reachability reachability, boolean includesPermits) {
     Set<String> usedMembers = new HashSet<>();
     original.methods.stream()
@@ -68,7 +100,7 @@ final class Fingerprints {
     node.methods.removeIf(method -> !usedMembers.contains(method.name + method.desc));
     node.methods.sort(Comparator.comparing(method -> method.name + method.desc));
     node.fields.removeIf(field -> !usedMembers.contains(field.name));
-    return writeClass(node);
+    return node;
   }
 
   private static byte[] writeClass(ClassNode node) {

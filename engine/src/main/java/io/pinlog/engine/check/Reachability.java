@@ -1,6 +1,7 @@
 package io.pinlog.engine.check;
 
 import io.pinlog.engine.check.ClassHierarchy.MethodBody;
+import java.lang.reflect.Method;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
@@ -91,6 +92,17 @@ final class Reachability {
     CallSite entry = new CallSite(null, 0);
     instantiateClass(className, entry);
     reachMethod(hierarchy.resolveMethod(className, "<init>", descriptor), entry);
+    traversePending();
+  }
+
+  /** Treats {@code method} as called. */
+  void addCall(Method method) {
+    reachMethod(
+        hierarchy.resolveMethod(
+            Type.getInternalName(method.getDeclaringClass()),
+            method.getName(),
+            Type.getMethodDescriptor(method)),
+        new CallSite(null, 0));
     traversePending();
   }
 

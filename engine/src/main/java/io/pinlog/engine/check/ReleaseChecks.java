@@ -4,15 +4,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.DowncasterManifest;
 import io.pinlog.api.v1.EffectManifest;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.ProjectorManifest;
 import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.api.v1.UpcasterManifest;
 import io.pinlog.engine.EffectDefinition;
 import io.pinlog.engine.ProjectionDefinition;
 import io.pinlog.engine.Release;
+import io.pinlog.engine.WorkflowDefinition;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -43,8 +46,25 @@ public final class ReleaseChecks {
     ClassHierarchy hierarchy = new ClassHierarchy(release.getArchive());
     ReleaseManifest.Builder manifest = release.getManifest().toBuilder();
     for (LogicManifest.Builder logic : manifest.getLogicBuilderList()) {
-      List<Class<?>> roots =
-          release.getWorkflow(logic.getStreamType(), logic.getLogicVersion()).getRootClasses();
+      WorkflowDefinition workflow =
+          release.getWorkflow(logic.getStreamType(), logic.getLogicVersion());
+      List<Class<?>> roots = workflow.getRootClasses();
+      for (UpcasterManifest.Builder upcaster : logic.getUpcastersBuilderList()) {
+        upcaster.setFingerprint(
+            Fingerprints.computeConverterFingerprint(
+                workflow.getUpcaster(upcaster.getSource()),
+                roots,
+                hierarchy,
+                release.getArchive()));
+      }
+      for (DowncasterManifest.Builder downcaster : logic.getDowncastersBuilderList()) {
+        downcaster.setFingerprint(
+            Fingerprints.computeConverterFingerprint(
+                workflow.getDowncaster(downcaster.getSource()),
+                roots,
+                hierarchy,
+                release.getArchive()));
+      }
       Reachability reachability = new Reachability(hierarchy, roots);
       logic.setFingerprint(Fingerprints.computeFingerprint(reachability, release.getArchive()));
       logic.addAllOutputs(OutputScan.findOutputs(hierarchy, reachability, roots));

@@ -5,6 +5,7 @@ import static io.pinlog.client.Futures.await;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.Suppliers;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ProjectionManifest;
@@ -31,7 +32,11 @@ final class ProjectionUsage {
                   status ->
                       status.getRebuilding()
                           && (hasOtherVersion
-                              || status.getLiveRelease().equals(release.getRelease())))) {
+                              || status.getLiveRelease().equals(release.getRelease())
+                              || Suppliers.applyReplacements(
+                                      deployment.getPatchedProjectorsList(),
+                                      status.getLiveRelease())
+                                  .equals(release.getRelease())))) {
         throw new PinlogException(
             ErrorCode.CONFLICT,
             "Release %.12s cannot be retired: projection %s has not finished building version %d"

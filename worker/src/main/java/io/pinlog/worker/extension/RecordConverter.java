@@ -33,6 +33,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -73,10 +75,10 @@ public final class RecordConverter {
           .anyMatch(version -> version.getWithdrawnReleasesList().contains(record.getRelease()))) {
         return true;
       }
-      return assignments.stream()
-              .anyMatch(version -> version.getLogicVersion() > type.getStartVersion())
-          && findSegment(streamId, record.getPosition()).pin().getLogicVersion()
-              > type.getStartVersion();
+      IntPredicate isNewer =
+          version -> version > type.getStartVersion() || fallbackVersions.contains(version);
+      return assignments.stream().mapToInt(VersionAssignment::getLogicVersion).anyMatch(isNewer)
+          && isNewer.test(findSegment(streamId, record.getPosition()).pin().getLogicVersion());
     }
 
     @Override
@@ -98,11 +100,22 @@ public final class RecordConverter {
   private final StoreClient store;
   private final Deployment deployment;
   private final String streamType;
+  private final Set<Integer> fallbackVersions;
   private final EventConverter converter;
   private final Map<ByteString, List<WorkflowDefinition>> servedWorkflows = new HashMap<>();
   private final Map<String, StreamHead> heads = new HashMap<>();
 
   public RecordConverter(WorkerContext context, Deployment deployment, String streamType) {
+    this(context, deployment, streamType, Set.of());
+  }
+
+  /** For {@code fallbackVersions}, see {@link Suppliers#listFallbackVersions}. */
+  public RecordConverter(
+      WorkerContext context,
+      Deployment deployment,
+      String streamType,
+      Set<Integer> fallbackVersions) {
+    this.fallbackVersions = fallbackVersions;
     this.context = context;
     this.deployment = deployment;
     this.streamType = streamType;

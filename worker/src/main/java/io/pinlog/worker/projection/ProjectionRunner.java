@@ -17,6 +17,7 @@ import io.pinlog.api.v1.ProjectionCheckpoint;
 import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.ProjectionRequest;
 import io.pinlog.api.v1.ProjectionResponse;
+import io.pinlog.api.v1.ProjectorManifest;
 import io.pinlog.api.v1.ReadChangesRequest;
 import io.pinlog.api.v1.ReadChangesResponse;
 import io.pinlog.api.v1.RecordKind;
@@ -24,10 +25,12 @@ import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.SubscriptionCursor;
+import io.pinlog.api.v1.Supplier;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.internal.Partitions;
 import io.pinlog.engine.ProjectionDefinition;
 import io.pinlog.engine.ProjectionStep;
+import io.pinlog.engine.check.SchemaCheck;
 import io.pinlog.worker.deploy.BackgroundLoop;
 import io.pinlog.worker.extension.RecordConverter;
 import io.pinlog.worker.extension.WorkerContext;
@@ -305,9 +308,16 @@ abstract class ProjectionRunner implements AutoCloseable {
     // The stream type may belong to another application, or to none.
     Deployment suppliers =
         RecordConverter.findDeployment(context, streamType).orElse(ownership.deployment());
-    RecordConverter converter = new RecordConverter(context, suppliers, streamType);
+    List<Supplier> fallbackSuppliers = listFallbackSuppliers(build);
+    RecordConverter converter =
+        new RecordConverter(
+            context,
+            suppliers,
+            streamType,
+            Suppliers.listFallbackVersions(suppliers, streamType, fallbackSuppliers));
     ProjectionDefinition preferred = getDefinition(build);
-    Map<ByteString, ProjectionDefinition> fallbacks = findFallbackProjectors(build);
+    Map<ByteString, ProjectionDefinition> fallbacks =
+        findFallbackProjectors(build, fallbackSuppliers);
     List<ProjectionStep> steps = new ArrayList<>(changes.size());
     for (StreamChange change : changes) {
       try {
@@ -319,12 +329,36 @@ abstract class ProjectionRunner implements AutoCloseable {
     return steps;
   }
 
-  private Map<ByteString, ProjectionDefinition> findFallbackProjectors(ProjectionBuild build) {
+  /** A build of an earlier version keeps the fallbacks that it had. */
+  private List<Supplier> listFallbackSuppliers(ProjectionBuild build) {
+    if (matchesManifest(build)) {
+      return Suppliers.listFallbackProjectors(ownership.deployment(), manifest.getName());
+    }
+    ProjectorManifest own = getProjectorManifest(getRunningRelease(build));
+    return Suppliers.getProjectionChange(ownership.deployment(), manifest.getName())
+        .getEarlierFallbacksList()
+        .stream()
+        .map(
+            fallback ->
+                fallback.toBuilder().setRelease(applyPatches(fallback.getRelease())).build())
+        .filter(
+            fallback -> Suppliers.canShareRows(own, getProjectorManifest(fallback.getRelease())))
+        .toList();
+  }
+
+  private ProjectorManifest getProjectorManifest(ByteString release) {
+    return SchemaCheck.findProjector(context.getRelease(release).getManifest(), manifest.getName())
+        .orElseThrow();
+  }
+
+  private Map<ByteString, ProjectionDefinition> findFallbackProjectors(
+      ProjectionBuild build, List<Supplier> suppliers) {
     ProjectionManifest expected = getDefinition(build).getManifest();
     Map<ByteString, ProjectionDefinition> fallbacks = new LinkedHashMap<>();
     // A suspended projector comes last. It never runs, but identifies the records that must wait.
     for (ByteString release :
         Iterables.concat(
+            suppliers.stream().map(Supplier::getRelease).toList(),
             Suppliers.listProjectorReleases(
                 ownership.deployment(), build.getStreamType(), manifest.getName()),
             Suppliers.listSuspendedReleases(ownership.deployment(), build.getStreamType()))) {
@@ -334,7 +368,7 @@ abstract class ProjectionRunner implements AutoCloseable {
           .filter(projector -> Deployments.haveSameRows(projector.getManifest(), expected))
           .ifPresent(projector -> fallbacks.put(release, projector));
     }
-    fallbacks.remove(build.getRelease());
+    fallbacks.remove(getRunningRelease(build));
     return fallbacks;
   }
 
@@ -381,7 +415,19 @@ abstract class ProjectionRunner implements AutoCloseable {
   }
 
   ProjectionDefinition getDefinition(ProjectionBuild build) {
-    return context.getRelease(build.getRelease()).findProjection(manifest.getName()).orElseThrow();
+    return context
+        .getRelease(getRunningRelease(build))
+        .findProjection(manifest.getName())
+        .orElseThrow();
+  }
+
+  /** A build does not store a patch of an earlier version, so a rollback also undoes it there. */
+  private ByteString getRunningRelease(ProjectionBuild build) {
+    return matchesManifest(build) ? build.getRelease() : applyPatches(build.getRelease());
+  }
+
+  private ByteString applyPatches(ByteString release) {
+    return Suppliers.applyReplacements(ownership.deployment().getPatchedProjectorsList(), release);
   }
 
   static boolean isPendingReady(ProjectionCheckpoint builds) {

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.Slots;
@@ -99,6 +100,8 @@ class ProjectionExactnessTest {
   private static final String FEE_CLASS = "record Fee(long amount) implements Revenue {}";
   private static final String EMIT_FEE = "context.emitEvent(new Fee(1));";
   private static final String ADD_AMOUNT = "rows.mergeRow(\"all\", event.amount());";
+  private static final String ADD_SCALED_AMOUNT =
+      "rows.mergeRow(\"all\", Rates.scaleAmount(event.amount()));";
   private static final String FORGETTING = ", forgetsDeletedStreams = true";
 
   private final DeployClient deploys = new DeployClient(CLUSTER.getClient());
@@ -142,6 +145,58 @@ class ProjectionExactnessTest {
 
     sendPayment("a", 100);
     assertThat(readTotal()).isEqualTo(100);
+  }
+
+  @Test
+  void withdrawnVersionKeepsItsFallbackThroughDeploysPatchesAndRetirements() throws IOException {
+    name = "passed";
+    String projector = formatProjector(1, "", "Revenue", ADD_SCALED_AMOUNT);
+    deployWithLibrary(formatLogic(1, "", "") + projector);
+    deployWithLibrary(formatLogic(2, FEE_CLASS, EMIT_FEE) + projector);
+    sendPayment("a", 100);
+    Path unused = deployWithLibrary(formatLogic(3, FEE_CLASS, EMIT_FEE) + projector);
+    RollbackOptions options = RollbackOptions.newBuilder().setToGeneration(1).build();
+    await(deploys.rollBackApplication(name, options, false, _ -> {}));
+    deployWithLibrary(formatLogic(4, "", "") + projector);
+    sendPayment("a", 100);
+    assertThat(readTotal()).isEqualTo(202);
+
+    String hash =
+        HexFormat.of().formatHex(Hashes.createSha256().digest(Files.readAllBytes(unused)));
+    CLUSTER.runCommand("release", "retire", hash).requireSuccess();
+    patchLibrary(2);
+    await(projections.startRebuild(name));
+    assertThat(readTotal()).isEqualTo(404);
+  }
+
+  @Test
+  void liveBuildOfAnEarlierVersionKeepsItsFallbackAndGetsPatches() throws IOException {
+    name = "earlier";
+    String projector = formatProjector(1, "", "Revenue", ADD_SCALED_AMOUNT);
+    String logic = formatLogic(1, "", "");
+    deployWithLibrary(logic + formatProjector(1, "", "Revenue", ADD_AMOUNT));
+    // The release of the live build serves no logic version.
+    deployWithLibrary(logic + projector);
+    sendPayment("closed", LAST_AMOUNT);
+    deployWithLibrary(formatLogic(2, FEE_CLASS, EMIT_FEE) + projector);
+    sendPayment("a", 100);
+    await(deploys.rollBackApplication(name, RollbackOptions.getDefaultInstance(), false, _ -> {}));
+    assertThat(readTotal()).isEqualTo(1101);
+    await(retention.deleteWorkflow(name + "/closed"));
+    deployWithLibrary(
+        formatLogic(3, "", "") + formatProjector(2, "", "Revenue", ADD_SCALED_AMOUNT));
+    waitForStatus(status -> status.getError().contains("would omit"));
+
+    sendPayment("a", 100);
+    assertThat(readLiveTotal()).isEqualTo(1202);
+    patchLibrary(2);
+    sendPayment("a", 100);
+    assertThat(readLiveTotal()).isEqualTo(1404);
+    sendPayment("b", 100);
+    assertThat(readLiveTotal()).isEqualTo(1604);
+    await(deploys.rollBackApplication(name, RollbackOptions.getDefaultInstance(), false, _ -> {}));
+    sendPayment("b", 100);
+    assertThat(readLiveTotal()).isEqualTo(1704);
   }
 
   @Test
@@ -781,6 +836,37 @@ class ProjectionExactnessTest {
   private void deployRelease(String source, int rampPercent) throws IOException {
     DeployOptions options = DeployOptions.newBuilder().setRampPercent(rampPercent).build();
     await(deploys.deployRelease(buildRelease(source), options, false, _ -> {}));
+  }
+
+  private Path buildLibrary(int factor) throws IOException {
+    return Files.write(
+        Files.createTempDirectory(CLUSTER.getCluster().getDirectory(), name).resolve("rates.jar"),
+        ReleaseCompiler.compileRelease(
+            "class Rates { static long scaleAmount(long amount) { return amount * %d; } }"
+                .formatted(factor)));
+  }
+
+  private Path deployWithLibrary(String source) throws IOException {
+    Path library = buildLibrary(1);
+    Path release =
+        Files.write(
+            library.resolveSibling("release.jar"),
+            ReleaseCompiler.compileRelease(List.of(library), source));
+    await(deploys.deployRelease(release));
+    return release;
+  }
+
+  private void patchLibrary(int factor) throws IOException {
+    String library = buildLibrary(factor).toString();
+    CLUSTER
+        .runCommand("release", "patch", name, "--replace", "rates.jar", "--with", library)
+        .requireSuccess();
+  }
+
+  private long readLiveTotal() {
+    waitForStatus(status -> status.getLagMs() == 0);
+    return Long.parseLong(
+        await(projections.getRow(name, "all")).getRows(0).getValue().toStringUtf8());
   }
 
   private Path buildRelease(String source) throws IOException {

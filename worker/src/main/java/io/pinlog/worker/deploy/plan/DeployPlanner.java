@@ -5,6 +5,7 @@ import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.DeployOptions;
+import io.pinlog.api.v1.DowncasterManifest;
 import io.pinlog.api.v1.EffectManifest;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LogicManifest;
@@ -12,6 +13,7 @@ import io.pinlog.api.v1.PatchOptions;
 import io.pinlog.api.v1.ProjectorManifest;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.api.v1.UpcasterManifest;
 import io.pinlog.worker.deploy.plan.DeploymentEditor.VersionKey;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -104,6 +106,10 @@ public final class DeployPlanner {
     declarations
         .getLogicBuilderList()
         .forEach(logic -> logic.clearFingerprint().clearRefusalFingerprint().clearOutputs());
+    for (LogicManifest.Builder logic : declarations.getLogicBuilderList()) {
+      logic.getUpcastersBuilderList().forEach(UpcasterManifest.Builder::clearFingerprint);
+      logic.getDowncastersBuilderList().forEach(DowncasterManifest.Builder::clearFingerprint);
+    }
     declarations.getEffectsBuilderList().forEach(EffectManifest.Builder::clearFingerprint);
     declarations.getProjectorsBuilderList().forEach(ProjectorManifest.Builder::clearFingerprint);
     return declarations.build();

@@ -1,5 +1,6 @@
 package io.pinlog.worker.deploy.plan;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.FeatureLevels;
@@ -13,6 +14,7 @@ import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.PatchOptions;
 import io.pinlog.api.v1.PreferredHandlers;
+import io.pinlog.api.v1.ProjectionChange;
 import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.ProjectorManifest;
 import io.pinlog.api.v1.ReleaseManifest;
@@ -22,8 +24,10 @@ import io.pinlog.api.v1.RollbackOptions;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.Supplier;
+import io.pinlog.api.v1.SupplierKind;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionCount;
+import io.pinlog.engine.check.ConverterGraph;
 import io.pinlog.engine.check.Findings;
 import io.pinlog.engine.check.Findings.Finding;
 import io.pinlog.engine.check.ReleaseChecks;
@@ -128,7 +132,16 @@ public final class PlanChecker {
       checkTakeovers(next);
       checkProjections(next);
     } else if (request.hasRetirement()) {
-      checkRetirement(next);
+      // The fence of a release without versions changes nothing, but must predict the removal.
+      checkRetirement(
+          next.equals(current)
+              ? assignSuppliers(
+                  current,
+                  current,
+                  current,
+                  request,
+                  createHandlerPlanner(current).listHandlers(current))
+              : next);
     }
     for (PatchOptions.Replacement replacement : request.getPatch().getReplacementsList()) {
       violations.addAll(
@@ -280,17 +293,38 @@ public final class PlanChecker {
                 cause.hasDeploy() ? handlers.listHandlers(previous) : Set.of(),
                 environment::getManifest)
             .toBuilder()
-            .clearPreferredHandlers();
-    // A node of feature level 2 would neither keep the JARs of suspended projectors nor update the
-    // preferred handlers. Either in `previous` implies level 3.
+            .clearPreferredHandlers()
+            .clearPatchedProjectors()
+            .addAllPatchedProjectors(
+                PatchedProjectorPlanner.planReplacements(
+                    previous,
+                    base,
+                    planned,
+                    cause,
+                    Deployments.getRetainedReleases(state)::contains,
+                    environment::getManifest));
+    // A node of feature level 2 would neither update these fields nor keep the JARs that they name.
+    // Any of them in `previous` implies level 3.
     if (featureLevel < FeatureLevels.THIRD_LEVEL
-        && previous.getSuspendedProjectorsCount() == 0
-        && !previous.hasPreferredHandlers()) {
-      next.clearSuspendedProjectors();
+        && removeThirdLevelFields(previous).equals(previous)) {
+      return removeThirdLevelFields(next.build());
     } else if (!handlers.listHandlers(next.build()).equals(preferredHandlers)) {
       next.setPreferredHandlers(PreferredHandlers.newBuilder().addAllHandlers(preferredHandlers));
     }
     return next.build();
+  }
+
+  private static Deployment removeThirdLevelFields(Deployment deployment) {
+    Deployment.Builder result =
+        deployment.toBuilder()
+            .clearSuspendedProjectors()
+            .clearPreferredHandlers()
+            .clearPatchedProjectors();
+    result.getSuppliersBuilderList().forEach(Supplier.Builder::clearLogicVersions);
+    result
+        .getProjectionChangesBuilderList()
+        .forEach(ProjectionChange.Builder::clearEarlierFallbacks);
+    return result.build();
   }
 
   /** Histories and pending timers may hold any input that the deployed logic reads. */
@@ -370,9 +404,12 @@ public final class PlanChecker {
 
   private void checkRetirement(Deployment next) {
     RetirementOptions options = request.getRetirement();
-    for (Supplier supplier : next.getSuppliersList()) {
-      if (options.getStep() != RetirementStep.RETIREMENT_CANCEL
-          && supplier.getRelease().equals(options.getRelease())) {
+    if (options.getStep() == RetirementStep.RETIREMENT_CANCEL) {
+      return;
+    }
+    for (Supplier supplier :
+        Iterables.concat(next.getSuppliersList(), next.getSuspendedProjectorsList())) {
+      if (supplier.getRelease().equals(options.getRelease())) {
         throw new PinlogException(
             ErrorCode.CONFLICT,
             "Release %s cannot be retired: it alone supplies %s. Deploy a release that has it first."
@@ -381,6 +418,35 @@ public final class PlanChecker {
                     SupplierNotes.describeSupplier(supplier)));
       }
     }
+    for (Supplier supplier : current.getSuppliersList()) {
+      if (supplier.getKind() == SupplierKind.SUPPLIER_CONVERTER
+          && supplier.getRelease().equals(options.getRelease())
+          && !listConverterCode(current, supplier).equals(listConverterCode(next, supplier))) {
+        throw new PinlogException(
+            ErrorCode.CONFLICT,
+            "Release %s cannot be retired: the next supplier has other code for %s. Deploy a release that has it first."
+                .formatted(
+                    SupplierNotes.formatRelease(options.getRelease()),
+                    SupplierNotes.describeSupplier(supplier)));
+      }
+    }
+  }
+
+  /** Returns the fingerprint of each converter that runs for the schema of {@code supplier}. */
+  private Map<ConverterGraph.Edge, ByteString> listConverterCode(
+      Deployment deployment, Supplier supplier) {
+    String streamType = supplier.getStreamType();
+    SchemaKey source = new SchemaKey(supplier.getName(), supplier.getSchemaVersion());
+    Map<ConverterGraph.Edge, ByteString> fingerprints = new HashMap<>();
+    for (ByteString release :
+        Suppliers.listConverterReleases(deployment, streamType, source.name(), source.version())) {
+      ConverterGraph.listFingerprints(analyzedManifests.computeIfAbsent(release, analyzer))
+          .forEach(fingerprints::putIfAbsent);
+    }
+    fingerprints
+        .keySet()
+        .removeIf(edge -> !edge.streamType().equals(streamType) || !edge.source().equals(source));
+    return fingerprints;
   }
 
   private void checkMessages(Deployment next) {

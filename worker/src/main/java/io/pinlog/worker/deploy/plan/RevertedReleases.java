@@ -13,6 +13,7 @@ import io.pinlog.api.v1.SupplierKind;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionRelease;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -26,7 +27,7 @@ final class RevertedReleases {
   private record Reversal(ByteString release, long takeoverGeneration, long lastGeneration) {}
 
   private final List<GenerationRecord> generations;
-  private final List<Reversal> reversals = new ArrayList<>();
+  private final Set<Reversal> reversals = new LinkedHashSet<>();
 
   /** Finds the reversals in {@code generations}, which has every generation from 1. */
   RevertedReleases(List<GenerationRecord> generations) {
@@ -108,8 +109,12 @@ final class RevertedReleases {
     for (Supplier supplier : base.getSuppliersList()) {
       SupplierKind kind = supplier.getKind();
       Reversal reversal = findReversal(base, supplier.getRelease()).orElse(null);
-      if (reversal == null
-          || (kind != SupplierKind.SUPPLIER_HANDLER && kind != SupplierKind.SUPPLIER_CONVERTER)) {
+      ByteString original = findOriginalRelease(base, supplier.getRelease());
+      if (!original.equals(supplier.getRelease()) && retainedReleases.contains(original)) {
+        replaced.addSuppliers(supplier.toBuilder().setRelease(original));
+        continue;
+      }
+      if (reversal == null || !isHandlerOrConverter(supplier)) {
         replaced.addSuppliers(supplier);
         continue;
       }
@@ -122,10 +127,38 @@ final class RevertedReleases {
           .forEach(replaced::addSuppliers);
       revertedSuppliers.add(supplier);
     }
-    if (!revertedSuppliers.isEmpty()) {
+    replaced.clearPatchedProjectors();
+    for (PatchOptions.Replacement entry : base.getPatchedProjectorsList()) {
+      ByteString original = findOriginalRelease(base, entry.getPatched());
+      replaced.addPatchedProjectors(entry.toBuilder().setPatched(original));
+      if (!original.equals(entry.getPatched())) {
+        // A build may have adopted the reverted release.
+        replaced.addPatchedProjectorsBuilder().setOriginal(entry.getPatched()).setPatched(original);
+      }
+    }
+    if (base.getSuppliersList().stream()
+        .anyMatch(
+            supplier ->
+                isHandlerOrConverter(supplier) && isReverted(base, supplier.getRelease()))) {
       addOwnHandlers(state.getDeployment(), replaced);
     }
     return replaced.addAllSuppliers(revertedSuppliers).build();
+  }
+
+  private static boolean isHandlerOrConverter(Supplier supplier) {
+    return supplier.getKind() == SupplierKind.SUPPLIER_HANDLER
+        || supplier.getKind() == SupplierKind.SUPPLIER_CONVERTER;
+  }
+
+  /** Returns {@code release}, or its original if a reverted patch has created it. */
+  ByteString findOriginalRelease(Deployment deployment, ByteString release) {
+    return findReversal(deployment, release).stream()
+        .map(reversal -> getGeneration(reversal.takeoverGeneration()).getRequest().getPatch())
+        .flatMap(patch -> patch.getReplacementsList().stream())
+        .filter(replacement -> replacement.getPatched().equals(release))
+        .map(PatchOptions.Replacement::getOriginal)
+        .findFirst()
+        .orElse(release);
   }
 
   /** The planner resolves each of these suppliers to its version's own release. */
@@ -150,8 +183,12 @@ final class RevertedReleases {
               other ->
                   other.getStreamType().equals(replaced.getStreamType())
                       && other.getLogicVersion() == replaced.getLogicVersion())) {
-        if (listDeployedReleases(generation).contains(replaced.getRelease())) {
-          reversals.add(new Reversal(replaced.getRelease(), generation, reversalGeneration));
+        List<ByteString> releases = listDeployedReleases(generation);
+        if (releases.contains(replaced.getRelease())) {
+          // A patch also replaces releases that serve no version.
+          for (ByteString release : releases) {
+            reversals.add(new Reversal(release, generation, reversalGeneration));
+          }
         }
         return;
       }

@@ -7,7 +7,6 @@ import io.pinlog.api.Suppliers;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.EffectManifest;
 import io.pinlog.api.v1.LogicManifest;
-import io.pinlog.api.v1.PatchOptions;
 import io.pinlog.api.v1.ProjectionChange;
 import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.ProjectorManifest;
@@ -23,6 +22,7 @@ import io.pinlog.engine.check.HandlerReleases;
 import io.pinlog.engine.check.SchemaCheck;
 import io.pinlog.engine.check.SchemaKey;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -112,6 +112,7 @@ final class SupplierPlanner {
     if (isRestoring()) {
       releases.addAll(listSuppliers(base, SupplierKind.SUPPLIER_CONVERTER));
     }
+    releases.addAll(listEstablishedConverterReleases());
     releases.addAll(listServingReleases(version -> !version.isAboveStartVersion()));
     releases.addAll(listServingReleases(DeployedLogic::isAboveStartVersion));
     if (!request.getRollback().getPark()) {
@@ -135,6 +136,44 @@ final class SupplierPlanner {
       }
     }
     next.addAllSuppliers(suppliers);
+  }
+
+  /**
+   * Returns the releases whose converters {@code base} prefers, except ramping and withdrawn ones.
+   * Version order alone would prefer a withdrawn release once the start version has passed it.
+   */
+  private List<ByteString> listEstablishedConverterReleases() {
+    List<ByteString> preferred = new ArrayList<>(List.of(base.getCurrentRelease()));
+    preferred.addAll(listSuppliers(base, SupplierKind.SUPPLIER_CONVERTER));
+    preferred.remove(ByteString.EMPTY);
+    List<ByteString> releases = new ArrayList<>();
+    for (ByteString release : preferred) {
+      List<LogicManifest> logic = manifests.apply(release).getLogicList();
+      if (logic.stream().noneMatch(own -> isAboveStartVersion(base, own))) {
+        // A takeover replaces the converters of its versions.
+        releases.addAll(
+            listServingReleases(
+                version ->
+                    request.hasDeploy()
+                        && isAssignedByRequest(version)
+                        && implementsVersion(release, version)));
+        releases.add(release);
+      }
+    }
+    return releases;
+  }
+
+  private static boolean isAboveStartVersion(Deployment deployment, LogicManifest logic) {
+    StreamTypeDeployment type = Deployments.findStreamType(deployment, logic.getStreamType());
+    return type != null && logic.getLogicVersion() > type.getStartVersion();
+  }
+
+  private boolean implementsVersion(ByteString release, DeployedLogic version) {
+    return manifests.apply(release).getLogicList().stream()
+        .anyMatch(
+            logic ->
+                logic.getStreamType().equals(version.getStreamType())
+                    && logic.getLogicVersion() == version.logic().getLogicVersion());
   }
 
   /**
@@ -311,11 +350,17 @@ final class SupplierPlanner {
   private void assignProjectors(ReleaseManifest current, ProjectionManifest projection) {
     String name = projection.getName();
     String streamType = projection.getStreamType();
-    List<ReleaseManifest> newerReleases = listNewerReleases(name);
+    List<DeployedLogic> fallbackVersions = listFallbackVersions(projection);
     Set<SchemaKey> events = new LinkedHashSet<>();
+    fallbackVersions.forEach(
+        version -> events.addAll(DeployedLogic.listStoredSchemas(version.logic())));
+    events.removeAll(listProjectorEvents(current.getRelease(), name));
+    List<ReleaseManifest> newerReleases = listNewerReleases(name, fallbackVersions, events);
     Map<ReleaseManifest, ProjectorManifest> candidates = new LinkedHashMap<>();
     for (ReleaseManifest release : newerReleases) {
-      events.addAll(listStoredSchemas(release, streamType));
+      if (!servesRetiringVersion(release.getRelease())) {
+        events.addAll(listStoredSchemas(release, streamType));
+      }
       SchemaCheck.findProjector(release, name)
           .filter(candidate -> candidate.getProjection().getStreamType().equals(streamType))
           .ifPresent(candidate -> candidates.put(release, candidate));
@@ -346,12 +391,70 @@ final class SupplierPlanner {
         // The new projector replaces the candidate for every event that its own release stores.
         suppliedEvents.removeAll(listStoredSchemas(current, streamType));
       }
-      if (canShareRows(projector, candidate.getValue()) && events.removeAll(suppliedEvents)) {
+      if (Suppliers.canShareRows(projector, candidate.getValue())
+          && events.removeAll(suppliedEvents)) {
         next.addSuppliers(
             createSupplier(
-                SupplierKind.SUPPLIER_FALLBACK_PROJECTOR, streamType, name, candidate.getKey()));
+                    SupplierKind.SUPPLIER_FALLBACK_PROJECTOR, streamType, name, candidate.getKey())
+                .addAllLogicVersions(
+                    fallbackVersions.stream()
+                        .filter(version -> !version.isAboveStartVersion())
+                        .map(version -> version.logic().getLogicVersion())
+                        .toList()));
       }
     }
+  }
+
+  /**
+   * Returns the ramping and withdrawn versions. Those that the start version has passed stay so
+   * until a current release implements them.
+   */
+  private List<DeployedLogic> listFallbackVersions(ProjectionManifest projection) {
+    Set<Integer> passedVersions = new HashSet<>();
+    for (Deployment earlier : List.of(previous, base)) {
+      passedVersions.addAll(
+          Suppliers.listFallbackVersions(
+              earlier,
+              projection.getStreamType(),
+              Suppliers.listFallbackProjectors(earlier, projection.getName())));
+    }
+    return versions.stream()
+        .filter(version -> version.getStreamType().equals(projection.getStreamType()))
+        .filter(
+            version ->
+                version.isAboveStartVersion()
+                    || ((wasAboveStartVersion(version)
+                            || passedVersions.contains(version.logic().getLogicVersion()))
+                        && !implementsVersion(next.getCurrentRelease(), version)))
+        .toList();
+  }
+
+  private Set<SchemaKey> listProjectorEvents(ByteString release, String projectionName) {
+    return SchemaKey.collectKeys(
+        SchemaCheck.findProjector(manifests.apply(release), projectionName)
+            .map(ProjectorManifest::getEventsList)
+            .orElse(List.of()));
+  }
+
+  /** Returns whether a remaining version stores an event that only {@code release} reads. */
+  private boolean isOnlyReader(
+      ByteString release, ProjectionManifest projection, List<ByteString> suspendedReleases) {
+    String name = projection.getName();
+    Set<SchemaKey> events = new HashSet<>();
+    List<ByteString> others = new ArrayList<>(suspendedReleases);
+    others.add(Suppliers.getProjectorRelease(next.build(), name));
+    for (DeployedLogic version : DeployedLogic.listVersions(planned, manifests)) {
+      if (version.getStreamType().equals(projection.getStreamType())
+          && version.isAboveStartVersion()
+          && !version.assignment().getRetiring()) {
+        events.addAll(DeployedLogic.listStoredSchemas(version.logic()));
+        others.add(version.assignment().getRelease());
+      }
+    }
+    events.retainAll(listProjectorEvents(release, name));
+    others.removeIf(release::equals);
+    others.forEach(other -> events.removeAll(listProjectorEvents(other, name)));
+    return !events.isEmpty();
   }
 
   /** A release that changed only the projector has no version that could name it as suspended. */
@@ -370,7 +473,11 @@ final class SupplierPlanner {
     previous.getSuspendedProjectorsList().stream()
         .filter(supplier -> supplier.getName().equals(name))
         .forEach(supplier -> releases.add(supplier.getRelease()));
-    releases.removeIf(this::isBeingRetired);
+    List<ByteString> suspendedReleases = List.copyOf(releases);
+    releases.removeIf(
+        release ->
+            isBeingRetired(release)
+                && !isOnlyReader(release, projector.getProjection(), suspendedReleases));
     Set<SchemaKey> events = SchemaKey.collectKeys(projector.getEventsList());
     for (ReleaseManifest release : resolveCandidates(releases)) {
       if (SchemaCheck.findProjector(release, name)
@@ -393,6 +500,7 @@ final class SupplierPlanner {
   /** A version number can be used again, so it does not tell a withdrawn build from a new one. */
   private void recordChange(ProjectionManifest projection) {
     ProjectionChange change = Suppliers.getProjectionChange(previous, projection.getName());
+    List<Supplier> earlierFallbacks = new ArrayList<>(change.getEarlierFallbacksList());
     if (previous.getProjectionsList().stream()
         .noneMatch(other -> Deployments.haveSameRows(other, projection))) {
       Set<String> earlierTypes = new LinkedHashSet<>(change.getEarlierStreamTypesList());
@@ -400,6 +508,11 @@ final class SupplierPlanner {
           .filter(other -> other.getName().equals(projection.getName()))
           .forEach(other -> earlierTypes.add(other.getStreamType()));
       earlierTypes.remove(projection.getStreamType());
+      earlierFallbacks.addAll(
+          0,
+          Suppliers.listFallbackProjectors(previous, projection.getName()).stream()
+              .map(this::addPreviouslyNewerVersions)
+              .toList());
       change =
           ProjectionChange.newBuilder()
               .setName(projection.getName())
@@ -408,8 +521,30 @@ final class SupplierPlanner {
               .build();
     }
     if (change.getGeneration() > 1) {
-      next.addProjectionChanges(change);
+      earlierFallbacks.removeIf(fallback -> isBeingRetired(fallback.getRelease()));
+      next.addProjectionChanges(
+          change.toBuilder()
+              .clearEarlierFallbacks()
+              .addAllEarlierFallbacks(new LinkedHashSet<>(earlierFallbacks)));
     }
+  }
+
+  private Supplier addPreviouslyNewerVersions(Supplier fallback) {
+    Supplier.Builder result = fallback.toBuilder();
+    for (DeployedLogic version : versions) {
+      if (version.getStreamType().equals(fallback.getStreamType())
+          && wasAboveStartVersion(version)) {
+        result.addLogicVersions(version.logic().getLogicVersion());
+      }
+    }
+    return result.build();
+  }
+
+  private boolean wasAboveStartVersion(DeployedLogic version) {
+    return isAboveStartVersion(previous, version.logic())
+        && Deployments.findReplayAssignment(
+                previous, version.getStreamType(), version.logic().getLogicVersion())
+            != null;
   }
 
   private boolean isNewCurrentRelease() {
@@ -424,7 +559,7 @@ final class SupplierPlanner {
       Set<SchemaKey> events) {
     int versionOrder =
         Integer.compare(newer.getProjection().getVersion(), projector.getProjection().getVersion());
-    if (canShareRows(projector, newer)
+    if (Suppliers.canShareRows(projector, newer)
         || versionOrder < 0
         || (versionOrder == 0 && isNewCurrentRelease())) {
       return false;
@@ -444,13 +579,13 @@ final class SupplierPlanner {
         .anyMatch(event -> SchemaCheck.stopsProjector(event, projector, converters));
   }
 
-  private static boolean canShareRows(ProjectorManifest left, ProjectorManifest right) {
-    return Deployments.haveSameRows(left.getProjection(), right.getProjection())
-        && left.getRowShape().equals(right.getRowShape());
-  }
-
-  /** Returns the ramping and withdrawn releases, whose events the current release may not know. */
-  private List<ReleaseManifest> listNewerReleases(String projectionName) {
+  /**
+   * Returns the ramping and withdrawn releases, whose events the current release may not know.
+   *
+   * @param unreadEvents those of {@code fallbackVersions} that the current projector does not read
+   */
+  private List<ReleaseManifest> listNewerReleases(
+      String projectionName, List<DeployedLogic> fallbackVersions, Set<SchemaKey> unreadEvents) {
     List<ByteString> releases = new ArrayList<>(listServingReleases(DeployedLogic::isRamping));
     releases.addAll(listProjectorSuppliers(base, projectionName));
     releases.addAll(listServingReleases(DeployedLogic::isAboveStartVersion));
@@ -458,13 +593,23 @@ final class SupplierPlanner {
       releases.add(previous.getCurrentRelease());
       releases.addAll(listProjectorSuppliers(previous, projectionName));
     }
-    // A retiring version has no records.
-    for (StreamTypeDeployment type : next.getStreamTypesList()) {
-      Deployments.listAssignments(type).stream()
-          .filter(VersionAssignment::getRetiring)
-          .forEach(assignment -> releases.removeIf(assignment.getRelease()::equals));
+    if (releases.stream().anyMatch(this::isBeingRetired)) {
+      fallbackVersions.forEach(version -> releases.add(version.assignment().getRelease()));
     }
+    // A retiring version has no records, but its release may apply those of other versions.
+    releases.removeIf(
+        release ->
+            servesRetiringVersion(release)
+                && Collections.disjoint(
+                    listProjectorEvents(release, projectionName), unreadEvents));
     return resolveCandidates(releases);
+  }
+
+  private boolean servesRetiringVersion(ByteString release) {
+    return planned.getStreamTypesList().stream()
+        .flatMap(type -> Deployments.listAssignments(type).stream())
+        .anyMatch(
+            assignment -> assignment.getRetiring() && assignment.getRelease().equals(release));
   }
 
   /** Applies a patch's replacements, and ranks a release that is being retired last. */
@@ -479,11 +624,7 @@ final class SupplierPlanner {
   }
 
   private ByteString applyPatch(ByteString release) {
-    return request.getPatch().getReplacementsList().stream()
-        .filter(replacement -> replacement.getOriginal().equals(release))
-        .map(PatchOptions.Replacement::getPatched)
-        .findFirst()
-        .orElse(release);
+    return Suppliers.applyReplacements(request.getPatch().getReplacementsList(), release);
   }
 
   private boolean isCandidate(ByteString release) {

@@ -96,10 +96,16 @@ final class ApplicationModel implements SchemaCheck.Environment {
   }
 
   ApplicationModel startPatch(ByteString original, String patchedName) {
-    ByteString patched = ByteString.copyFromUtf8(patchedName);
-    manifests.put(patched, getManifest(original).toBuilder().setRelease(patched).build());
+    return startPatch(Map.of(original, ByteString.copyFromUtf8(patchedName)));
+  }
+
+  ApplicationModel startPatch(Map<ByteString, ByteString> replacements) {
     PatchOptions.Builder options = PatchOptions.newBuilder();
-    options.addReplacementsBuilder().setOriginal(original).setPatched(patched);
+    replacements.forEach(
+        (original, patched) -> {
+          manifests.put(patched, getManifest(original).toBuilder().setRelease(patched).build());
+          options.addReplacementsBuilder().setOriginal(original).setPatched(patched);
+        });
     return startRollout(
         RolloutRequest.newBuilder().setPatch(options),
         DeployPlanner.planPatch(state, options.build(), manifests::get));

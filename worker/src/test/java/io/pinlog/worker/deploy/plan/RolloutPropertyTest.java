@@ -27,7 +27,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
-/** Compares random sequences of every command with a model of P12 and of the handler rule. */
+/** Compares random sequences of every command with models of P12 and of the suppliers. */
 class RolloutPropertyTest {
   private static final int SEED_COUNT = 1000;
   private static final int COMMAND_COUNT = 16;
@@ -90,6 +90,24 @@ class RolloutPropertyTest {
     assertThat(commitCounts)
         .containsOnlyKeys(
             "deploy", "ramp", "rollback", "to", "park", "finalize", "mismatch", "retire", "patch")
+        .allSatisfy((_, count) -> assertThat(count).isGreaterThan(SEED_COUNT / 10));
+  }
+
+  @Test
+  void commandsKeepFallbackProjectorsAndConvertersAndOmitRevertedPatches() {
+    Map<String, Integer> checkCounts = new TreeMap<>();
+    for (int seed = 0; seed < SEED_COUNT; seed++) {
+      SupplierSimulation simulation = new SupplierSimulation(seed, checkCounts);
+      try {
+        for (int index = 1; index <= COMMAND_COUNT; index++) {
+          simulation.runCommand("r" + index);
+        }
+      } catch (AssertionError | RuntimeException e) {
+        throw new AssertionError("Seed " + seed + ":\n" + String.join("\n", simulation.trace), e);
+      }
+    }
+    assertThat(checkCounts)
+        .containsOnlyKeys("fallback", "converter", "reversal")
         .allSatisfy((_, count) -> assertThat(count).isGreaterThan(SEED_COUNT / 10));
   }
 

@@ -100,6 +100,43 @@ class SchemaCompatibilityTest {
   }
 
   @Test
+  void retirementReplacesAConverterOnlyWithTheSameCode() {
+    String fixed = UPCASTER.replace("return ", "Objects.requireNonNull(\"fix\"); return ");
+    List<String> upcasters = List.of(UPCASTER, fixed, fixed, fixed, "");
+    for (int version = 1; version <= upcasters.size(); version++) {
+      // r3 has the logic of r2, so it serves no version.
+      deployRelease(
+          compileRelease(version == 3 ? 2 : version, PAID_V2, "", upcasters.get(version - 1))
+              .setRelease(ByteString.copyFromUtf8("r" + version)));
+    }
+
+    model.retireRelease("r4", (_, _) -> Optional.empty());
+    model.retireRelease("r3", (_, _) -> Optional.empty());
+    assertThatThrownBy(() -> model.retireRelease("r2", (_, _) -> Optional.empty()))
+        .hasMessageContaining("other code for the converter from Paid");
+    model.retireRelease("r1", (_, _) -> Optional.empty());
+  }
+
+  @Test
+  void suspendedProjectorRetiresOnlyAfterTheVersionThatNeedsIt() {
+    model.featureLevel = FeatureLevels.THIRD_LEVEL;
+    deployRelease(compileRelease(1, PAID_V1 + PROJECTOR, "", ""));
+    ReleaseManifest.Builder reader =
+        compileRelease(2, PAID_V2 + PROJECTOR, "", UPCASTER + DOWNCASTER);
+    ReleaseManifest.Builder writer = reader.clone().setRelease(ByteString.copyFromUtf8("writer"));
+    writer.setProjectors(0, compileRelease(1, PAID_V1 + PROJECTOR, "", "").getProjectors(0));
+    deployRelease(writer);
+    deployRelease(reader.setRelease(ByteString.copyFromUtf8("reader")));
+    model.startRollback(1, true).completeJobs();
+
+    assertThatThrownBy(() -> model.retireRelease("reader", (_, _) -> Optional.empty()))
+        .hasMessageContaining("it alone supplies projection totals");
+    model.retireRelease("writer", (_, _) -> Optional.empty());
+    model.retireRelease("reader", (_, _) -> Optional.empty());
+    assertThat(model.state.getDeployment().getSuspendedProjectorsList()).isEmpty();
+  }
+
+  @Test
   void acceptsChangedClassThatIsNoOutput() {
     String statements = "List.of(new Local(1)); context.emitEvent(event);";
     deployRelease(compileRelease(1, "record Local(int before) {}", statements, ""));

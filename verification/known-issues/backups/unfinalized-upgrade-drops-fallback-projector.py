@@ -1,12 +1,10 @@
 #!/usr/bin/env python3
-"""A live projection silently skips events of a withdrawn version's open workflows.
+"""Below feature level 3, a projection skips the emitted events of a withdrawn version after a higher one starts.
 
-Versions 2 and 3 accept Tip and emit Fee, and their projectors sum both. Only version 2 has a workflow. Both are rolled
-back, and version 4 has neither event.
-MODE=retire (default): tips are skipped after the unused release of version 3 is retired. CONTROL=1 does not retire it.
-MODE=deploy: fees are skipped from the deploy of version 4 on. CONTROL=1 never deploys version 3.
+Versions 2 and 3 emit Fee, and their projectors sum it. Both are rolled back, and version 4 has no Fee.
+CONTROL=1 finalizes the upgrade from PREVIOUS_INSTALLATION first.
 """
-import hashlib, os, sys
+import os, sys
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "lib"))
@@ -52,24 +50,18 @@ def send_and_read_total(cluster, event_type):
 
 def reproduce():
     jars = {version: build_version(version) for version in (1, 2, 3, 4)}
-    cluster = Cluster(1).start_cluster(1)
+    cluster = Cluster(1, product_directory=os.environ["PREVIOUS_INSTALLATION"]).start_cluster(1)
+    restart_on_build(cluster, PRODUCT_DIRECTORY)
+    if IS_CONTROL:
+        cluster.run_checked("cluster", "finalize-upgrade")
     cluster.run_checked("deploy", jars[1])
     cluster.run_checked("deploy", jars[2])
     totals = [send_and_read_total(cluster, "Pay")]
-    if MODE == "retire" or not IS_CONTROL:
-        cluster.run_checked("deploy", jars[3])
+    cluster.run_checked("deploy", jars[3])
     cluster.run_checked("rollback", "account", "--to", 1)
+    cluster.run_checked("deploy", jars[4])
     totals.append(send_and_read_total(cluster, "Pay"))
-    log_message(cluster.run_checked("deploy", jars[4]))
-    if MODE == "retire":
-        totals.append(send_and_read_total(cluster, "Tip"))
-        if not IS_CONTROL:
-            with open(jars[3], "rb") as file:
-                cluster.run_logged("release", "retire", hashlib.sha256(file.read()).hexdigest())
-    totals.append(send_and_read_total(cluster, "Tip" if MODE == "retire" else "Pay"))
-    log_message(cluster.call_checked("/v1/projections/revenue/rows")["partitions"])
-    expected = [107, 214, 314, 414] if MODE == "retire" else [107, 214, 321]
-    return totals == expected, "the totals %s" % expected, totals
+    return totals == [107, 214], "the totals [107, 214]", totals
 
 
 run_reproduction(reproduce)
