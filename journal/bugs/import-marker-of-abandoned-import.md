@@ -10,7 +10,4 @@ Found by a model tester of markers.
 
 **Cost.** None.
 
-**Still open.** If the log ends with the abandoned import's marker without an ID, a new import accepts it. It equals a marker that was
-appended before `import start`, which 0.2.0 documents. `connectors/abandoned-marker-serves-new-import.py` shows it.
-
 **Test.** `DelayedMarkerTest#markerOfAnotherImportSupersedesOneWithoutAnId`.

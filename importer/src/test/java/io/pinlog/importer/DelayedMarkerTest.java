@@ -209,6 +209,20 @@ final class DelayedMarkerTest extends ChangeLogTestBase {
   }
 
   @Test
+  void newImportSkipsTheMarkerOfAnAbandonedOne() throws Exception {
+    appendText(INSERT + MARKER);
+    editConfiguration(
+        "name: test\nstreamPrefix: \"claim/legacy", "name: old\nstreamPrefix: \"claim/old");
+    Importer.acquireImport(cluster, readConfiguration());
+    new ImportAdministrator(cluster, "old").abandonImport();
+    editConfiguration(
+        "name: old\nstreamPrefix: \"claim/old", "name: test\nstreamPrefix: \"claim/legacy");
+    startImporter();
+
+    assertNewMarkerIsNeeded(0);
+  }
+
+  @Test
   void markerOfAnotherImportSupersedesOneWithoutAnId() throws Exception {
     appendText(INSERT + MARKER + "{\"pinlog\":\"fence\",\"cutoverId\":\"abandoned\"}\n");
     startImporter();
