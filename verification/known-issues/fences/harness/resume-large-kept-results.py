@@ -55,6 +55,7 @@ def reproduce():
     cluster.run_logged("finalize", "claim")
     poll_until(lambda: count_workflows(cluster, "completed") == WORKFLOW_COUNT, 60, 1)
     completed_count = count_workflows(cluster, "completed")
+    log_message(completed_count, "workflows have completed")
     with open(cluster.directory + "/node0.log") as log_file:
         error_count = log_file.read().count("OutOfMemoryError")
     return (
