@@ -6,8 +6,10 @@ Found by a model tester of deploys.
 
 **Cause.** The check needs a running owner as a control.
 
-**Fix.** Without a control, a failed sample may be a history that never replayed, and one stream must not stop the cluster. So a worker is refused if a version's whole sample, of at least two streams, fails. The first node to start waits up to 40 s for a partition's leader; it gave up after 5 s.
+**Fix.** Not fixed. Digests park the affected streams, and `unpark` resumes them on the old runtime.
 
-**Cost and limits.** A version that never replayed keeps all nodes unready after a full restart on another runtime, until the operator sets `pinlog.skipReplayCheck`. A node without any available partition attaches its worker up to 40 s later. A difference in only some streams still passes; digests park those, and `unpark` resumes them on the old runtime.
+**What failed.** 5f13d321 refused a worker if a version's whole sample, of at least two streams, failed. It waited up to 40 s for a partition's leader, and had a property to skip the check. A model tester of restarts then upgraded a cluster of 0.2.0 with two histories that had never replayed: no worker attached, so every application was unavailable. That is worse than this bug, so the change was reverted. A fix needs stored evidence that a sampled history replayed on the old runtime.
 
-**Test.** `RuntimeCheckTest`. `verification/known-issues/leads/k38-full-restart-skips-replay-check.py` shows what remains.
+**Cost and limits.** None.
+
+**Test.** `verification/known-issues/leads/k38-full-restart-skips-replay-check.py`, which is expected to fail.

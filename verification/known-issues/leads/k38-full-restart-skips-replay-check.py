@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Nodes that all restart at once with another default language become ready, and park the only workflow of a version.
+"""Nodes that all restart at once with another default language skip the replay check, become ready, and park workflows.
 
 A class in deterministic-classes calls toUpperCase(), and the workers restart in Turkish. With CONTROL=1 only one node
 restarts that way; it stays unready, and no workflow parks.
@@ -22,7 +22,7 @@ class DocumentLogic implements Logic<Document, Rename> {
     return new Document(rename.title());
   }
 }"""
-STREAM_IDS = ["document/0"]
+STREAM_IDS = ["document/%d" % index for index in range(8)]
 
 
 def run_test(installation, directory):
@@ -52,7 +52,7 @@ def run_test(installation, directory):
         if is_ready or IS_CONTROL
         else 0
     )
-    template = "the restarted node is ready: %s; %d workflows are parked"
+    template = "the restarted node is ready: %s; %d of 8 workflows are parked"
     return not is_ready and not parked_count, template % (False, 0), template % (is_ready, parked_count)
 
 

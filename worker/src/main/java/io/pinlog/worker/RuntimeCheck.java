@@ -27,14 +27,12 @@ import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.logic.HistoryReplayer;
 import java.io.File;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -44,9 +42,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides whether a worker may take ownership. If the current owners run another Pinlog build or
  * JDK, it replays a sample of each logic version in its node's partitions, and is refused if it
- * fails on a history that the owner replays. If no owner runs, a failed history may never have
- * replayed, and one stream must not stop the cluster. The worker is then refused only if it fails
- * on the whole sample of a version.
+ * fails on a history that the owner replays. Without an owner to compare with it is admitted:
+ * refusing would stop the cluster, and every rehydration checks digests anyway.
  */
 final class RuntimeCheck {
   /** Ends the owner names of this build and JDK. */
@@ -60,18 +57,12 @@ final class RuntimeCheck {
    */
   private static final Duration NODE_START_TIMEOUT = Duration.ofSeconds(60);
 
-  /** How long the first node of a restarted cluster waits for others. It leaves time to sample. */
-  private static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(40);
-
   /** Below the time after which the node replaces a worker that has not attached. */
   private static final Duration SAMPLING_TIMEOUT = Duration.ofSeconds(80);
 
   private static final int FALLBACK_PARTITION_COUNT = 8;
   private static final int STREAMS_PER_VERSION = 4;
   private static final int MAX_RECORDS_PER_STREAM = 50_000;
-
-  private static final int MIN_UNCOMPARED_FAILURE_COUNT = 2;
-  private static final String SKIP_PROPERTY = "pinlog.skipReplayCheck";
 
   private record Version(String streamType, int logicVersion) {}
 
@@ -80,9 +71,6 @@ final class RuntimeCheck {
   private final StoreClient store;
   private final long startNanos;
   private final Map<Version, Integer> sampleCounts = new HashMap<>();
-
-  /** The failures of samples that no owner was available to replay. */
-  private final Map<Version, List<String>> uncomparedFailures = new HashMap<>();
 
   RuntimeCheck(PinlogClient client, WorkerContext context) {
     this.client = client;
@@ -93,9 +81,6 @@ final class RuntimeCheck {
 
   /** Blocks until it has decided. */
   boolean admitsWorker() {
-    if (Boolean.getBoolean(SKIP_PROPERTY)) {
-      return true;
-    }
     List<GroupInfo> partitions;
     try {
       partitions = selectPartitions();
@@ -115,29 +100,11 @@ final class RuntimeCheck {
         LOG.warn("Cannot sample partition {}: {}", partition.getGroupId(), e.getMessage());
       }
     }
-    if (failsOnWholeSample()) {
-      return false;
-    }
     LOG.info(
         "This build and JDK replayed a sample of {} logic versions{}",
         sampleCounts.size(),
         hasTimeLeft() ? "" : " before the timeout");
     return true;
-  }
-
-  private boolean failsOnWholeSample() {
-    for (var sample : sampleCounts.entrySet()) {
-      List<String> failures = uncomparedFailures.getOrDefault(sample.getKey(), List.of());
-      if (failures.size() >= Math.max(MIN_UNCOMPARED_FAILURE_COUNT, sample.getValue())) {
-        LOG.error(
-            "This worker takes no ownership, because its build or JDK fails on all {} sampled histories of a logic version. Restart on the previous build and JDK, or add -D{}=true to PINLOG_WORKER_JAVA_OPTIONS, which parks such streams: {}",
-            failures.size(),
-            SKIP_PROPERTY,
-            failures.getFirst());
-        return true;
-      }
-    }
-    return false;
   }
 
   /**
@@ -166,8 +133,6 @@ final class RuntimeCheck {
    * this node already leads must not wait for the elections of the others.
    */
   private boolean hasOtherRuntime(List<GroupInfo> partitions) {
-    long attemptStartNanos = getElapsedNanos();
-    AtomicBoolean hasLeader = new AtomicBoolean();
     StoreClient detector = new StoreClient(client.withTimeout(DETECTION_TIMEOUT));
     Map<Integer, CompletableFuture<Boolean>> pendingResults = new HashMap<>();
     for (GroupInfo partition : partitions) {
@@ -175,11 +140,7 @@ final class RuntimeCheck {
           partition.getGroupId(),
           detector
               .getPartitionState(partition.getGroupId())
-              .thenApply(
-                  state -> {
-                    hasLeader.set(true);
-                    return hasOwnerOnOtherRuntime(state);
-                  })
+              .thenApply(RuntimeCheck::hasOwnerOnOtherRuntime)
               .exceptionally(_ -> false));
     }
 
@@ -195,11 +156,6 @@ final class RuntimeCheck {
         }
       }
       pendingResults.keySet().removeAll(answeredIds);
-    }
-    boolean hasTimedOut = getElapsedNanos() - attemptStartNanos > DETECTION_TIMEOUT.toNanos() / 2;
-    if (!hasLeader.get() && hasTimedOut && getElapsedNanos() < QUORUM_TIMEOUT.toNanos()) {
-      LOG.info("The replay check waits for a partition to elect a leader");
-      return hasOtherRuntime(partitions);
     }
     return false;
   }
@@ -279,7 +235,8 @@ final class RuntimeCheck {
           .anyMatch(withdrawn -> canReplay(head, withdrawn))) {
         return true;
       }
-      if (!isReplayedByOwner(streamId, version, e)) {
+      ReplayJob job = ReplayJob.newBuilder().setStreamId(streamId).build();
+      if (await(new DeployClient(client).replayStreams(job, _ -> {})).getFailureCount() > 0) {
         return true;
       }
       LOG.error(
@@ -287,25 +244,6 @@ final class RuntimeCheck {
           e.getMessage());
       return false;
     }
-  }
-
-  /** Records {@code failure} if no owner answers. It waits for that only once. */
-  private boolean isReplayedByOwner(String streamId, Version version, PinlogException failure) {
-    if (uncomparedFailures.isEmpty()) {
-      ReplayJob job = ReplayJob.newBuilder().setStreamId(streamId).build();
-      try {
-        return await(new DeployClient(client).replayStreams(job, _ -> {})).getFailureCount() == 0;
-      } catch (PinlogException e) {
-        if (!e.isRetryable()) {
-          throw e;
-        }
-        LOG.warn("No owner replays stream {}: {}", streamId, e.getMessage());
-      }
-    }
-    uncomparedFailures
-        .computeIfAbsent(version, _ -> new ArrayList<>())
-        .add(failure.getFailure().getMessage());
-    return false;
   }
 
   private boolean canReplay(StreamHead head, ByteString release) {
@@ -330,11 +268,7 @@ final class RuntimeCheck {
   }
 
   private boolean hasTimeLeft() {
-    return getElapsedNanos() < SAMPLING_TIMEOUT.toNanos();
-  }
-
-  private long getElapsedNanos() {
-    return context.getEnvironment().getNanoTime() - startNanos;
+    return context.getEnvironment().getNanoTime() - startNanos < SAMPLING_TIMEOUT.toNanos();
   }
 
   /** Uses the names and sizes of the JARs, because reading them would delay every restart. */

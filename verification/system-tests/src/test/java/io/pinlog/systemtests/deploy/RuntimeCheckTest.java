@@ -13,8 +13,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,34 +46,11 @@ class RuntimeCheckTest {
     restartWorker(node, "-Duser.language=az", "replayed a sample of 2 logic versions");
     cluster.getCluster().waitUntilHealthy();
     assertThat(application.readTotal("rare")).isEqualTo(2);
-
-    await(deploys.deployRelease(application.buildVersion(3, "total + amount + Host.getOffset()")));
-    IntStream.range(0, 8).forEach(index -> await(application.sendAdd("late-" + index, 1)));
-    List<LocalNode> nodes = cluster.getCluster().getNodes();
-    nodes.forEach(LocalNode::kill);
-    writeWorkerOptions("-Duser.language=tr -Dsample.offset=1");
-    node.start();
-    waitForLogText(node, "waits for a partition to elect a leader");
-    nodes.stream().skip(1).forEach(LocalNode::start);
-    for (LocalNode restarted : nodes) {
-      waitForLogText(restarted, "sampled histories of a logic version");
-      assertThat(restarted.isReady()).isFalse();
-    }
-
-    writeWorkerOptions("-Duser.language=tr -Dsample.offset=1 -Dpinlog.skipReplayCheck=true");
-    nodes.forEach(
-        restarted -> restarted.findWorkerProcess().ifPresent(ProcessHandle::destroyForcibly));
-    cluster.getCluster().waitUntilHealthy();
-    application.incrementStreams(100);
   }
 
   private static void restartWorker(LocalNode node, String javaOptions, String expectedLogText) {
     writeWorkerOptions(javaOptions);
     node.findWorkerProcess().orElseThrow().destroyForcibly();
-    waitForLogText(node, expectedLogText);
-  }
-
-  private static void waitForLogText(LocalNode node, String expectedLogText) {
     assertThat(Polling.waitUntil(() -> node.readLogTail(1000).contains(expectedLogText), TIMEOUT))
         .isTrue();
   }
