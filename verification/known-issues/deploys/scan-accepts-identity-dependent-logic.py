@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The scan accepts expressions that depend on object identity, and their histories do not replay after a restart.
+"""The scan accepts five expressions that depend on object identity, and their histories do not replay after a restart.
 
 Each expression is a release of its own stream type. A correct product may refuse its deploy. CONTROL=1 deploys the
 deterministic counterparts.
@@ -20,9 +20,11 @@ SOURCE = """
 import io.pinlog.sdk.*; import java.util.*; import java.util.stream.*; import library.Helper;
 enum Size { SMALL }
 record Item(String name, Size size) {}
+class Note { String text = "fragile"; }
 class Cart {
   List<Item> items = new ArrayList<>();
   List<Item> selectedItems = new ArrayList<>();
+  List<Note> notes = new ArrayList<>();
 }
 sealed interface Event permits Check {}
 final class Check implements Event {}
@@ -35,6 +37,7 @@ class CartLogic implements Logic<Cart, Event> {
       Item item = new Item("book", Size.SMALL);
       cart.items.add(item);
       cart.selectedItems.add(item);
+      cart.notes.add(new Note());
     }
     context.emitEvent(new Checked("result: " + (%s)));
     return cart;
@@ -51,6 +54,8 @@ EXPRESSIONS = {
         "Helper.isSame(cart.items.get(0).size(), cart.selectedItems.get(0).size())",
     ),
     "library-enum-hash": ("Helper.computeHash(Size.SMALL)", "Helper.computeHash(Size.SMALL.name())"),
+    "collected-text": ("cart.notes.stream().collect(Collectors.toList())", "cart.notes.get(0).text"),
+    "interface-text": ("event", '"Check"'),
 }
 
 

@@ -25,8 +25,6 @@ final class AbstractValue {
 
   enum Property {
     LAMBDA,
-    /** A collector that stores the elements themselves. */
-    KEEPS_ELEMENTS,
     /** A set or map in the order of insertion, or of a comparator. */
     CUSTOM_ORDER,
     /** A set or map in the order of its keys' {@code compareTo}. */

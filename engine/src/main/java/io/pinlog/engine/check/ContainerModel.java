@@ -190,10 +190,7 @@ final class ContainerModel {
         }
       }
       case COLLECTION -> {
-        call.getLastArgument().stream()
-            .filter(collector -> collector.properties.contains(Property.KEEPS_ELEMENTS))
-            .forEach(collector -> addValues(collector.elements, elements));
-        // Another collector may keep only a part of each element, such as its name.
+        // A collector may keep only a part of each element, such as its name.
         elements.removeIf(
             element ->
                 element.properties.contains(Property.IDENTITY_STRING)
@@ -218,9 +215,6 @@ final class ContainerModel {
     Set<AbstractValue> firstResults = collectValues(call.getArgument(0), value -> value.results);
     if (call.name().equals("toCollection")) {
       return firstResults;
-    }
-    if (call.name().matches("to(Unmodifiable)?(List|Set)")) {
-      addProperty(created, Property.KEEPS_ELEMENTS);
     }
     if (call.name().equals("groupingBy") || call.name().equals("toMap")) {
       addValues(created.keys, firstResults);

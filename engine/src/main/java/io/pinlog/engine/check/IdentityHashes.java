@@ -77,13 +77,13 @@ final class IdentityHashes {
         : identityHashMethods.contains(hashCode);
   }
 
-  /** Like {@link #hasIdentityString}, but also searches variants, and what a record prints. */
+  /** Like {@link #hasIdentityString}, but also searches the components that a record prints. */
   boolean containsIdentityString(Type type) {
     return stringResults.computeIfAbsent(type, key -> containsIdentityString(key, new HashSet<>()));
   }
 
   private boolean containsIdentityString(Type type, Set<Type> visited) {
-    if (hasIdentityString(type) || hasOnlyIdentityStrings(type.getInternalName())) {
+    if (hasIdentityString(type)) {
       return true;
     }
     MethodBody toString =
@@ -94,18 +94,6 @@ final class IdentityHashes {
         && isGenerated(toString)
         && listComponentTypes(toString.owner())
             .anyMatch(component -> containsIdentityString(component, visited));
-  }
-
-  /** Returns whether all classes of a final or sealed type print an identity hash. */
-  private boolean hasOnlyIdentityStrings(String className) {
-    ClassNode node = hierarchy.findClass(className);
-    if (node == null) {
-      return false;
-    }
-    return (node.permittedSubclasses != null && (node.access & Opcodes.ACC_ABSTRACT) != 0)
-        ? node.permittedSubclasses.stream().allMatch(this::hasOnlyIdentityStrings)
-        : (node.access & Opcodes.ACC_FINAL) != 0
-            && hasIdentityString(Type.getObjectType(className));
   }
 
   /** Returns whether {@code method} is one that the compiler has given to a record. */

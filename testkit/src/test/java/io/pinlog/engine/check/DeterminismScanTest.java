@@ -79,22 +79,6 @@ class DeterminismScanTest {
             Hazard.REFERENCE_COMPARISON,
             EQUALS_STATEMENTS,
             EQUALS_MEMBERS.replace("EXPRESSION", "getOwner() != null && owner == key.getOwner()")),
-        arguments(
-            Hazard.IDENTITY_HASH,
-            "return formatShape(new Square());",
-            "sealed interface Shape {} static final class Square implements Shape {} String formatShape(Shape shape) { return \"shape \" + shape; }"),
-        arguments(
-            Hazard.IDENTITY_HASH,
-            "Object value = new Square(); return String.valueOf((Shape) value);",
-            "sealed interface Shape {} static final class Square implements Shape {}"),
-        arguments(
-            Hazard.IDENTITY_HASH,
-            "return String.valueOf(Stream.of(new Square()).collect(Collectors.toList()));",
-            "static class Square {}"),
-        arguments(
-            Hazard.REFERENCE_COMPARISON,
-            "var adds = Stream.of(add, add).collect(Collectors.toList()); return adds.get(0) == adds.get(1);",
-            ""),
         arguments(Hazard.REFERENCE_COMPARISON, "return context.getKey() != \"none\";", ""),
         arguments(
             Hazard.REFERENCE_COMPARISON,
@@ -412,6 +396,18 @@ class DeterminismScanTest {
 
   static Stream<Arguments> listDeterministicCode() {
     return Stream.of(
+        arguments(
+            "return getName(context.getKey(), new Square());",
+            "sealed interface Shape {} static final class Square implements Shape {} String getName(String name, Shape shape) { return Optional.ofNullable(name).orElseThrow(() -> new IllegalStateException(\"No name: \" + shape)); }"),
+        arguments(
+            "return getName(context.getKey(), new Square());",
+            "sealed interface Shape {} static final class Square implements Shape {} String getName(String name, Shape shape) { return Objects.requireNonNull(name, \"No name: \" + shape); }"),
+        arguments(
+            "if (context.getKey().isEmpty()) throw createFailure(new Square()); return null;",
+            "sealed interface Shape {} static final class Square implements Shape {} RuntimeException createFailure(Shape shape) { return new IllegalStateException(\"Unexpected \" + shape); }"),
+        arguments(
+            "return copyList(List.of(new Square())).size() + \" \" + copyList(Arrays.asList(context.getKey().split(\",\")));",
+            "static class Square {} static <T> List<T> copyList(List<T> list) { return list.stream().collect(Collectors.toList()); }"),
         arguments(
             "new Square(); Object value = new Circle(); return String.valueOf((Shape) value);",
             "sealed interface Shape {} static final class Square implements Shape {} record Circle() implements Shape {}"),
