@@ -281,6 +281,56 @@ class StateComparisonTest {
     assertThat(changes.contains("DROPPED code")).as(changes).isEqualTo(isDropped);
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '~',
+      textBlock =
+          """
+          if (old.code != null && old.code < 0) throw new IllegalStateException();   ~ true
+          if (old.code != null) Objects.checkIndex(old.code, 900);                   ~ true
+          if (Optional.ofNullable(old.code).filter(code -> code < 0).isPresent()) throw new IllegalStateException(); ~ true
+          if (old.code != null) Objects.checkIndex(old.code, 900); old.code = 500L; order = old; ~ true
+          if (old.code != null && old.code > 9) order.code = old.code;               ~ false
+          if (old.code == null || old.code < 9) old.code = 500L; order = old;        ~ false
+          """)
+  void migrationDropsANullThatItOnlyValidates(String statements, boolean isDropped) {
+    String methods =
+        ORDER_METHODS.formatted("")
+            + "@Migration(from = 1) static Order migrateState(Order old) { Order order = new Order(); %s return order; }"
+                .formatted(statements);
+    String changes =
+        migrateOrder(
+            startOrder("Long code;", ""), compileLogic("Long code = 500L;", 2, "Order", methods));
+    assertThat(changes.contains("DROPPED code")).as(changes).isEqualTo(isDropped);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          order.note = Optional.of(reader.readCode(old));      | false
+          order.note = Optional.of(old).map(reader::readCode); | false
+          Ibans.checkIban(old.getCode());                      | true
+          """)
+  void migrationKeepsAFieldThatAnOverrideCopies(String statements, boolean isDropped) {
+    String methods =
+        ORDER_METHODS.formatted("")
+            + """
+            static class Reader { String readCode(Order old) { return ""; } }
+            static class IbanReader extends Reader { String readCode(Order old) { return Ibans.checkIban(old.code); } }
+            @Migration(from = 1) static Order migrateState(Order old) {
+              Order order = new Order(); Reader reader = new IbanReader(); %s return order;
+            }
+            """
+                .formatted(statements);
+    String changes =
+        migrateOrder(
+            startOrder("String code = \"NO9386011117947\";", ""),
+            compileLogic("String code; String getCode() { return code; }", 2, "Order", methods));
+    assertThat(changes.contains("DROPPED code")).as(changes).isEqualTo(isDropped);
+  }
+
   @Test
   void migrationDropsNeitherRenamedNorConvertedNorEmptyFields() {
     String changes =

@@ -18,6 +18,7 @@ import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
@@ -46,6 +47,9 @@ final class FieldUsageAnalysis {
   private boolean isRead;
   private boolean isTested;
 
+  /** Whether a path stores the value or leaves it in place. Otherwise a test may only validate. */
+  private boolean isKept;
+
   /** Whether a value went where the analysis cannot follow it. */
   private boolean hasEscaped;
 
@@ -73,7 +77,9 @@ final class FieldUsageAnalysis {
     if (!hasEscaped && (depths.isEmpty() || (isRead && depths.equals(Set.of(0))))) {
       return FieldUsage.UNUSED;
     }
-    return isTested ? FieldUsage.TESTED : FieldUsage.UNKNOWN;
+    return isTested && (isKept || depths.contains(names.size()))
+        ? FieldUsage.TESTED
+        : FieldUsage.UNKNOWN;
   }
 
   /** Returns the depths of the method's results, given a value of {@code depth} as a parameter. */
@@ -146,7 +152,15 @@ final class FieldUsageAnalysis {
       if (opcode == Opcodes.GETFIELD) {
         return traceField(access.name, depth);
       }
-      return opcode == Opcodes.PUTFIELD && index == 0 ? Set.of() : recordEscape();
+      if (opcode == Opcodes.PUTFIELD && index == 0) {
+        isKept |=
+            depth < names.size()
+                && access.name.equals(names.get(names.size() - 1))
+                && flow.canReturnWithout(access);
+        return Set.of();
+      }
+      isKept |= depth == names.size();
+      return recordEscape();
     }
     if (flow.hasSeveralReturningSuccessors(consumer)) {
       isTested |= depth == names.size();
@@ -171,15 +185,35 @@ final class FieldUsageAnalysis {
 
   private Set<Integer> traceInternalCall(MethodInsnNode call, int index, int depth) {
     boolean hadEscaped = hasEscaped;
-    Set<Integer> depths =
-        traceParameter(hierarchy.resolveMethod(call.owner, call.name, call.desc), index, depth);
+    boolean wasKept = isKept;
+    MethodBody target = hierarchy.resolveMethod(call.owner, call.name, call.desc);
+    hasEscaped |=
+        call.getOpcode() != Opcodes.INVOKESPECIAL && canRunOverride(call.owner, target, index);
+    Set<Integer> depths = traceParameter(target, index, depth);
     if (call.getOpcode() != Opcodes.INVOKESTATIC
         || !Stream.of(Type.getArgumentTypes(call.desc)).allMatch(FieldUsageAnalysis::isImmutable)) {
       return depths;
     }
     // Logic changes no static field, so such a method has no effect other than its result.
     hasEscaped = hadEscaped;
+    isKept = wasKept;
     return Set.of(depth);
+  }
+
+  /**
+   * Returns whether a call of {@code target} on {@code owner} can run another method. A traced
+   * receiver ({@code index} 0) was decoded, so it has its declared class unless that is sealed.
+   */
+  private boolean canRunOverride(String owner, @Nullable MethodBody target, int index) {
+    ClassNode type = hierarchy.findClass(owner);
+    return type != null
+        && target != null
+        && (type.access & Opcodes.ACC_FINAL) == 0
+        && (target.node().access & (Opcodes.ACC_STATIC | Opcodes.ACC_PRIVATE | Opcodes.ACC_FINAL))
+            == 0
+        && (index > 0
+            || type.permittedSubclasses != null
+            || (type.access & Opcodes.ACC_ABSTRACT) != 0);
   }
 
   private static boolean isImmutable(Type type) {
@@ -203,6 +237,7 @@ final class FieldUsageAnalysis {
     Set<Integer> depths = new HashSet<>(Set.of(depth));
     traceCallbacks(flow, call, depth, depths, new HashSet<>());
     isTested |= depth == names.size() && call.desc.contains("Ljava/util/function/Predicate;");
+    isKept |= depth == names.size() && index > 0 && call.name.matches("(add|put|set).*");
     hasEscaped |=
         MethodFlow.countArguments(call) > 1
             && (!PURE_OWNER.matcher(call.owner).matches() || call.desc.matches(".*\\[.*\\).*"));
@@ -233,10 +268,12 @@ final class FieldUsageAnalysis {
   }
 
   private Set<Integer> traceLambda(Handle body, int index, int depth) {
-    return traceParameter(
-        hierarchy.resolveMethod(body.getOwner(), body.getName(), body.getDesc()),
-        body.getTag() == Opcodes.H_NEWINVOKESPECIAL ? index + 1 : index,
-        depth);
+    MethodBody target = hierarchy.resolveMethod(body.getOwner(), body.getName(), body.getDesc());
+    if (body.getTag() == Opcodes.H_NEWINVOKESPECIAL) {
+      return traceParameter(target, index + 1, depth);
+    }
+    hasEscaped |= canRunOverride(body.getOwner(), target, index);
+    return traceParameter(target, index, depth);
   }
 
   private static @Nullable Handle findLambdaBody(AbstractInsnNode instruction) {

@@ -107,7 +107,16 @@ final class MethodFlow {
 
   /** Returns false if every path from {@code instruction} ends in a throw. */
   boolean canReturn(AbstractInsnNode instruction) {
-    return findReachableIndexes(method.instructions.indexOf(instruction)).stream()
+    return containsReturn(findReachableIndexes(method.instructions.indexOf(instruction)));
+  }
+
+  /** Returns whether the method can return without executing {@code instruction}. */
+  boolean canReturnWithout(AbstractInsnNode instruction) {
+    return containsReturn(findReachableIndexes(0, method.instructions.indexOf(instruction)));
+  }
+
+  private boolean containsReturn(Set<Integer> indexes) {
+    return indexes.stream()
         .map(reachable -> method.instructions.get(reachable).getOpcode())
         .anyMatch(opcode -> opcode >= Opcodes.IRETURN && opcode <= Opcodes.RETURN);
   }
@@ -137,11 +146,15 @@ final class MethodFlow {
   }
 
   private Set<Integer> findReachableIndexes(int startIndex) {
+    return findReachableIndexes(startIndex, -1);
+  }
+
+  private Set<Integer> findReachableIndexes(int startIndex, int excludedIndex) {
     Set<Integer> reachable = new HashSet<>();
     Deque<Integer> pending = new ArrayDeque<>(List.of(startIndex));
     while (!pending.isEmpty()) {
       int index = pending.remove();
-      if (reachable.add(index)) {
+      if (index != excludedIndex && reachable.add(index)) {
         pending.addAll(successors.getOrDefault(index, Set.of()));
       }
     }
