@@ -12,4 +12,6 @@ Found by a model tester of deploys.
 
 **What failed.** That first fix left the gate, which refused a takeover if such a stream was not cached and had over 4,096 records. The gate now skips an uncached stream whose snapshot is too large or cannot be created.
 
+**What remains.** With `--worker-heap 384m`, a takeover of a state of 18 MiB in JSON exceeds the logic's memory limit. No change was tried. `verification/known-issues/restarts/large-state-refuses-takeover.py` is expected to fail.
+
 **Test.** `ShadowTest.preparationPassesWithoutASnapshotThatCannotBeStored` and `StandbyTest.gatePassesAnIdleStreamThatCanHaveNoSnapshot`.
