@@ -43,6 +43,14 @@ public final class ReleaseChecks {
 
   /** Returns the release's manifest with its fingerprints and the outputs of its logic. */
   public static ReleaseManifest createManifest(Release release) {
+    return createManifest(release, /* includesPermits= */ true);
+  }
+
+  /**
+   * Like {@link #createManifest(Release)}, but the fingerprints of handlers and projectors cover
+   * {@code permits} lists only if {@code includesPermits}. A stored manifest must include them.
+   */
+  public static ReleaseManifest createManifest(Release release, boolean includesPermits) {
     ClassHierarchy hierarchy = new ClassHierarchy(release.getArchive());
     ReleaseManifest.Builder manifest = release.getManifest().toBuilder();
     for (LogicManifest.Builder logic : manifest.getLogicBuilderList()) {
@@ -82,7 +90,8 @@ public final class ReleaseChecks {
         (root, decodedClasses) -> {
           Reachability reachability = new Reachability(ownClasses, List.of(root));
           reachability.addDecodedClasses(decodedClasses);
-          return Fingerprints.computeFingerprint(reachability, release.getArchive());
+          return Fingerprints.computeFingerprint(
+              reachability, release.getArchive(), includesPermits);
         };
     for (EffectManifest.Builder effect : manifest.getEffectsBuilderList()) {
       EffectDefinition definition = release.findEffect(effect.getName()).orElseThrow();

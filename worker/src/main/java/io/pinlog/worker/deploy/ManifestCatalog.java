@@ -79,10 +79,13 @@ final class ManifestCatalog {
     }
   }
 
-  /** Returns fingerprints of this build. Stored ones of another build differ for equal code. */
+  /**
+   * Returns fingerprints that are equal for equal code. Stored ones depend on the build, and a
+   * handler's also changes when its sealed event type permits a new signal.
+   */
   ReleaseManifest analyzeRelease(ByteString release) {
     try {
-      return ReleaseChecks.createManifest(releases.apply(release));
+      return ReleaseChecks.createManifest(releases.apply(release), /* includesPermits= */ false);
     } catch (PinlogException e) {
       if (e.isRetryable()) {
         throw e;

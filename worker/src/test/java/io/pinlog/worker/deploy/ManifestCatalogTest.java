@@ -78,4 +78,39 @@ class ManifestCatalogTest {
           .contains("Warning", "use equals");
     }
   }
+
+  @Test
+  void analyzedHandlerIgnoresANewSignalButCoversItsRequestConstructor() {
+    String source =
+        """
+        import io.pinlog.sdk.*;
+        sealed interface Event {}
+        record Open() implements Event {}
+        @Internal record Paid(int cents) implements Event {}
+        record Pay(int euros) { Pay { euros = euros * 11; } }
+        @Effect(type = "claim", name = "pay")
+        class Payer implements EffectHandler<Pay, Event> {
+          public Event runEffect(Pay pay, EffectContext context) { return new Paid(pay.euros() * 12); }
+          public Event createFailureEvent(Pay pay, String message) { return new Paid(0); }
+        }
+        @Workflow(type = "claim", version = 1, startsOn = Open.class)
+        class Claim implements Logic<String, Event> {
+          public String applyEvent(String state, Event event, Context context) { return ""; }
+        }
+        """;
+
+    assertThat(analyzeHandler(source))
+        .isEqualTo(analyzeHandler(source + "record Comment(String text) implements Event {}"))
+        .isNotEqualTo(analyzeHandler(source.replace("* 11", "* 100")))
+        .isNotEqualTo(analyzeHandler(source.replace("* 12", "* 100")));
+  }
+
+  private static String analyzeHandler(String source) {
+    try (Release release = Release.load(ReleaseCompiler.compileRelease(source))) {
+      var repository = new ApplicationRepository(_ -> new CompletableFuture<>());
+      ReleaseManifest manifest =
+          new ManifestCatalog(repository, _ -> release).analyzeRelease(release.getId());
+      return Hashes.formatHex(manifest.getEffects(0).getFingerprint());
+    }
+  }
 }
