@@ -335,6 +335,9 @@ final class JdbcCatalog {
                   expected.toByteArray());
           if (!states.isEmpty()) {
             schema.checkLiveSchema(getLiveSchema());
+            if (states.contains("live")) {
+              schema.checkLiveBuild(getLiveSchema(), next.getBuildId());
+            }
             session.executeStatements(
                 states.contains("live")
                     ? quoteLiveSchema()

@@ -50,6 +50,14 @@ final class JdbcCatalogSchema {
               SELECT oid FROM pg_namespace WHERE nspname = ?::name)))))
       """;
 
+  /** The watermark view of every release has its build's ID as a constant. */
+  private static final String VIEW_BUILD_SQL =
+      """
+      SELECT captures[1]::bigint
+      FROM pg_views, regexp_matches(definition, 'build_id = [^0-9a-z]*([0-9]+)') AS captures
+      WHERE schemaname = ?::name AND viewname = 'pinlog_watermarks'
+      """;
+
   private static final String CATALOG_DDL =
       """
       CREATE TABLE IF NOT EXISTS pinlog_projections.projections (
@@ -112,6 +120,17 @@ final class JdbcCatalogSchema {
       throw new SQLException(
           "expected schema %s to have its checkpoints in %s, found them in %s; connect as a member of the role that owns it"
               .formatted(liveSchema, selected, actual));
+    }
+  }
+
+  /** Throws if {@code liveSchema} is that of another build, as after an undone rename. */
+  void checkLiveBuild(String liveSchema, long buildId) throws SQLException {
+    for (long actualId : session.queryLongs(VIEW_BUILD_SQL, liveSchema)) {
+      if (actualId != buildId) {
+        throw new SQLException(
+            "expected schema %s to have the tables of build %d, found those of build %d; drop or rename it to start again"
+                .formatted(liveSchema, buildId, actualId));
+      }
     }
   }
 

@@ -355,6 +355,18 @@ class JdbcProjectionTest {
     ledger.queryColumn("DROP SCHEMA moved CASCADE");
     sendAndAwait("0", 1);
     assertThat(ledger.readTotal()).isEqualTo(1112);
+
+    // The renamed tables lack a record that the checkpoint of the next build includes.
+    ledger.queryColumn("ALTER SCHEMA moved RENAME TO moved_old");
+    sendAndAwait("0", 1);
+    ledger.queryColumn(
+        "ALTER SCHEMA moved RENAME TO moved_new; ALTER SCHEMA moved_old RENAME TO moved");
+    await(application.sendAdd("0", 1));
+    waitUntil(
+        () ->
+            getStatus().getPartitionsList().stream()
+                .anyMatch(partition -> partition.getError().contains("found those of build")));
+    assertThat(ledger.readTotal()).isEqualTo(1112);
   }
 
   @Test
