@@ -6,7 +6,7 @@ Found by a model tester of projections.
 
 **Cause.** The split recorded the pending build's cursor as reached, and version 1 could not reach it. In the other two cases the halves computed only the new version.
 
-**Fix.** The cursor counts only if the first partition, which switches before all others, has the new version. The halves compute the live version whenever that omits no deleted stream, or the deployed version forgets them.
+**Fix.** The cursor counts only if the first partition, which switches before all others, has the new version. The halves compute the live version whenever that omits no deleted stream, or both versions forget them.
 
 **Cost.** During a change of version, the old half also starts only once the first partition has answered.
 

@@ -458,13 +458,15 @@ final class RowProjectionRunner extends ProjectionRunner {
 
   /**
    * Another partition may refuse the deployed version, and then reads need that of {@code live}.
-   * That build must not omit deleted streams, unless the manifest forgets them.
+   * That build must not omit deleted streams, unless both versions forget them.
    */
   private boolean mustRecomputeLiveVersion(ProjectionBuild live) {
     return !live.getRelease().isEmpty()
         && getChangeGeneration() > 0
         && !matchesManifest(live)
-        && (manifest.getForgetsDeletedStreams() || !hasDeletedStreams(live.getStreamType()));
+        && (!hasDeletedStreams(live.getStreamType())
+            || (manifest.getForgetsDeletedStreams()
+                && getDefinition(live).getManifest().getForgetsDeletedStreams()));
   }
 
   /** Makes the new live build of {@code next} pending, behind one with the code of {@code live}. */

@@ -103,6 +103,11 @@ class DeletionSplitTest {
     var others = new TicketApplication(cluster, "other");
     String lowerKey = findKey("ticket", Splits.getLowerHalf(Slots.ALL));
     String upperKey = findKey("ticket", Splits.getUpperHalf(Slots.ALL));
+    List<String> appliedKeys =
+        IntStream.range(0, 20)
+            .mapToObj(String::valueOf)
+            .filter(key -> !key.equals(upperKey))
+            .toList();
     String otherKey = findKey("other", Splits.getLowerHalf(Slots.ALL));
     others.deployVersion(1, "");
     others.closeTicket(otherKey);
@@ -112,10 +117,12 @@ class DeletionSplitTest {
             + formatProjector("forgetting", "ticket", "version = 1", "none")
             + formatProjector("retyped", "ticket", "version = 1", "none"));
     var projections = new ProjectionClient(cluster.getClient());
-    await(
-        projections.awaitRecord(
-            "stopped", tickets.closeTicket(lowerKey), 1, Duration.ofMinutes(1)));
+    for (String key : appliedKeys) {
+      await(projections.awaitRecord("stopped", tickets.closeTicket(key), 1, Duration.ofMinutes(1)));
+    }
     tickets.closeTicket(upperKey);
+    TicketApplication.waitUntilEqual(
+        () -> await(projections.getPartitionStatus("stopped", 2)).getError().isEmpty(), false);
     tickets.deployVersion(
         2,
         formatProjector("stopped", "ticket", "version = 2", lowerKey)
@@ -128,25 +135,61 @@ class DeletionSplitTest {
     int childId = cluster.splitPartition(2);
     SoftAssertions assertions = new SoftAssertions();
     for (String name : List.of("stopped", "forgetting", "retyped")) {
-      for (int groupId : List.of(2, childId)) {
-        Awaitility.await()
-            .atMost(Duration.ofMinutes(1))
-            .until(
-                () -> await(projections.getPartitionStatus(name, groupId)),
-                status ->
-                    Slots.countSlots(status.getSlots()) == Slots.COUNT / 4
-                        && (status.getReadyWatermark() > 0
-                            || (status.getVersion() == 2 && status.getWatermark() > 0)));
-      }
+      waitForRecomputedHalves(name, childId);
       assertions
           .assertThatCode(
               () ->
-                  assertThat(await(projections.getRow(name, "ticket/" + lowerKey)).getRowsList())
-                      .hasSize(1))
+                  assertThat(appliedKeys)
+                      .allSatisfy(
+                          key ->
+                              assertThat(
+                                      await(projections.getRow(name, "ticket/" + key))
+                                          .getRowsList())
+                                  .hasSize(1)))
           .as(name)
           .doesNotThrowAnyException();
     }
     assertions.assertAll();
+  }
+
+  @Test
+  void splitDoesNotRecomputeALiveVersionThatWouldOmitADeletedStream() throws Exception {
+    cluster.splitPartition(1);
+    var tickets = new TicketApplication(cluster, "ticket");
+    String lowerKey = findKey("ticket", Splits.getLowerHalf(Slots.ALL));
+    tickets.deployVersion(1, formatProjector("exact", "ticket", "version = 1", "none"));
+    tickets.closeTicket(lowerKey);
+    String deletedId = tickets.closeTicket(findKey("ticket", Splits.getUpperHalf(Slots.ALL)));
+    var projections = new ProjectionClient(cluster.getClient());
+    await(projections.awaitRecord("exact", deletedId, 1, Duration.ofMinutes(1)));
+    await(new RetentionClient(cluster.getClient()).deleteWorkflow(deletedId));
+    tickets.deployVersion(
+        2,
+        formatProjector("exact", "ticket", "version = 2, forgetsDeletedStreams = true", lowerKey));
+    TicketApplication.waitUntilEqual(
+        () -> await(projections.getPartitionStatus("exact", 2)).getReadyVersion(), 2);
+
+    int childId = cluster.splitPartition(2);
+    waitForRecomputedHalves("exact", childId);
+    assertThat(List.of(2, childId))
+        .map(groupId -> await(projections.getPartitionStatus("exact", groupId)))
+        .filteredOn(status -> Slots.containsSlot(status.getSlots(), Slots.computeSlot(deletedId)))
+        .extracting(ProjectionResponse::getVersion)
+        .containsExactly(2);
+  }
+
+  private void waitForRecomputedHalves(String name, int childId) {
+    var projections = new ProjectionClient(cluster.getClient());
+    for (int groupId : List.of(2, childId)) {
+      Awaitility.await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () -> await(projections.getPartitionStatus(name, groupId)),
+              status ->
+                  Slots.countSlots(status.getSlots()) == Slots.COUNT / 4
+                      && (status.getReadyWatermark() > 0
+                          || (status.getVersion() == 2 && status.getWatermark() > 0)));
+    }
   }
 
   private static String findKey(String streamType, SlotRange slots) {
