@@ -6,8 +6,8 @@ Found by a model tester of retention.
 
 **Cause.** Without [a majority](clock-of-one-node.md), only expiry stopped. Steps used the node's own clock.
 
-**Fix.** If no majority agrees, and at least half of the measured clocks differ from the node's by more than a minute, its worker refuses new records with `UNAVAILABLE` and fires no timer. A queued timer is checked again before it fires. The median was rejected: in the case above it is 45 days wrong.
+**Fix.** If no majority of three or more measured clocks is within a minute, the worker refuses new records with `UNAVAILABLE` and fires no timer. A queued timer is checked again before it fires. The median was rejected: in the case above it is 45 days wrong.
 
-**Cost and limits.** While one node of three is down, a second that starts with a wrong clock stops the workflows of the partitions that it leads, and two nodes with no measurement of a third both stop. A skew below a minute, or a peer without a measurement, stops no step, so that neither drift nor overload causes an outage.
+**Cost and limits.** The first version also stopped at [a tie of two clocks](clock-tie-stops-steps.md). A skew below a minute, or a peer without a measurement, stops no step, so that neither drift nor overload causes an outage.
 
 **Test.** `ClusterClockTest.onlyALargeMeasuredSkewWithoutAMajorityContradictsTheClock` and `TimerOrderTest.contradictedClockStoresNoRecordAndFiresNoTimer`

@@ -2,6 +2,7 @@ package io.pinlog.worker;
 
 import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
@@ -79,6 +80,8 @@ class TimerOrderTest extends WorkerTestBase {
   void contradictedClockStoresNoRecordAndFiresNoTimer() {
     worker.sendDeposit(STREAM, 0);
     worker.sendSignal(STREAM, "StartTimer", "{'name':'late','delayMs':3600000,'amount':100}");
+    worker.sendDeposit(OTHER_STREAM, 0);
+    worker.sendSignal(OTHER_STREAM, "Close", "{}");
     AtomicInteger dueScanCount = new AtomicInteger();
     worker.network =
         request ->
@@ -95,6 +98,8 @@ class TimerOrderTest extends WorkerTestBase {
             assertFailure(worker.startDeposit(STREAM, "refused", 10), ErrorCode.UNAVAILABLE)
                 .getMessage())
         .contains("clock");
+    assertThatThrownBy(() -> DeletionFenceTest.deleteWorkflow(worker, OTHER_STREAM))
+        .hasMessageContaining("clock");
     waitUntil(() -> dueScanCount.get() >= 2);
     setClusterTime(Duration.ZERO, /* contradicted= */ false);
 

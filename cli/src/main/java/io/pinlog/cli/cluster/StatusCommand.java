@@ -69,6 +69,9 @@ public final class StatusCommand extends ClientCommand {
 
   private static String formatNodeState(NodeStatus node) {
     String state = node.getReady() ? "ready" : node.getProblem();
+    if (node.getClockContradicted()) {
+      state += ", refuses steps because of clock skew";
+    }
     if (node.getNode().getDraining()) {
       return "draining, " + state;
     }

@@ -54,6 +54,7 @@ public final class ClusterHealth {
                             node.getReady()
                                 && !isWorkerMissing(node)
                                 && !node.getFetchingReleases()
+                                && !node.getClockContradicted()
                                 && node.getScrub().getUnrepairedProblemsCount() == 0
                                 && node.getMapVersion() == map.getVersion()))
         .setBalanced(

@@ -170,7 +170,14 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     leadership = new LeadershipManager(membership, groups, transport, host, threads, getClockMs());
     gossip =
         new GossipService(membership, groups, disk, leadership, transport, NodeRuntime::getClockMs);
-    statuses = new StatusReporter(membership, groups, control, disk, leadership);
+    statuses =
+        new StatusReporter(
+            () -> readClusterTime().getContradicted(),
+            membership,
+            groups,
+            control,
+            disk,
+            leadership);
     controlPlane =
         new ControlPlane(
             membership,

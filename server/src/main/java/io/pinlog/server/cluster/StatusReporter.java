@@ -26,6 +26,7 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 
 /** Reports the status of this node, and collects that of the others. Thread-safe. */
@@ -37,13 +38,16 @@ final class StatusReporter {
   private final ControlClient control;
   private final DiskSupervisor disk;
   private final LeadershipManager leadership;
+  private final BooleanSupplier clockContradicted;
 
   StatusReporter(
+      BooleanSupplier clockContradicted,
       Membership membership,
       GroupTable groups,
       ControlClient control,
       DiskSupervisor disk,
       LeadershipManager leadership) {
+    this.clockContradicted = clockContradicted;
     this.membership = membership;
     this.groups = groups;
     this.control = control;
@@ -99,6 +103,7 @@ final class StatusReporter {
         .setMapVersion(membership.getMap().getVersion())
         .setLeadershipEligible(membership.isLeadershipEligible())
         .setFetchingReleases(disk.isFetchingReleases())
+        .setClockContradicted(clockContradicted.getAsBoolean())
         .addAllAwaitedReleaseSources(disk.getAwaitedReleaseSources())
         .addAllLostNodeIds(membership.listDeclaredNodeIds())
         .setDisk(disk.getDiskStatus())

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,7 +28,7 @@ final class ClusterClock {
   /** A peer that is down keeps its vote for as long as the clocks' drift is negligible. */
   private static final Duration MAX_SAMPLE_AGE = Duration.ofHours(1);
 
-  private record Sample(long offsetMs, long receiveTimeMs) {}
+  private record Sample(long offsetMs, long receiveTimeMs, boolean matchesLastMajority) {}
 
   private final LongSupplier wallClockMs;
   private final LongSupplier monotonicClockMs;
@@ -37,16 +38,20 @@ final class ClusterClock {
   private final Map<Long, Long> probeTimesMs = new HashMap<>();
 
   private boolean outvoted;
+  private @Nullable Long lastMajorityOffsetMs;
 
   ClusterClock(LongSupplier wallClockMs, LongSupplier monotonicClockMs) {
     this.wallClockMs = wallClockMs;
     this.monotonicClockMs = monotonicClockMs;
   }
 
-  ClockProbe.Builder createProbe() {
+  synchronized ClockProbe.Builder createProbe() {
+    long wallTimeMs = wallClockMs.getAsLong();
+    long nowMs = monotonicClockMs.getAsLong();
     return ClockProbe.newBuilder()
-        .setWallTimeMs(wallClockMs.getAsLong())
-        .setSendTimeMs(monotonicClockMs.getAsLong());
+        .setWallTimeMs(wallTimeMs)
+        .setSendTimeMs(nowMs)
+        .setMatchesLastMajority(matchesLastMajority(wallTimeMs - nowMs));
   }
 
   /** Returns what a reply adds to its send time to get its echo time. */
@@ -55,7 +60,12 @@ final class ClusterClock {
     probeTimesMs.put(peerId, nowMs);
     long roundTripMs = nowMs - probe.getEchoTimeMs();
     if (probe.hasEchoTimeMs() && Math.abs(roundTripMs) <= MAX_ROUND_TRIP_MS) {
-      samples.put(peerId, new Sample(probe.getWallTimeMs() + roundTripMs / 2 - nowMs, nowMs));
+      samples.put(
+          peerId,
+          new Sample(
+              probe.getWallTimeMs() + roundTripMs / 2 - nowMs,
+              nowMs,
+              probe.getMatchesLastMajority()));
     }
     return probe.getSendTimeMs() - nowMs;
   }
@@ -83,16 +93,41 @@ final class ClusterClock {
           localOffsetMs - medianOffsetMs);
     }
     outvoted = corrected;
-    long nearbyCount =
-        offsetsMs.stream()
-            .filter(offsetMs -> Math.abs(offsetMs - localOffsetMs) <= ClockLimits.MAX_STEP_SKEW_MS)
-            .count();
-    return ClusterTime.newBuilder()
-        .setMonotonicOffsetMs(corrected ? medianOffsetMs : localOffsetMs)
-        .setDisputed(!confirmed && !corrected)
-        // A peer without a sample is no evidence, so that an overloaded cluster keeps running.
-        .setContradicted(!corrected && 2 * nearbyCount <= offsetsMs.size())
-        .build();
+    ClusterTime.Builder time =
+        ClusterTime.newBuilder()
+            .setMonotonicOffsetMs(corrected ? medianOffsetMs : localOffsetMs)
+            .setDisputed(!confirmed && !corrected);
+    if (!time.getDisputed() && !samples.isEmpty()) {
+      lastMajorityOffsetMs = time.getMonotonicOffsetMs();
+    }
+    if (!time.getDisputed() || hasStepMajority(offsetsMs, localOffsetMs)) {
+      return time.build();
+    }
+    if (hasStepMajority(offsetsMs, medianOffsetMs)) {
+      time.setMonotonicOffsetMs(medianOffsetMs);
+    } else if (samples.size() > 1) {
+      // At least two clocks are wrong. A tie of two clocks, which one can cause, stops no step.
+      time.setContradicted(true);
+    } else if (!matchesLastMajority(localOffsetMs)) {
+      samples.values().stream()
+          .filter(Sample::matchesLastMajority)
+          .forEach(sample -> time.setMonotonicOffsetMs(sample.offsetMs()));
+    }
+    return time.build();
+  }
+
+  private boolean matchesLastMajority(long offsetMs) {
+    return lastMajorityOffsetMs != null && isWithinStepSkew(lastMajorityOffsetMs, offsetMs);
+  }
+
+  /** A peer without a sample is no evidence, so that an overloaded cluster keeps running. */
+  private static boolean hasStepMajority(List<Long> offsetsMs, long offsetMs) {
+    return 2 * offsetsMs.stream().filter(other -> isWithinStepSkew(other, offsetMs)).count()
+        > offsetsMs.size();
+  }
+
+  private static boolean isWithinStepSkew(long leftMs, long rightMs) {
+    return Math.abs(leftMs - rightMs) <= ClockLimits.MAX_STEP_SKEW_MS;
   }
 
   private boolean hasMajority(List<Long> offsetsMs, long offsetMs) {

@@ -68,10 +68,35 @@ class ClusterClockTest {
     receiveProbe(1, 5_000, 0);
     assertThat(clock.readTime(Set.of(1L, 2L)).getContradicted()).isFalse();
     receiveProbe(1, DAY_MS, 0);
+    assertThat(clock.readTime(Set.of(1L, 2L)).getContradicted()).isFalse();
+    receiveProbe(2, -DAY_MS, 0);
     assertThat(clock.readTime(Set.of(1L, 2L)).getContradicted()).isTrue();
     receiveProbe(2, 5_000, 0);
     assertThat(clock.readTime(Set.of(1L, 2L)).getContradicted()).isFalse();
     receiveProbe(2, DAY_MS, 0);
+    assertThat(clock.readTime(Set.of(1L, 2L)).getContradicted()).isFalse();
+  }
+
+  @Test
+  void clockThatMatchesTheLastMajorityDecidesATie() {
+    assertTime(0, false);
+    assertThat(clock.createProbe().getMatchesLastMajority()).isFalse();
+    receiveProbe(2, 0, 0);
+    assertTime(0, false);
+    monotonicMs += Duration.ofHours(2).toMillis();
+    ClockProbe correctProbe = clock.createProbe().setEchoTimeMs(monotonicMs).build();
+    localSkewMs = DAY_MS;
+    assertThat(clock.createProbe().getMatchesLastMajority()).isFalse();
+    clock.receiveProbe(1, correctProbe);
+    assertTime(0, true);
+  }
+
+  @Test
+  void peersWithinAMinuteOfEachOtherOutvoteAWrongClock() {
+    localSkewMs = -DAY_MS;
+    receiveProbe(1, 0, 0);
+    receiveProbe(2, 5_000, 0);
+    assertTime(0, true);
     assertThat(clock.readTime(Set.of(1L, 2L)).getContradicted()).isFalse();
   }
 

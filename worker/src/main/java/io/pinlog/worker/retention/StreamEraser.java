@@ -130,7 +130,7 @@ final class StreamEraser {
       new RetentionStore(context.getExecutor(), group.getSlots())
           .deleteStreams(
               DeleteStreamsCommand.newBuilder()
-                  .setTimeMs(context.getEnvironment().getTimeMs())
+                  .setTimeMs(context.getEnvironment().getRecordTimeMs(streamId))
                   .setArchiveNumber(stream.getTombstone().getArchiveNumber()),
               List.of(stream),
               Map.of());

@@ -3,7 +3,6 @@ package io.pinlog.worker.stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
-import io.pinlog.api.ClockLimits;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Failures;
 import io.pinlog.api.FeatureLevels;
@@ -237,13 +236,7 @@ final class StreamSession {
 
   /** Returns the time of a new record, from which close times and due times follow. */
   long getTimeMs() {
-    if (partition.getEnvironment().isTimeContradicted()) {
-      throw new PinlogException(
-          ErrorCode.UNAVAILABLE,
-          "Stream %s: expected the leader's clock within %d ms of a majority of the clocks, found no such majority; synchronize the nodes' clocks"
-              .formatted(streamId, ClockLimits.MAX_STEP_SKEW_MS));
-    }
-    return partition.getEnvironment().getTimeMs();
+    return partition.getEnvironment().getRecordTimeMs(streamId);
   }
 
   long getEpoch() {

@@ -98,6 +98,7 @@ function getNodeState(status) {
   if (!reachable) return { severity: "error", label: "Unreachable", detail };
   if (disk?.full) return { severity: "error", label: "Disk full", detail };
   if (scrub?.unrepairedProblems.length) return { severity: "error", label: "Corrupt data", detail };
+  if (status.clockContradicted) return { severity: "error", label: "Clock skew", detail };
   if (!ready) return { severity: "warning", label: "Not ready", detail };
   if (isWorkerMissing(status)) return { severity: "warning", label: "No worker" };
   if (disk?.slow) return { severity: "warning", label: "Slow disk" };
