@@ -1,15 +1,23 @@
-# A stream's signals waited while a reset read its history
+# A stream's signals wait while a reset reads its history
 
 Found by a model tester of handoffs.
 
-**How it showed.** With a million records, a signal waited 7.6 s.
+## How it showed
 
-**Cause.** The search for the target, the replay and the plan all ran in the stream's queue.
+With a million records, a signal waited 7.6 s.
 
-**Fix.** From 5,000 records, `ResetPlans` runs them outside of the queue, and adds the later records in it. A retry joins the running attempt.
+## Cause
 
-**Cost.** Signals that arrive during the read precede the `RESET` record instead of waiting behind it. An undo applies them again. `--to` and `--exact` discarded them, which is worse than the wait, so those read within the queue again.
+The search for the target, the replay and the plan all run in the stream's queue.
 
-**What remains.** A deploy during the read, or a record that may change an undo's target, repeats the read within the queue.
+## Fix
 
-**Test.** `LongResetTest`.
+Not fixed. Running them outside of the queue cut the wait to under 0.2 s in one run, but was undone. Signals that were acknowledged during the read then preceded the reset: `--to` and `--exact` discarded them, and a model tester showed that `--undo-signal` discarded such a signal in place of the intended one. Another attempt must fix the target when the reset starts, and keep the later signals.
+
+## Cost
+
+None.
+
+## Test
+
+`verification/known-issues/handoff/reset-reads-whole-history.py`, which is expected to fail.

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""A stream's signals wait while a reset reads its whole history again, because its target has changed.
+"""A stream's signals wait while a reset reads its whole history.
 
 docs/guarantees.md, P6: a change of ownership refuses a stream's writes for at most 2 s, and a reset raises the stream's epoch.
-One workflow with a small state has RECORD_COUNT records, and gets 10 signals/s during a reset that undoes the last of them.
+One workflow with a small state has RECORD_COUNT records, and gets 10 signals/s during a reset that discards the last few.
 There is no fault. With CONTROL=1 those records belong to a closed workflow, and the reset one has 1,000.
 STREAM_COUNT spreads the records and the load (RATE) over more workflows. With MODE=migrate the operation is a migration, which passes.
 """
@@ -57,7 +57,7 @@ def reproduce(product_directory, directory, base_port, is_control):
     if os.environ.get("MODE", "reset") == "reset":
         log_message(
             cluster.run_checked(
-                "workflow", "reset", "counter/a0", "--undo-signal", "Add"
+                "workflow", "reset", "counter/a0", "--to", 1000 + (0 if is_control else RECORD_COUNT)
             ).splitlines()[0]
         )
     else:

@@ -64,12 +64,6 @@ public record ResetTarget(long position, Pin pin, long pinPosition, Set<Long> un
     return new ResetTarget(position, segment.getValue(), segment.getKey(), matches);
   }
 
-  /** Returns false if a history that has a target has the same one with {@code record} appended. */
-  public static boolean mayChangeTarget(ResetWorkflowRequest request, StreamRecord record) {
-    return !request.hasToPosition()
-        && (record.hasPin() || closesWorkflow(record) || matchesRecord(request, record));
-  }
-
   private static boolean matchesRecord(ResetWorkflowRequest request, StreamRecord record) {
     return record.getTimeMs() >= request.getSinceTimeMs()
         && switch (request.getTargetCase()) {

@@ -1,21 +1,28 @@
 package io.pinlog.worker.stream;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
+import io.pinlog.api.Deployments;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestValidator;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.WorkflowRequests;
+import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Delivery;
+import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.DeliveryStatus;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.FindRecordRequest;
 import io.pinlog.api.v1.FindRecordResponse;
 import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.RefusedSignal;
 import io.pinlog.api.v1.ResetSummary;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.ResetWorkflowResponse;
+import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
 import io.pinlog.api.v1.TaskPage;
@@ -24,22 +31,24 @@ import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
 import io.pinlog.engine.ResetPlanner;
 import io.pinlog.engine.ResetTarget;
+import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.logic.HistoryReplayer;
+import io.pinlog.worker.logic.HydratedState;
+import io.pinlog.worker.logic.InputConversion;
 import io.pinlog.worker.logic.LogicWatchdog;
 import java.util.List;
 import java.util.NavigableSet;
-import java.util.Optional;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Appends the {@code RESET} record of one stream, which may be closed or parked. Blocks. */
-final class StreamReset {
+final class StreamReset implements ResetPlanner.InputExecutor {
   private static final Logger LOG = LoggerFactory.getLogger(StreamReset.class);
   private static final int PAGE_TASK_COUNT = 1000;
-  private static final int MIN_BACKGROUND_RECORD_COUNT = 5_000;
 
   private final StreamSession session;
   private final ResetWorkflowRequest request;
@@ -55,21 +64,7 @@ final class StreamReset {
     watchdog = session.services.watchdog();
   }
 
-  /**
-   * Returns the plans of a new reset whose history is too long to be read within a session. One
-   * that discards later signals holds its stream, so that it discards none that arrives meanwhile.
-   */
-  Optional<ResetPlans> createBackgroundPlans() {
-    return session.getHead().getNextPosition() >= MIN_BACKGROUND_RECORD_COUNT
-            && !request.hasToPosition()
-            && !request.getExact()
-            && findOriginalRecord() == null
-        ? Optional.of(new ResetPlans(session, request))
-        : Optional.empty();
-  }
-
-  /** Returns null if the request ID is new, the head is current and the stream may be reset. */
-  private @Nullable StreamRecord findOriginalRecord() {
+  ResetWorkflowResponse resetStream() {
     StreamActions.requireRecords(session);
     FindRecordResponse found =
         Futures.await(
@@ -79,36 +74,26 @@ final class StreamReset {
                     .setRequestId(request.getRequestId())
                     .build()));
     if (found.hasRecord()) {
-      return found.getRecord();
+      return createOriginalResponse(found.getRecord());
     }
     session.checkHead(found.getOwnership(), found.getNextPosition());
     StreamActions.requireNoQuarantine(session);
-    return null;
-  }
 
-  /** Consumes {@code backgroundPlans}, even if it fails. */
-  ResetWorkflowResponse resetStream(@Nullable ResetPlans backgroundPlans) {
-    StreamRecord original = findOriginalRecord();
-    if (original != null) {
-      return createOriginalResponse(original);
-    }
-    ResetPlans plans =
-        backgroundPlans != null && backgroundPlans.tryCatchUp(session)
-            ? backgroundPlans
-            : new ResetPlans(session, request);
-    VersionAssignment assignment = plans.findAssignment();
-    if (assignment == null) {
-      int version = plans.getTarget().pin().getLogicVersion();
+    ResetTarget target = ResetTarget.findTarget(request, scanHistory().iterator());
+    int version = target.pin().getLogicVersion();
+    VersionAssignment assignment =
+        Deployments.findAssignment(session.getDeployment(), session.streamType, version);
+    if (assignment == null || assignment.getRetiring()) {
       throw new PinlogException(session.createUnservedFailure("logic version " + version));
     }
     WorkflowInstance previous = findPreviousInstance();
     long timeMs = session.getTimeMs();
-    ResetPlanner plan = plans.getPlanner(assignment.getRelease());
+    ResetPlanner plan = planReset(target, assignment.getRelease());
     StreamRecord record =
         applyFeatureLevel(watchdog.runLogic(() -> plan.createRecord(previous, timeMs)));
     RequestValidator.validateRecord(session.streamId, record);
     if (!assignment.getShadowRelease().isEmpty()) {
-      checkShadow(plans.getPlanner(assignment.getShadowRelease()), record);
+      checkShadow(target, assignment, record);
     }
     record = addFinishedEffects(record, plan.listDiscardedTasks());
     if (!request.getDryRun()) {
@@ -170,6 +155,10 @@ final class StreamReset {
     return record.build();
   }
 
+  private Stream<StreamRecord> scanHistory() {
+    return store.scanRecords(session.streamId, 0).limit(session.getHead().getNextPosition());
+  }
+
   private @Nullable WorkflowInstance findPreviousInstance() {
     try {
       WorkflowInstance instance = StreamActions.replayInstance(session);
@@ -184,10 +173,80 @@ final class StreamReset {
     }
   }
 
+  private ResetPlanner planReset(ResetTarget target, ByteString release) {
+    StreamHead targetHead =
+        StreamHead.newBuilder()
+            .setStreamId(session.streamId)
+            .setNextPosition(target.position() + 1)
+            .setPin(target.pin())
+            .setPinPosition(target.pinPosition())
+            .build();
+    HydratedState empty =
+        new HydratedState(release, WorkflowInstance.createEmpty(session.streamId), 0);
+    WorkflowInstance restored =
+        session
+            .services
+            .replayer()
+            .resumeRehydration(empty, targetHead)
+            .replayToHead()
+            .getInstance();
+    ResetPlanner planner = new ResetPlanner(request, target, restored, this);
+    scanHistory().forEach(planner::addRecord);
+    return planner;
+  }
+
+  /** Only the receiver's partition has the reason of a refusal, until the receiver is deleted. */
+  private StreamRecord addRefusalReason(StreamRecord input) {
+    RefusedSignal refused = input.getRefusedSignal();
+    DeliveryId id =
+        Deliveries.parseId(
+            session.streamId, input.getTaskId().substring(Tasks.SIGNAL_ID_PREFIX.length()));
+    Decision signal = refused.getDecision();
+    Failure stored =
+        Futures.await(
+                store.getDelivery(
+                    Deliveries.createDelivery(
+                        id, signal.getName(), signal.getPayload(), input.getTimeMs())))
+            .getFailure();
+    return stored.getMessage().equals(refused.getFailure().getMessage())
+        ? input.toBuilder().setRefusedSignal(refused.toBuilder().setFailure(stored)).build()
+        : input;
+  }
+
+  @Override
+  public StreamRecord resolveRefusal(WorkflowInstance instance, StreamRecord input) {
+    StreamRecord completed = addRefusalReason(input);
+    return watchdog.runLogic(
+        () -> ResetPlanner.InputExecutor.super.resolveRefusal(instance, completed));
+  }
+
+  @Override
+  public StepResult reapplyInput(WorkflowInstance instance, StreamRecord stored) {
+    try {
+      StreamRecord input =
+          stored.hasDeliveredPayload()
+              ? stored
+              : InputConversion.convertInput(
+                  stored,
+                  instance,
+                  null,
+                  session.getDeployment(),
+                  session.services.releases(),
+                  session.runner);
+      return watchdog.runLogic(() -> instance.reapplyInput(input));
+    } catch (PinlogException e) {
+      if (e.isRetryable()) {
+        throw e;
+      }
+      return new StepResult.Refused(e.getFailure());
+    }
+  }
+
   /**
    * No replay recomputes the record, so a rollback could not undo a difference between releases.
    */
-  private void checkShadow(ResetPlanner plan, StreamRecord record) {
+  private void checkShadow(ResetTarget target, VersionAssignment assignment, StreamRecord record) {
+    ResetPlanner plan = planReset(target, assignment.getShadowRelease());
     if (!watchdog
         .runLogic(() -> plan.createRecord(null, record.getTimeMs()))
         .getDigest()

@@ -21,7 +21,6 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
 import io.pinlog.api.v1.VersionAssignment;
-import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
 import io.pinlog.engine.Inputs;
 import io.pinlog.worker.link.StoreLink;
@@ -34,12 +33,9 @@ import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.standby.StandbyStates;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -53,9 +49,6 @@ public final class StreamService {
   private final StandbyRegistry standbys = new StandbyRegistry();
   private final StandbyReplayer standbyReplayer;
   private final StreamScheduler scheduler;
-  private final Map<
-          Map.Entry<OwnedPartition, ResetWorkflowRequest>, CompletableFuture<ResetWorkflowResponse>>
-      backgroundResets = new ConcurrentHashMap<>();
 
   /** Gives a third of {@code memoryBytes} to the cache. */
   public StreamService(
@@ -149,45 +142,9 @@ public final class StreamService {
     FeatureLevels.requireSecondLevel(
         partition.getFeatureLevel(), "Reset of " + request.getStreamId());
     return submitAction(
-            partition,
-            request.getStreamId(),
-            session -> {
-              var reset = new StreamReset(session, request, partition.getFeatureLevel());
-              return reset
-                  .createBackgroundPlans()
-                  .map(plans -> resetInBackground(partition, request, plans))
-                  .orElseGet(() -> CompletableFuture.completedFuture(reset.resetStream(null)));
-            })
-        .thenCompose(Function.identity());
-  }
-
-  /** Reads the history while the stream runs. A retry shares the result of the running attempt. */
-  private CompletableFuture<ResetWorkflowResponse> resetInBackground(
-      OwnedPartition partition, ResetWorkflowRequest request, ResetPlans plans) {
-    var key = Map.entry(partition, request);
-    CompletableFuture<ResetWorkflowResponse> result = new CompletableFuture<>();
-    CompletableFuture<ResetWorkflowResponse> running = backgroundResets.putIfAbsent(key, result);
-    if (running != null) {
-      return running;
-    }
-    // An action may run more than once.
-    AtomicReference<@Nullable ResetPlans> unusedPlans = new AtomicReference<>(plans);
-    return result.completeAsync(
-        () -> {
-          try {
-            plans.readHistory();
-            return Futures.await(
-                submitAction(
-                    partition,
-                    request.getStreamId(),
-                    session ->
-                        new StreamReset(session, request, partition.getFeatureLevel())
-                            .resetStream(unusedPlans.getAndSet(null))));
-          } finally {
-            backgroundResets.remove(key, result);
-          }
-        },
-        Thread::startVirtualThread);
+        partition,
+        request.getStreamId(),
+        session -> new StreamReset(session, request, partition.getFeatureLevel()).resetStream());
   }
 
   /** Deletes a pending timer or effect without an event for the logic. */
