@@ -186,6 +186,8 @@ class JdbcProjectionTest {
   @Test
   void newVersionBuildsBesideTheLiveSchema() throws IOException {
     selectApplication("versions");
+    String buildSchemasSql = "SELECT nspname FROM pg_namespace WHERE nspname LIKE 'pinlog_build%'";
+    List<String> otherSchemas = ledger.queryColumn(buildSchemasSql);
     deployLedger(1, "reports", "?");
     application.incrementStreams(STREAM_COUNT);
     String key = "x'); DROP TABLE total; --";
@@ -204,11 +206,7 @@ class JdbcProjectionTest {
     assertThat(ledger.readTotal()).isEqualTo(10L * (STREAM_COUNT + 1));
     waitForError("the objects [view report] depend on the replaced schema");
     ledger.queryColumn("DROP VIEW public.report");
-    waitUntil(
-        () ->
-            ledger
-                .queryColumn("SELECT nspname FROM pg_namespace WHERE nspname LIKE 'pinlog_build%'")
-                .isEmpty());
+    waitUntil(() -> otherSchemas.containsAll(ledger.queryColumn(buildSchemasSql)));
     assertThat(CLUSTER.runCommand("projection", "show", "versions").requireSuccess().output())
         .contains("SQL schema versions");
   }
