@@ -6,10 +6,10 @@ Found by a model tester of external systems.
 
 **Cause.** A server-side prepared statement keeps the parameter types that were first inferred. The driver discards it only if its own session changes `search_path` or runs DDL, but another node had renamed the schemas.
 
-**Fix.** A projector's statements start with a comment that counts the pages, so no prepared statement outlives its transaction. A first fix named only the build, and a model tester got the same rounding from a manual `ALTER COLUMN`.
+**Fix.** Statements are not kept on the server (`prepareThreshold=0`). A comment also names the build, for URLs that set a threshold. That comment was the first fix, but a model tester got the same rounding from a manual `ALTER COLUMN`.
 
-**Cost.** The server parses each page's statements again; that was not measured.
+**Cost.** The server parses every statement; that was not measured.
 
-**Rejected, or still open.** `prepareThreshold=0` works too, but parses every statement again.
+**Rejected.** A comment that counted the pages made each connection keep 191 MiB of statements.
 
 **Test.** `ProjectionExactnessTest.statementsOfAnotherBuildGetItsParameterTypes` and `JdbcProjectionTest.parameterGetsTheTypeOfAnAlteredColumn`

@@ -76,9 +76,6 @@ final class JdbcSession implements AutoCloseable {
   /** The socket timeout covers a whole pipeline, so slow statements lower this. Guarded by lock. */
   private int pipelineStatementCount = PIPELINE_STATEMENT_COUNT;
 
-  /** Guarded by lock. */
-  private long pageCount;
-
   JdbcSession(String secretName) {
     this.secretName = secretName;
   }
@@ -157,13 +154,14 @@ final class JdbcSession implements AutoCloseable {
   }
 
   /** Executes a projector's statements in {@code schema}, several per round trip. */
-  void executeStatements(String schema, List<SqlStatement> statements) throws SQLException {
+  void executeStatements(long buildId, String schema, List<SqlStatement> statements)
+      throws SQLException {
     if (statements.isEmpty()) {
       return;
     }
     // The driver caches statements by their text, with the parameter types of the tables that they
-    // first met. Between transactions, another session may replace or alter those tables.
-    String prefix = "/* page " + ++pageCount + " */ ";
+    // first met. Another session may have given the schema's name to other tables since.
+    String prefix = "/* build " + buildId + " */ ";
     // The driver sets the session's time zone to the node's.
     executeSql(
         "SET LOCAL TIME ZONE 'UTC'; SET LOCAL search_path = " + schema + "; SAVEPOINT projector");
@@ -228,6 +226,8 @@ final class JdbcSession implements AutoCloseable {
     defaults.setProperty("socketTimeout", "60");
     // Lets a String parameter fill a jsonb or enum column.
     defaults.setProperty("stringtype", "unspecified");
+    // A statement that the server keeps would convert such a parameter to a column's former type.
+    defaults.setProperty("prepareThreshold", "0");
     try {
       connection = driver.connect(url, defaults);
     } catch (SQLException | RuntimeException e) {

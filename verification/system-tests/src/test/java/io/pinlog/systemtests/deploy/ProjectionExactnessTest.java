@@ -538,7 +538,7 @@ class ProjectionExactnessTest {
     name = "paged";
     String put = "rows.putRow(record.streamId().substring(6), 1L);";
     deployRelease(formatLogic(1, "", "") + formatProjector(1, "", "Pay", put));
-    List<String> keys = List.of("+1", "+2", "a b", "a+b", "a/+", "base64url.QQ", "c");
+    List<String> keys = List.of("+1", "+2", "a b", "a+b", "a/ b", "a/+", "base64url.QQ", "c");
     keys.forEach(key -> sendPayment(key, 1));
     waitForStatus(status -> status.getLagMs() == 0);
     String url =
@@ -548,6 +548,7 @@ class ProjectionExactnessTest {
     List<UnaryOperator<String>> encoders =
         List.of(
             next -> next.replace(" ", "%20"),
+            next -> URLEncoder.encode(next, StandardCharsets.UTF_8).replace("%2F", "/"),
             next -> URLEncoder.encode(next, StandardCharsets.UTF_8));
     for (UnaryOperator<String> encoder : encoders) {
       String query = "";
