@@ -8,4 +8,8 @@ Found by a model tester of restarts and ramped handlers. It was a regression of 
 
 **Fix.** The planner compares fingerprints without `permits` lists. Stored manifests are unchanged. `computeHandlerFingerprint` does not fit, because it omits a fix in a request's constructor.
 
+**Still open.** A hotfix of other code that the handler reaches, such as a new enum constant, undoes the ramp's fix too, which 0.2.0 does not: `verification/known-issues/restarts/hotfix-of-shared-code-undoes-ramped-handler.py`.
+
+**What failed.** Letting a version that ramps above 0% keep each handler that it changed disagreed with `RolloutPropertyTest`'s model of that rule after a takeover's reversal. Seed 142 needs the ramp's state at each later deploy. In seed 634, the version keeps a handler that a later deploy would have replaced without the takeover. That attempt is unfinished.
+
 **Test.** `ManifestCatalogTest.analyzedHandlerIgnoresANewSignalButCoversItsRequestConstructor`.
