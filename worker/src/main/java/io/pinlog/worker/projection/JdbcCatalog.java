@@ -339,6 +339,7 @@ final class JdbcCatalog {
               schema.checkLiveBuild(getLiveSchema(), next.getBuildId());
             }
             session.executeStatements(
+                next.getBuildId(),
                 states.contains("live")
                     ? quoteLiveSchema()
                     : schema.getBuildSchema(next.getBuildId()),
@@ -396,7 +397,7 @@ final class JdbcCatalog {
     // Fails if the schema exists, so a schema that Pinlog did not create is never dropped.
     schema.executeSql("CREATE SCHEMA " + buildSchema);
     schema.createWatermarkView(buildSchema, buildId);
-    session.executeStatements(buildSchema, plan.statements());
+    session.executeStatements(buildId, buildSchema, plan.statements());
     for (Map.Entry<Integer, ProjectionBuild> entry : plan.checkpoints().entrySet()) {
       SlotRange slots = entry.getValue().getCursor().getSlots();
       schema.executeSql(
