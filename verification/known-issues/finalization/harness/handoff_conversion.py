@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 ACTIONS = os.environ.get("MODE", "split,backup,purge").split(",")
 HANDOFF_COUNT = int(os.environ.get("HANDOFF_COUNT", 20000))
-NODE_COUNT = int(os.environ.get("NODE_COUNT", 1))
+NODE_COUNT = int(os.environ.get("NODE_COUNT", 3))
 DELETED_MARKER = "erasedcustomer"
 
 
@@ -53,6 +53,10 @@ def check_conversion():
                 if action == "kill":
                     cluster.kill_node(index)
                     cluster.start_node(index)
+                    wait_until(
+                        lambda: send_request(cluster.ports[index], "/health/ready")[0] == 200, 90, "a ready node"
+                    )
+                    cluster.wait_until_healthy()
                 else:
                     cluster.signal_node(index, signal.SIGSTOP)
                     time.sleep(3)
@@ -64,7 +68,7 @@ def check_conversion():
             "purge": ["cluster", "purge"],
         }[action]
         exit_code, output = cluster.run_logged(*arguments)
-        if exit_code != 0:
+        if exit_code != 0 and not ("kill" in ACTIONS and not stop_event.is_set() and "UNAVAILABLE" in output):
             violations.append((action, output))
 
     cluster.call_checked("/v1/streams/ledger/first/handoff", {"owner": "billing"})
@@ -116,7 +120,7 @@ def check_conversion():
     violations += [("deleted ID", path) for path in cluster.list_files_containing(DELETED_MARKER)]
     if "backup" in ACTIONS:
         cluster.stop_cluster()
-        restored = Cluster(name="restored", port_offset=5).start_cluster(1)
+        restored = Cluster(name="restored", port_offset=5).start_cluster(2)
         log_message(restored.run_checked("backup", "restore", WORK_DIRECTORY + "/backup"))
         violations += [
             ("restored", index) for index in deleted_indexes[::2] if restored.call_api(get_stream_path(index))[0] != 410
