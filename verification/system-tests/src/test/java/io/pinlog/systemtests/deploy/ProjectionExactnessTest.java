@@ -384,6 +384,7 @@ class ProjectionExactnessTest {
         UPDATE pinlog_projections.checkpoints SET build_id = 127, progress = set_byte(progress, 1, 127)
         WHERE build_id IN (SELECT build_id FROM pinlog_projections.builds WHERE name = 'NAME');
         DELETE FROM pinlog_projections.builds WHERE name = 'NAME' AND build_id <> 127;
+        DROP VIEW NAME.pinlog_watermarks;
         ALTER TABLE NAME.payments ALTER amount TYPE numeric
         """);
     sendPayment("a", 123_456_789);
