@@ -118,6 +118,8 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A failed backup truncated the JAR of an earlier one](bugs/backup-truncates-earlier-jar.md)
 - [A slow backup had neither a stream nor its tombstone](bugs/backup-without-stream-and-tombstone.md)
 - [`cancel-task` refused its own retry, and an unserved version](bugs/cancel-task-false-refusals.md)
+- [`cancel-task` refused a retry that overlapped its first attempt](bugs/cancel-task-refuses-overlapping-retry.md)
+- [The request ID of an effect's cancellation was applied again](bugs/cancel-task-request-id-applies-twice.md)
 - [A burst of stream type declarations made replicas diverge](bugs/catalog-overflow-diverges-replicas.md)
 - [A burst of stream type declarations stopped every replica](bugs/catalog-writes-stop-replicas.md)
 - [`/v1/changes` refused its own cursor](bugs/changes-cursor-exceeds-request-line.md)
@@ -125,25 +127,32 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [The audit and the transfer model excused any `CONFLICT`](bugs/checks-excuse-conflicts.md)
 - [A node at its client limit refused other nodes](bugs/client-limit-refused-nodes.md)
 - [One node's clock deleted workflows early and delayed timers](bugs/clock-of-one-node.md)
+- [One wrong clock stopped steps during an upgrade](bugs/clock-tie-stops-steps.md)
+- [A wrong clock without a majority stored close times and due times](bugs/clock-without-majority.md)
 - [A completed workflow that no release replays never ran its effect](bugs/completed-workflow-holds-effect.md)
 - [Two concurrent `cluster remove --lost` took a majority](bugs/concurrent-lost-declarations.md)
 - [Concurrent downloads exhausted a restarted worker](bugs/concurrent-release-downloads.md)
 - [Idle connections stopped every node](bugs/connections-exhaust-descriptors.md)
 - [The console showed wrong states and remedies](bugs/console-wrong-states-and-remedies.md)
 - [A copy of a local cluster ran on the original directory](bugs/copied-local-cluster.md)
+- [A delayed attempt still executed after the refusal of its retry](bugs/delayed-attempt-outlives-refusal.md)
 - [A deleted stream's ID stayed in its handoffs](bugs/deleted-id-in-handoffs.md)
+- [A worker served the kept state of a deleted workflow](bugs/deleted-state-served-in-parts.md)
 - [Streams were deleted before a projection had applied them](bugs/deletion-overtakes-projection.md)
+- [A deletion overtakes a subscriber](bugs/deletion-overtakes-subscriber.md)
+- [One deletion stops splits under a keyed projection](bugs/deletion-prevents-splits.md)
 - [Deletions scanned every pending signal of the cluster](bugs/deletion-scans-all-pending-signals.md)
 - [A pending build blocked deletions of a type that no build read](bugs/deletion-waits-for-unrelated-build.md)
 - [A deploy brought back a faulty effect handler](bugs/deploy-reverts-handler-fix.md)
 - [Deterministic logic stored histories that did not replay](bugs/deterministic-logic-does-not-replay.md)
 - [A divergent replica serves until the daily scrub](bugs/divergent-replica-serves.md)
+- [The check of dropped fields missed defaults and stopped a correct projection](bugs/dropped-field-check-by-name.md)
 - [An effect ran on the handler of another stream type](bugs/effect-runs-on-handler-of-other-type.md)
 - [An empty filter selected every workflow](bugs/empty-filter-selects-every-workflow.md)
 - [Commands exited with 0 after a failed write of their output](bugs/exit-0-after-failed-output.md)
 - [A failover waited for the releases of older logic versions](bugs/failover-loads-older-releases.md)
 - [Exports, keys and deletions did not survive a power failure](bugs/files-never-synced.md)
-- [The first write after the finalization waits for the conversion of all handoffs](bugs/finalization-converts-all-handoffs.md)
+- [The first write after the finalization waited for the conversion of all handoffs](bugs/finalization-converts-all-handoffs.md)
 - [A fix in a method of a handler's request was ignored](bugs/fingerprint-omits-decoded-classes.md)
 - [A signal that was applied at feature level 1 was also refunded](bugs/first-level-signal-refused-after-deletion.md)
 - [New code did at level 1 what 0.1.0 cannot handle](bugs/first-level-unchecked-requests.md)
@@ -162,19 +171,28 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A chunk exhausted the importer's heap](bugs/import-chunk-exhausts-heap.md)
 - [A marker in flight made the buckets live after a rollback](bugs/import-delayed-marker.md)
 - [A missing update of a `DOUBLE(M,D)` did not stop the cutover](bugs/import-double-without-checksum.md)
+- [A failover undid a successful `import rollback`](bugs/import-failover-undoes-rollback.md)
 - [Harmless events were reported as gaps](bugs/import-false-gaps.md)
 - [`abort --abandon` removed another cluster's fence](bugs/import-foreign-fence.md)
+- [A missing update of a small double was verified, and one of a `real` stopped nothing](bugs/import-inexact-float-checksums.md)
 - [One log entry published an entity of any size](bugs/import-large-entity.md)
 - [A quarantined first row parked nothing](bugs/import-late-insert.md)
 - [Three more ways to cut over at an old marker](bugs/import-late-marker.md)
 - [A cutover went live at a marker that arrived after the last abort](bugs/import-marker-after-last-abort.md)
+- [Distinct case-sensitive keys refused a marker](bugs/import-marker-case-sensitive-keys.md)
+- [The marker's SQL released the operator's table lock](bugs/import-marker-commits-transaction.md)
 - [A cutover was verified although values had moved between an entity's rows](bugs/import-marker-duplicate-row-ids.md)
+- [A new import went live at the last marker of an abandoned one](bugs/import-marker-ends-abandoned-log.md)
 - [The marker's SQL failed on PostgreSQL 12](bugs/import-marker-fails-on-postgres-12.md)
 - [A marker named distinct keys as ambiguous](bugs/import-marker-false-ambiguous-key.md)
 - [A marker missed two spellings that reference one row](bugs/import-marker-foreign-key-spellings.md)
 - [A change log's marker missed two spellings of a key in a domain](bugs/import-marker-key-domain.md)
+- [A marker missed equal keys with trailing spaces, in different collations or behind two foreign keys](bugs/import-marker-key-padding.md)
 - [MySQL's marker SQL locked every row](bugs/import-marker-locks-mysql-rows.md)
+- [A new import went live at a marker that another marker followed](bugs/import-marker-of-abandoned-import.md)
+- [A cutover went live at the marker of an aborted one](bugs/import-marker-of-another-cutover.md)
 - [The marker's SQL was quadratic in the mapped tables](bugs/import-marker-quadratic-lookup.md)
+- [The marker's SQL failed in a read-only PostgreSQL database](bugs/import-marker-read-only-database.md)
 - [The marker's SQL failed for table names that the import accepts](bugs/import-marker-table-names.md)
 - [A cutover was verified although large doubles were not compared](bugs/import-marker-values-out-of-range.md)
 - [MySQL's `DOUBLE(M,D)` gave a false gap](bugs/import-mysql-scaled-double.md)
@@ -186,6 +204,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A quarantine outlived the resynchronization that repaired it](bugs/import-quarantine-after-resync.md)
 - [A quarantined stream that did not replay could not be closed](bugs/import-quarantine-without-replay.md)
 - [An import could be pinned to a retired version](bugs/import-races-retirement.md)
+- [Redelivered lines without a position are stored twice (open)](bugs/import-redelivery-without-position.md)
 - [An unfinished attempt could reopen another cluster's fence](bugs/import-reopens-foreign-fence.md)
 - [Writes to a restored source were lost, and the import was verified](bugs/import-restored-source.md)
 - [An older importer resumed a newer import](bugs/import-resumed-by-older-importer.md)
@@ -201,17 +220,22 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [The in-flight limit counted finished requests](bugs/in-flight-limit-counts-finished-requests.md)
 - [An increment continued a history with another deletion](bugs/increment-of-another-deletion.md)
 - [An incremental backup merged two histories](bugs/increment-of-another-history.md)
+- [An increment continued an empty partition of another history](bugs/increment-of-empty-partition.md)
 - [`cluster init` started a second cluster on a wiped seed without replicas](bugs/init-on-seed-without-replicas.md)
 - [`cluster init` on a wiped seed started a second cluster](bugs/init-starts-second-cluster.md)
 - [`@Internal` on an interface was ignored](bugs/internal-interface-is-ignored.md)
 - [An interrupted reset left signals finally refused](bugs/interrupted-reset-refuses-signals.md)
 - [An interrupted restore left its own revoked token valid](bugs/interrupted-restore-revived-token.md)
+- [A JDBC projection never applied a backlog of many statements](bugs/jdbc-page-exceeds-message.md)
 - [A JDBC projection merged keys with unpaired surrogates](bugs/jdbc-projection-merges-unpaired-surrogates.md)
 - [A JDBC projection that missed a deletion blamed a restore](bugs/jdbc-projection-returns-after-notice-period.md)
 - [A JDBC reader got a new watermark with an old table](bugs/jdbc-reader-gets-new-watermark-with-old-table.md)
+- [A schema that was renamed and put back lost records](bugs/jdbc-renamed-schema-loses-records.md)
 - [A JDBC projection does not start again for a user that can read a stale catalog](bugs/jdbc-user-with-stale-catalog.md)
+- [A JDBC projection could miss a return to disk snapshots](bugs/jdbc-window-misses-return-to-snapshots.md)
 - [A node with a JVM cache exited at every start](bugs/jvm-cache-initializes-native-class.md)
 - [An effect ran again although its result should have been kept](bugs/kept-effect-result-is-discarded.md)
+- [A new owner lacked a kept effect result above 30 KiB](bugs/large-effect-result-is-not-stored.md)
 - [Large reads delayed another application's large signal](bugs/large-reads-fill-the-queue.md)
 - [Queries of a recursive view took gigabytes of native memory](bugs/large-stacks-exhaust-memory.md)
 - [One large state refused a rollback and every takeover](bugs/large-state-blocks-rollback.md)
@@ -227,14 +251,17 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [One step with many timers stopped every replica](bugs/many-timers-stop-replicas.md)
 - [A migration that dropped a set of enum constants or a variant passed](bugs/migration-drops-enum-set-or-variant.md)
 - [A migration that read a field and discarded it passed](bugs/migration-drops-field-it-reads.md)
+- [A migration dropped a field for which no probe was valid](bugs/migration-drops-field-without-probe.md)
 - [A migration that dropped a date or an enum passed](bugs/migration-drops-typed-field.md)
 - [A migration stored a faulty takeover's renamed field](bugs/migration-keeps-renamed-takeover-field.md)
 - [A migration stored a faulty takeover's `Optional` or variant](bugs/migration-keeps-takeover-optional.md)
 - [A migration stored the wrong state of an unfinalized takeover](bugs/migration-keeps-takeover-state.md)
 - [The step after a migration or reset read the whole history](bugs/migration-reads-whole-history.md)
+- [A migration that copied a field through an override was refused](bugs/migration-refuses-field-read-through-override.md)
 - [A migration that renamed a set of enum constants was refused](bugs/migration-refuses-renamed-enum-set.md)
 - [A migration that gives a validated null field its default is refused](bugs/migration-refuses-validated-default.md)
 - [A migration that reset an empty value passed](bugs/migration-resets-empty-value.md)
+- [A migration reset a null field that it only validated](bugs/migration-resets-validated-null.md)
 - [A migration under a shadow was not compared](bugs/migration-skips-shadow.md)
 - [A moved secure local cluster used the original's keys](bugs/moved-secure-cluster.md)
 - [A node of 0.1.0 skipped the checks of migrations and takeovers](bugs/old-node-skips-checks.md)
@@ -246,15 +273,19 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [The effect result that parked a stream was discarded](bugs/parking-discards-effect-result.md)
 - [Unrelated deploys used up a parked effect's attempts](bugs/parking-uses-up-effect-attempts.md)
 - [A reversal left the faulty release current](bugs/partial-reversal.md)
+- [A withdrawn version lost its fallback projector once a higher version started](bugs/passed-version-loses-fallback-projector.md)
+- [A patch missed the projector of the live rows](bugs/patch-misses-live-projector.md)
+- [`release patch` refused a finding that the original release has too](bugs/patch-refuses-moved-finding.md)
 - [A paused ramp ignored a handler's hotfix](bugs/paused-ramp-ignored-hotfix.md)
 - [`--ramp 0` moved a version's workflows to an older handler](bugs/paused-ramp-runs-older-handler.md)
 - [`Map<Period, V>` failed each step](bugs/period-key-fails-steps.md)
 - [A plus sign in a filter was read as a space](bugs/plus-in-filter.md)
-- [A purge by a client of 0.2.0 skips the preparation](bugs/previous-client-skips-purge-preparation.md)
+- [A purge by a client of 0.2.0 skipped the preparation](bugs/previous-client-skips-purge-preparation.md)
 - [A JDBC projection trusted its memory after its database went back in time](bugs/projection-database-goes-back-in-time.md)
 - [Projection pages were bounded by count, not bytes](bugs/projection-pages-unbounded-in-bytes.md)
 - [A change of type mixed two builds, and a move to PostgreSQL went live empty](bugs/projection-type-or-storage-change.md)
 - [`projection wait` succeeded for an unapplied record during a change of type](bugs/projection-wait-uses-previous-type.md)
+- [A projector got a default in place of a field that a downcaster dropped](bugs/projector-gets-default-of-dropped-field.md)
 - [A purge hung on a full disk after the removal of a projection](bugs/purge-hung-on-full-disk.md)
 - [A purge hung on a flipped bit or a nearly full disk](bugs/purge-hung.md)
 - [A purge kept the refusals of feature level 1](bugs/purge-kept-first-level-refusal.md)
@@ -262,7 +293,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A purge kept the report of a reversal during a handoff](bugs/purge-kept-reversal-during-handoff.md)
 - [A purge kept a deleted row in the status of its abandoned import](bugs/purge-kept-row-in-import-status.md)
 - [A purge missed the runs of a failed copy](bugs/purge-missed-orphan-run.md)
-- [A ramping JAR's fix of a shared handler does not run for a type that the ramp added](bugs/ramp-ignores-fix-of-shared-handler.md)
+- [A ramping JAR's fix of a shared handler did not run for a type that the ramp added](bugs/ramp-ignores-fix-of-shared-handler.md)
 - [A handler's fix never ran for a stream type that a ramp had added](bugs/ramp-ignores-handler-fix-of-added-type.md)
 - [A handler's fix that was deployed during a ramp never ran](bugs/ramp-ignores-handler-fix.md)
 - [A read-only backup could be neither verified nor restored](bugs/read-only-backup.md)
@@ -276,6 +307,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A delayed attempt was stored after its retry had been rejected](bugs/rejected-signal-is-stored-later.md)
 - [`cluster remove` of a dead node waited for a JAR that no node had](bugs/removal-waited-for-lost-jar.md)
 - [A reopened workflow never got the refusal of its signal](bugs/reopened-workflow-loses-refusal.md)
+- [A repair discarded the result of a finished effect without notice](bugs/repair-discards-kept-result.md)
 - [A repair under a used request ID reported success](bugs/repair-request-id-reuse.md)
 - [A repeated bulk reset did too much, or too little](bugs/repeated-bulk-reset.md)
 - [A repeated `cluster remove ADDRESS` failed](bugs/repeated-remove-by-address.md)
@@ -285,11 +317,14 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [Replacing the nodes lost the JARs that only a rollback needs](bugs/replacement-loses-rollback-release.md)
 - [The replay after a failover was quadratic in the state](bugs/replay-copies-large-state.md)
 - [`projection wait` accepted the watermark of other tables during an outage](bugs/reported-watermark-of-other-tables.md)
+- [A resent signal's effect gets another idempotency key after a restore](bugs/resent-signal-changes-idempotency-key.md)
+- [A reset that deferred a fired timer changed the later steps](bugs/reset-defers-fired-timers.md)
 - [A reset dropped a timer that a discarded step had replaced](bugs/reset-drops-replaced-timer.md)
 - [A reset paid one invoice twice and another never](bugs/reset-pairs-different-effects.md)
+- [A stream's signals wait while a reset reads its history](bugs/reset-reads-whole-history.md)
 - [A reset was refused for an effect of the undone signal's timer](bugs/reset-refused-for-discarded-outcome.md)
 - [A reset reversed two signals to one receiver](bugs/reset-reorders-signals.md)
-- [A reset applies timers with equal due times out of start order](bugs/reset-reorders-tied-timers.md)
+- [A reset applied timers with equal due times out of start order](bugs/reset-reorders-tied-timers.md)
 - [A reset fired timers out of due order](bugs/reset-reorders-timers.md)
 - [A reset repeated an effect that moved to another step](bugs/reset-repeats-moved-effect.md)
 - [The summary of a reset was incomplete](bugs/reset-summary-is-incomplete.md)
@@ -297,13 +332,16 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A JDBC projection refused its own tables after an upgrade](bugs/restore-id-at-first-level.md)
 - [A restore into more partitions lost `ImportCompleted`](bugs/restore-loses-import-completion.md)
 - [A restore lost effect attempts and level 1 refusals](bugs/restore-loses-worker-state.md)
+- [`token list` omitted working tokens after a restore](bugs/restore-omits-valid-tokens.md)
 - [A restored cluster kept contacting the source of an import](bugs/restore-probes-import-source.md)
 - [After a restore, the newest rollout outcomes could be deleted](bugs/restore-reorders-rollout-outcomes.md)
 - [A restore reported success on a cluster in use](bugs/restore-reported-success-on-used-cluster.md)
 - [A restore revived revoked tokens](bugs/restore-revives-tokens.md)
 - [A restore revoked tokens of another key](bugs/restore-revoked-tokens-of-another-key.md)
 - [A restore revoked its own token](bugs/restore-revokes-own-token.md)
+- [A restored cluster's deletion left the original's archived copy](bugs/restored-cluster-misses-later-archive.md)
 - [A purge kept a deleted row in the status of a restored import](bugs/restored-import-kept-deleted-row.md)
+- [A retirement removed the only fallback projector](bugs/retirement-drops-fallback-projector.md)
 - [A JDBC projection that returned lacked the streams deleted meanwhile](bugs/returning-tables-omit-deleted-streams.md)
 - [A fix under a withdrawn version number kept the faulty rows](bugs/reused-projection-version-keeps-withdrawn-rows.md)
 - [A reversal gave every new stream to a release that had a ramp](bugs/reversal-ends-ramp.md)
@@ -311,19 +349,25 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A reversal started streams on a version that was rolled back](bugs/reversal-starts-rolled-back-version.md)
 - [A reverted takeover's handler kept running](bugs/reverted-handler-keeps-running.md)
 - [A node without revocations served revoked tokens](bugs/revoked-token-without-revocations.md)
+- [A rollback to keyed rows returned partial totals](bugs/rollback-across-storage-change.md)
 - [Aborting a retirement undid a deploy](bugs/rollback-during-retirement.md)
 - [`rollback --to` kept the withdrawn release as a shadow](bugs/rollback-keeps-withdrawn-shadow.md)
 - [`rollback --to` kept the faulty takeover that it withdrew](bugs/rollback-kept-withdrawn-takeover.md)
 - [A rollback named a retired release as a supplier](bugs/rollback-names-retired-supplier.md)
+- [`rollback --to` restored a release of a retired version](bugs/rollback-restores-release-of-retired-version.md)
 - [`rollback --to` resumed a release that `--park` had withdrawn](bugs/rollback-resumes-parked-release.md)
 - [`rollback --to` gives a fixed version back to its faulty release](bugs/rollback-returns-version-to-withdrawn-release.md)
+- [A plain rollback brought back a reverted patch](bugs/rollback-revives-reverted-patch.md)
+- [A rollout stored a report of a deleted stream after a purge](bugs/rollout-outlasts-purge.md)
 - [Paging through rows repeated a page](bugs/row-paging-misreads-after-key.md)
 - [A deletion left versions in an S3 archive](bugs/s3-deletion-stops-at-delete-markers.md)
 - [The scan accepted every `==` in `equals` and between a comparator's parameters](bugs/scan-accepts-identity-comparisons.md)
 - [The scan accepted a stored text if it was logged, and `==` on records with an enum](bugs/scan-accepts-logged-text.md)
 - [The scan missed two documented cases](bugs/scan-misses-accessors-and-reductions.md)
+- [The scan missed identities behind `toList` and sealed types](bugs/scan-misses-collected-and-sealed-values.md)
 - [The scan missed the default `toString` of elements and components](bugs/scan-misses-printed-elements.md)
 - [The scan missed `==` between parts of a state](bugs/scan-misses-reference-comparisons.md)
+- [The scan omitted the classes of refused signals](bugs/scan-omits-refused-signals.md)
 - [The scan refuses a deterministic `equals`](bugs/scan-refuses-equals-shortcut.md)
 - [New rules of the scan refused deterministic code](bugs/scan-refuses-ordinary-code.md)
 - [A scrub missed damage under cached blocks](bugs/scrub-reads-page-cache.md)
@@ -334,6 +378,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [The Java client took a slow transfer for silence](bugs/slow-transfer-counts-as-silence.md)
 - [A split during a refused change of version discarded the live rows](bugs/split-during-refused-version-change.md)
 - [A split lowered a JDBC projection's watermark to 0](bugs/split-lowers-jdbc-watermark.md)
+- [A split dropped a deleted stream from the live version](bugs/split-omits-deleted-stream-from-live-version.md)
 - [A split makes row reads fail if the live version has stopped at a record](bugs/split-with-stopped-live-version.md)
 - [A stale catalog made a JDBC projection apply records twice](bugs/stale-catalog-applies-records-twice.md)
 - [Connected nodes with old maps never asked their seeds](bugs/stale-nodes-never-asked-seeds.md)
@@ -345,6 +390,8 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [Requests got another client's mismatch](bugs/start-mismatch-fails-other-requests.md)
 - [The starter packed other libraries than its POM listed](bugs/starter-packs-wrong-libraries.md)
 - [An accepted state could not be queried](bugs/state-exceeds-response.md)
+- [Stuck converters took a thread for each partition](bugs/stuck-converters-take-all-threads.md)
+- [Stuck logic restarted all workers at once](bugs/stuck-logic-restarts-all-workers.md)
 - [Stuck projectors stopped every application](bugs/stuck-projectors-take-all-threads.md)
 - [A supplied upcaster refuses batches](bugs/supplied-upcaster-refuses-batches.md)
 - [A map key with an unpaired surrogate made a state read as null](bugs/surrogate-map-key.md)
@@ -352,14 +399,20 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A takeover could not fix a rejected timer or an oversized event](bugs/takeover-cannot-fix-parked-workflow.md)
 - [A takeover got the result of a dry run](bugs/takeover-reuses-dry-run.md)
 - [The test kit lost tasks and accepted lossy migrations](bugs/test-kit-differs-from-cluster.md)
+- [The test kit discarded the outcome that parked a stream](bugs/test-kit-discards-outcomes.md)
+- [The test kit's reset omitted a finished effect](bugs/test-kit-reset-omits-kept-result.md)
 - [A token could append a delivery ID or snapshots to a plain stream](bugs/token-appends-worker-fields.md)
 - [A deleted sender's ID stayed in a refusal that nothing could delete](bugs/undeletable-refusals.md)
 - [A host name with an underscore hung the client](bugs/underscore-host-hangs-client.md)
 - [Undoing a reset dropped effects and signals](bugs/undone-reset-drops-tasks.md)
 - [One unreadable sector kept a node from starting](bugs/unreadable-sector-stops-node.md)
+- [An unrelated hotfix undid a ramp's fix of a handler](bugs/unrelated-hotfix-undid-ramped-handler.md)
 - [A retry skipped the sync of a new group's directory](bugs/unsynced-group-directory.md)
+- [After an upgrade, a plan misreported the code of projectors](bugs/upgrade-keeps-stale-fingerprints.md)
 - [An upgrade refused signals between workflows](bugs/upgrade-refuses-internal-deliveries.md)
 - [An archived copy outlived its deletion](bugs/upload-outlived-deletion.md)
 - [A version without a handler of its own got that of another stream type](bugs/version-without-handler-gets-other-type.md)
 - [Text files from Windows failed without a cause](bugs/windows-text-files.md)
+- [A faulty upcaster ran again after it was rolled back or fixed](bugs/withdrawn-converter-supplies-again.md)
+- [An attempt made a withdrawn refusal final](bugs/withdrawn-refusal-became-final.md)
 - [Reads merged withdrawn rows with those of the fix](bugs/withdrawn-rows-mixed-with-fix.md)

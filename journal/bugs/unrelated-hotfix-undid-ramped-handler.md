@@ -8,8 +8,10 @@ Found by a model tester of restarts and ramped handlers. It was a regression of 
 
 **Fix.** The planner compares fingerprints without `permits` lists. Stored manifests are unchanged. `computeHandlerFingerprint` does not fit, because it omits a fix in a request's constructor.
 
-**Still open.** A hotfix of other code that the handler reaches, such as a new enum constant, undoes the ramp's fix too, which 0.2.0 does not: `verification/known-issues/restarts/hotfix-of-shared-code-undoes-ramped-handler.py`.
+That was not enough: a new enum constant undid the fix too. So a version that ramps above 0% keeps each handler that it changed, as in 0.2.0, and the plan says so. A reversal repeats the later deploys without the takeover.
 
-**What failed.** Letting a version that ramps above 0% keep each handler that it changed disagreed with `RolloutPropertyTest`'s model of that rule after a takeover's reversal. Seed 142 needs the ramp's state at each later deploy. In seed 634, the version keeps a handler that a later deploy would have replaced without the takeover. That attempt is unfinished.
+**Cost.** A hotfix of such a handler must be merged into the ramping JAR.
 
-**Test.** `ManifestCatalogTest.analyzedHandlerIgnoresANewSignalButCoversItsRequestConstructor`.
+**Lead.** With 10,000 seeds, `RolloutPropertyTest` stops at seed 2164, in its check of withdrawn releases: `rollback --to` keeps a finalized takeover of a type that the target lacks. That was not examined, and later seeds did not run.
+
+**Test.** `ManifestCatalogTest.analyzedHandlerIgnoresANewSignalButCoversItsRequestConstructor`, `HandlerPlanningTest.rampingVersionKeepsAHandlerThatItChanged` and `RolloutPropertyTest`.

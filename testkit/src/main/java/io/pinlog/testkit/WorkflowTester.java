@@ -249,7 +249,12 @@ public final class WorkflowTester implements AutoCloseable {
               }
             });
     history.forEach(planner::addRecord);
-    StreamRecord record = planner.createRecord(current, timeMs);
+    StreamRecord.Builder planned = planner.createRecord(current, timeMs).toBuilder();
+    planner.listDiscardedTasks().stream()
+        .filter(task -> task.getDecision().getKind() == DecisionKind.SCHEDULE_EFFECT)
+        .filter(task -> keptResults.containsKey(Tasks.createIdempotencyKey(task)))
+        .forEach(task -> planned.getResetBuilder().addIrreversibleTaskIds(task.getTaskId()));
+    StreamRecord record = planned.build();
     if (!request.getDryRun()) {
       commitStep(
           new StepResult.Accepted(
@@ -399,6 +404,9 @@ public final class WorkflowTester implements AutoCloseable {
     }
     try {
       runAttempt(attempt);
+    } catch (AssertionError e) {
+      // A stub's assertion belongs to the test, and has no counterpart on a cluster.
+      throw e;
     } catch (RuntimeException | Error e) {
       parkedAttempts.put(streamId, new ArrayList<>(List.of(attempt)));
       throw e;

@@ -39,6 +39,37 @@ class TesterParkingTest {
   }
 
   @Test
+  void resetListsTheEffectWhoseResultIsKept() {
+    try (WorkflowTester tester = WorkflowTester.fromRelease(compileOrder(1, HANDLER))) {
+      tester.setSecret("status", "PAID");
+      tester.sendSignal("order/1", "Open", 1, "{}");
+      tester.sendSignal("order/1", "Place", 1, "{}");
+      assertThatThrownBy(tester::runDueTasks).hasMessageContaining("defect");
+
+      assertThat(tester.resetWorkflow("order/1", 0).getReset().getIrreversibleTaskIdsList())
+          .containsExactly("effect:1:0");
+    }
+  }
+
+  @Test
+  void failedAssertionOfAStubParksNothing() {
+    try (WorkflowTester tester = WorkflowTester.fromRelease(compileOrder(2, HANDLER))) {
+      tester.stubEffect(
+          "charge",
+          Charge.class,
+          charge -> {
+            throw new AssertionError("unexpected");
+          });
+      tester.sendSignal("order/1", "Place", 1, "{}");
+      assertThatThrownBy(tester::runDueTasks).hasMessage("unexpected");
+
+      tester.sendSignal("order/1", "Open", 1, "{}");
+
+      assertThat(tester.getHistory("order/1")).hasSize(2);
+    }
+  }
+
+  @Test
   void refusalStaysFinalAfterItsReceiverIsCreated() {
     try (WorkflowTester tester = WorkflowTester.fromRelease(compileOrder(1, HANDLER))) {
       tester.sendSignal("order/1", "Transfer", 1, "{}");

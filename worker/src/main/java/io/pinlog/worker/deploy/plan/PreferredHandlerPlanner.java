@@ -15,6 +15,7 @@ import io.pinlog.api.v1.VersionRelease;
 import io.pinlog.engine.check.SchemaCheck;
 import io.pinlog.worker.deploy.plan.DeploymentEditor.VersionKey;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -28,7 +29,8 @@ import java.util.stream.Stream;
  *
  * <p>The last deploy of a handler wins. A ramping JAR deploys its handlers to the versions that it
  * ramps. A JAR that becomes current deploys them to its own and all lower versions, and those that
- * it changes to every version. Pausing a ramp deploys nothing.
+ * it changes to every version, except one that ramps above 0% with its own change of them. Pausing
+ * a ramp deploys nothing.
  */
 final class PreferredHandlerPlanner {
   /** Equal sets of handlers must give equal deployments. */
@@ -122,14 +124,28 @@ final class PreferredHandlerPlanner {
     }
     handlers.removeIf(handler -> reverted.isReverted(generation, handler.getRelease()));
     Deployment earlier = reverted.getDeploymentBefore(takeover);
-    List<ByteString> laterReleases = reverted.listCurrentReleasesAfter(takeover, generation);
-    for (Supplier handler : listHandlers(earlier)) {
-      if (laterReleases.stream()
-          .filter(isRetained)
-          .noneMatch(release -> isReplaced(handler, earlier, release))) {
-        handlers.add(handler);
+    Set<Supplier> restoredHandlers = listHandlers(earlier);
+    Set<Supplier> replacedHandlers = new HashSet<>();
+    for (GenerationRecord deploy : reverted.listDeploysAfter(takeover, generation)) {
+      ByteString release = deploy.getRequest().getDeploy().getRelease();
+      if (!release.equals(deploy.getDeployment().getCurrentRelease())) {
+        replacedHandlers.removeIf(handler -> handler.getRelease().equals(release));
+      } else if (isRetained.test(release)) {
+        // The shared code omits the takeover, but the ramps are those that this deploy found.
+        Deployment previous =
+            earlier.toBuilder()
+                .clearStreamTypes()
+                .addAllStreamTypes(reverted.getDeploymentBefore(deploy).getStreamTypesList())
+                .build();
+        restoredHandlers.stream()
+            .filter(handler -> isReplaced(handler, previous, release))
+            .forEach(replacedHandlers::add);
+        restoredHandlers.removeAll(replacedHandlers);
+        earlier = deploy.getDeployment();
       }
     }
+    handlers.removeAll(replacedHandlers);
+    handlers.addAll(restoredHandlers);
     return handlers;
   }
 
@@ -144,10 +160,15 @@ final class PreferredHandlerPlanner {
     if (code == null || code.equals(earlierCode)) {
       return false;
     }
+    ByteString ownClasses = findCode(handler.getRelease(), name).orElseThrow().classes();
+    // A change of shared code, such as a new enum constant, must not undo a running ramp's fix.
+    if (Suppliers.rampsAboveZero(earlier, handler.getStreamType(), handler.getSchemaVersion())) {
+      return earlierCode != null && ownClasses.equals(earlierCode.classes());
+    }
     // The handler may not use the changed library, so that must not undo a change of its classes.
     return earlierCode == null
         || !code.classes().equals(earlierCode.classes())
-        || code.classes().equals(findCode(handler.getRelease(), name).orElseThrow().classes());
+        || code.classes().equals(ownClasses);
   }
 
   /** Finds the handler of the versions that do not prefer their own. */

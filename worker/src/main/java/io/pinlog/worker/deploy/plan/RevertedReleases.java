@@ -76,22 +76,22 @@ final class RevertedReleases {
   }
 
   /**
-   * Returns the unreverted releases that the later deploys in effect in {@code last} made current.
+   * Returns the later deploys in effect in {@code last} whose release is not reverted, oldest
+   * first.
    */
-  List<ByteString> listCurrentReleasesAfter(GenerationRecord takeover, Deployment last) {
-    List<ByteString> releases = new ArrayList<>();
+  List<GenerationRecord> listDeploysAfter(GenerationRecord takeover, Deployment last) {
+    List<GenerationRecord> deploys = new ArrayList<>();
     // The generation after each parent is a deploy or a patch.
     for (long parent = getGeneration(last.getGeneration()).getParentGeneration();
         parent >= takeover.getDeployment().getGeneration();
         parent = getGeneration(parent).getParentGeneration()) {
       GenerationRecord deploy = getGeneration(parent + 1);
-      ByteString release = deploy.getDeployment().getCurrentRelease();
-      if (deploy.getRequest().getDeploy().getRelease().equals(release)
-          && !isReverted(last, release)) {
-        releases.add(release);
+      if (deploy.getRequest().hasDeploy()
+          && !isReverted(last, deploy.getRequest().getDeploy().getRelease())) {
+        deploys.add(deploy);
       }
     }
-    return releases;
+    return deploys.reversed();
   }
 
   Deployment getDeploymentBefore(GenerationRecord generation) {

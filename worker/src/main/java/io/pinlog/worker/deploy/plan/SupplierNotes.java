@@ -10,6 +10,7 @@ import io.pinlog.api.v1.EffectManifest;
 import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.ProjectorManifest;
 import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.Supplier;
 import io.pinlog.api.v1.SupplierKind;
 import io.pinlog.api.v1.VersionAssignment;
@@ -134,12 +135,16 @@ final class SupplierNotes {
               if (previousRelease == null) {
                 notes.add("Effect handler %s: added.".formatted(name));
               } else {
+                int noteCount = notes.size();
                 describeCode(
                     "Effect handler " + name,
                     previousRelease,
                     release,
                     manifest ->
                         SchemaCheck.findEffect(manifest, name).map(EffectManifest::getFingerprint));
+                if (notes.size() > noteCount) {
+                  describeRampedHandlers(name, release);
+                }
               }
             });
     previousReleases
@@ -147,6 +152,23 @@ final class SupplierNotes {
         .forEach(
             name ->
                 notes.add("Effect handler %s: removed from the current release.".formatted(name)));
+  }
+
+  /** Names the ramping versions that do not get the changed handler of {@code release}. */
+  private void describeRampedHandlers(String name, ByteString release) {
+    for (StreamTypeDeployment type : next.getStreamTypesList()) {
+      int version = type.getRampVersion();
+      VersionAssignment ramped = Deployments.findAssignment(next, type.getStreamType(), version);
+      if (ramped != null
+          && !ramped.getRelease().equals(release)
+          && Suppliers.prefersOwnHandler(next, type.getStreamType(), version, name)
+          && SchemaCheck.findEffect(manifests.apply(ramped.getRelease()), name).isPresent()) {
+        notes.add(
+            "%s version %d keeps the handler of effect %s in its own release %s. Merge the change into that JAR."
+                .formatted(
+                    type.getStreamType(), version, name, formatRelease(ramped.getRelease())));
+      }
+    }
   }
 
   private Map<String, ByteString> listHandlerReleases(Deployment deployment) {

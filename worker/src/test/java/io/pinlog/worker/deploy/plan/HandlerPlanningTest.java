@@ -220,9 +220,21 @@ class HandlerPlanningTest {
   }
 
   @Test
+  void rampingVersionKeepsAHandlerThatItChanged() {
+    rampRelease(createRelease("ramped", 2, "logic", 1), 50);
+
+    deployRelease(createRelease("hotfix", 1, "logic", 1));
+
+    assertHandlers("hotfix", "ramped");
+    assertThat(model.finishedRollouts.getLast().getNotesList())
+        .anyMatch(note -> note.startsWith("claim version 2 keeps the handler of effect pay"));
+  }
+
+  @Test
   void hotfixReachesARampingVersionFromTheThirdLevel() {
     boolean isThirdLevel = model.featureLevel == FeatureLevels.THIRD_LEVEL;
-    ReleaseManifest.Builder ramped = createRelease("ramped", 2, "logic", 1);
+    ReleaseManifest.Builder ramped =
+        createRelease("first", 2, "logic", 1).setRelease(ByteString.copyFromUtf8("ramped"));
     rampRelease(ramped, 50);
 
     deployRelease(createRelease("hotfix", 1, "logic", 1));

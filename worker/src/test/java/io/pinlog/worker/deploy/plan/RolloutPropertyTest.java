@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Suppliers;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.Deployment;
@@ -345,7 +346,7 @@ class RolloutPropertyTest {
     /**
      * The last deploy of a handler wins. A ramping JAR deploys its handlers to the versions that it
      * ramps. A JAR that becomes current deploys them to its own and all lower versions, and those
-     * that it changes to every version.
+     * that it changes to every version, except one that ramps above 0% with its own change.
      */
     private ByteString computeExpectedHandler(VersionKey key) {
       ByteString currentCode = null;
@@ -364,7 +365,14 @@ class RolloutPropertyTest {
               listVersions(deploy.release()).stream()
                   .filter(own -> own.streamType().equals(key.streamType()))
                   .anyMatch(own -> own.logicVersion() >= key.logicVersion());
-          if (coversVersion || !code.equals(comparedCode)) {
+          boolean keepsOwnChange =
+              rampedCode != null
+                  && !rampedCode.equals(comparedCode)
+                  && Suppliers.rampsAboveZero(
+                      generations.get(deploy.generation() - 2).deployment(),
+                      key.streamType(),
+                      key.logicVersion());
+          if (coversVersion || (!code.equals(comparedCode) && !keepsOwnChange)) {
             rampedCode = null;
           }
           currentCode = code;
