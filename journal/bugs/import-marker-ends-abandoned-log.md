@@ -16,7 +16,7 @@ In a cluster with an abandoned import of a change log, a new import's first cuto
 
 ## Cost
 
-Such an import needs a new marker even if it reads another log. An import into another cluster cannot know of the abandonment.
+This rule was both [too narrow](import-marker-of-aborted-import.md) and [too wide](unrelated-import-voids-marker.md), and has been replaced. An import into another cluster cannot know of the abandonment.
 
 ## Test
 

@@ -168,7 +168,8 @@ public final class ImportAdministrator {
           progress -> {
             if (progress.getPhase() != ImportPhase.IMPORT_PHASE_COMPLETED) {
               requireInProgress(progress.getPhase());
-              VoidMarkers.assignCutoverId(progress, source);
+              VoidMarkers.assignCutoverId(
+                  progress, source, () -> SharedLogs.mayContainVoidMarker(registry, namespace));
               recordAction(progress, "cutover", environment)
                   .setPhase(ImportPhase.IMPORT_PHASE_CUTTING_OVER)
                   .setCutoverBucketCount(Math.max(bucketCount, progress.getCutoverBucketCount()));

@@ -126,7 +126,10 @@ public final class ImportPlanner {
       ImportDefinition next =
           AlteredColumns.recordChanges(
               previous,
-              createDefinition(namespace, source.prepareImport(setup)),
+              createDefinition(namespace, source.prepareImport(setup)).toBuilder()
+                  .addAllFormerLogConfigurations(
+                      SharedLogs.listFormerConfigurations(previous, namespace))
+                  .build(),
               buckets.listBuckets());
       new AttemptResolver(buckets, source.getFence(), setup.getOwner()).restoreFences();
       registry.replaceDefinition(

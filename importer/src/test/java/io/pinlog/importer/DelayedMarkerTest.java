@@ -8,6 +8,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FeedRecord;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.importer.config.ImportConfiguration;
 import java.nio.file.Files;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -15,6 +16,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Markers that reach the log, or the buckets, after their cutover has ended. */
@@ -222,6 +224,43 @@ final class DelayedMarkerTest extends ChangeLogTestBase {
     assertNewMarkerIsNeeded(0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"changes.jsonl, orders", "moved.jsonl, Claims"})
+  void importSkipsTheMarkerOfAnotherImportsAbortedCutover(String path, String table)
+      throws Exception {
+    appendText(INSERT + MARKER);
+    ImportAdministrator other = createOtherImport(path, table);
+    other.requestCutover(256);
+    startImporter();
+    other.abortCutover();
+
+    assertNewMarkerIsNeeded(0);
+  }
+
+  @Test
+  void importSkipsTheMarkerOfAnAbandonedImportWhoseNameWasReused() throws Exception {
+    appendText(INSERT + MARKER);
+    createOtherImport("changes.jsonl", "claims").abandonImport();
+    new ImportPlanner(cluster, createOtherConfiguration("other.jsonl", "orders"))
+        .resynchronizeImport();
+    startImporter();
+
+    assertNewMarkerIsNeeded(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"orders", "archive.claims"})
+  void abandonedImportOfAnotherSourceVoidsNoMarker(String table) throws Exception {
+    createOtherImport("other.jsonl", table).abandonImport();
+    assertMarkerNeedsNoId();
+  }
+
+  @Test
+  void concurrentCutoverOfTheSameLogVoidsNoMarker() throws Exception {
+    createOtherImport("changes.jsonl", "claims").requestCutover(256);
+    assertMarkerNeedsNoId();
+  }
+
   @Test
   void markerOfAnotherImportSupersedesOneWithoutAnId() throws Exception {
     appendText(INSERT + MARKER + "{\"pinlog\":\"fence\",\"cutoverId\":\"abandoned\"}\n");
@@ -259,6 +298,33 @@ final class DelayedMarkerTest extends ChangeLogTestBase {
     administrator.requestCutover(256);
     awaitMarkerPrompt();
     return importer;
+  }
+
+  private ImportAdministrator createOtherImport(String path, String table) throws Exception {
+    Importer.acquireImport(cluster, createOtherConfiguration(path, table));
+    return new ImportAdministrator(cluster, "other");
+  }
+
+  private ImportConfiguration createOtherConfiguration(String path, String table) throws Exception {
+    if (Files.notExists(directory.resolve(path))) {
+      Files.createFile(directory.resolve(path));
+    }
+    String original = Files.readString(directory.resolve("import.yaml"));
+    editConfiguration("name: test", "name: other");
+    editConfiguration("claim/legacy", "claim/other");
+    editConfiguration("changes.jsonl", path);
+    editConfiguration("public.claims", table);
+    ImportConfiguration configuration = readConfiguration();
+    Files.writeString(directory.resolve("import.yaml"), original);
+    return configuration;
+  }
+
+  private void assertMarkerNeedsNoId() throws Exception {
+    appendText(INSERT + MARKER);
+    RunningImporter importer = startImporter();
+    administrator.requestCutover(256);
+    assertThat(readProgress().getCutoverId()).isEmpty();
+    importer.awaitExit();
   }
 
   private void awaitMarkerPrompt() throws InterruptedException {

@@ -8,7 +8,6 @@ import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportNamespace;
-import io.pinlog.api.v1.ImportPhase;
 import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.api.v1.MetadataEntry;
 import io.pinlog.client.Futures;
@@ -17,7 +16,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.UUID;
 import java.util.function.Consumer;
 
 /** Blocking access to the definitions and progress of imports in the metadata group. */
@@ -71,12 +69,8 @@ public final class ImportRegistry {
   /** Does nothing if an import with that name exists. */
   public void createImport(ImportDefinition definition) {
     String name = definition.getNamespace().getImportName();
-    ImportProgress.Builder progress =
-        ImportProgress.newBuilder().setCheckpoint(definition.getSource().getStartOffset());
-    if (readsChangeLog(definition) && hasAbandonedChangeLog()) {
-      // The log may have that import's marker, after which the legacy writers resumed.
-      progress.setCutoverId(UUID.randomUUID().toString());
-    }
+    ImportProgress progress =
+        ImportProgress.newBuilder().setCheckpoint(definition.getSource().getStartOffset()).build();
     writeUnlessChanged(
         List.of(
             MetadataEntry.newBuilder()
@@ -85,18 +79,8 @@ public final class ImportRegistry {
                 .build(),
             MetadataEntry.newBuilder()
                 .setKey(PROGRESS_PREFIX + name)
-                .setValue(progress.build().toByteString())
+                .setValue(progress.toByteString())
                 .build()));
-  }
-
-  private boolean hasAbandonedChangeLog() {
-    return listImports().entrySet().stream()
-        .filter(entry -> entry.getValue().getPhase() == ImportPhase.IMPORT_PHASE_ABANDONED)
-        .anyMatch(entry -> readsChangeLog(getDefinition(entry.getKey())));
-  }
-
-  private static boolean readsChangeLog(ImportDefinition definition) {
-    return definition.getNamespace().getChunkCount() == 0;
   }
 
   /** Throws unless {@code namespace} describes the import's current generation. */

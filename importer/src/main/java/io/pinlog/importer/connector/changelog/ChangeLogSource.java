@@ -48,6 +48,15 @@ public final class ChangeLogSource implements ChangeSource, Fence.Manual {
     this.file = new LogFile(Path.of(settings.path()));
   }
 
+  /** A log can be moved or copied, so a common table counts like a common path. */
+  public static boolean mayShareLog(ImportMapping first, ImportMapping second) {
+    return first.source() instanceof ImportMapping.ChangeLog firstLog
+        && second.source() instanceof ImportMapping.ChangeLog secondLog
+        && (firstLog.path().equals(secondLog.path())
+            || first.tables().stream()
+                .anyMatch(table -> TableNames.mayContainTable(second.tables(), table.name())));
+  }
+
   /** Decodes every line that the log holds now. */
   @Override
   public CheckReport checkPreconditions(SourceSetup setup) {
