@@ -207,13 +207,19 @@ public final class ImportAdministrator {
         source.requireOwner(buckets.readSourceOwner());
       }
     }
-    BucketClient.awaitAll(
-        states.stream()
-            .map(
-                state ->
-                    buckets.sendCommand(
-                        state.getBucket(),
-                        ImportCommand.newBuilder().setCheckRollback(Empty.getDefaultInstance()))));
+    try {
+      BucketClient.awaitAll(
+          states.stream()
+              .map(
+                  state ->
+                      buckets.sendCommand(
+                          state.getBucket(),
+                          ImportCommand.newBuilder()
+                              .setCheckRollback(Empty.getDefaultInstance()))));
+    } catch (PinlogException e) {
+      // This call may repeat a partly refused one, whose reopenings a failover has lost.
+      throw e.getCode() == ErrorCode.CONFLICT ? replicateReopeningsAfter(e) : e;
+    }
     stopCutover("rollback");
     List<BucketState> live =
         buckets.listBuckets().stream().filter(state -> Imports.isLive(state.getPhase())).toList();
@@ -228,12 +234,32 @@ public final class ImportAdministrator {
     resolveAttempts();
     if (!refusals.isEmpty()) {
       PinlogException first = refusals.getFirst();
-      throw new PinlogException(
-          first.getCode(),
-          "The rollback failed for %d buckets; the others take legacy writes again. %s"
-              .formatted(refusals.size(), first.getMessage()),
-          first);
+      throw replicateReopeningsAfter(
+          new PinlogException(
+              first.getCode(),
+              "The rollback failed for %d buckets; the others take legacy writes again. %s"
+                  .formatted(refusals.size(), first.getMessage()),
+              first));
     }
+    replicateReopenings();
+  }
+
+  /** Returns {@code refusal}, with the reason if the other buckets' reopenings are unconfirmed. */
+  private PinlogException replicateReopeningsAfter(PinlogException refusal) {
+    try {
+      replicateReopenings();
+      return refusal;
+    } catch (PinlogException e) {
+      return new PinlogException(
+          refusal.getCode(),
+          refusal.getFailure().getMessage()
+              + ". For the buckets that are not live: "
+              + e.getFailure().getMessage(),
+          e);
+    }
+  }
+
+  private void replicateReopenings() {
     try (ChangeSource source = environment.createSource(namespace)) {
       if (new AttemptResolver(buckets, source.getFence(), buckets.readSourceOwner())
           .repeatReopenings()) {

@@ -12,6 +12,7 @@ import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.state.ImportRegistry;
 import io.pinlog.local.cluster.Processes;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.ExecutorService;
@@ -220,6 +221,61 @@ final class PostgresDurabilityTest extends PostgresTestBase {
     assertFails(ErrorCode.IMPORT_GAP, "restored to an earlier state", startImporter()::awaitExit);
 
     assertThat(queryLong(CLOSED_FENCE_COUNT)).isZero();
+  }
+
+  @Test
+  void importerWaitsForAPromotionAndReopensTheFences() throws Exception {
+    RunningImporter importer = startStreaming();
+    administrator.cutOverBuckets(4, _ -> {});
+    administrator.rollBackCutover();
+    importer.stopImporter();
+    executeSql(LOSE_REOPENING);
+    server.crashServer();
+    Files.createFile(server.getDataDirectory().resolve("standby.signal"))
+        .toFile()
+        .setWritable(true, false);
+    server.startServer();
+    try {
+      importer = startImporter();
+      administrator.awaitStatus(
+          status -> String.valueOf(status.waitingFor()).contains("found a standby"));
+      assertThat(checkImport().errors()).contains("Expected a primary server, found a standby");
+    } finally {
+      executeSql("SELECT pg_promote()");
+    }
+
+    assertFails(ErrorCode.IMPORT_GAP, "expected the server with", importer::awaitExit);
+    assertThat(queryLong(CLOSED_FENCE_COUNT)).isZero();
+  }
+
+  @Test
+  void partlyRefusedRollbackWaitsForTheStandbys() throws Exception {
+    startStreaming();
+    administrator.cutOverBuckets(4, _ -> {});
+    cluster.commandInterceptor =
+        command -> {
+          if (command.hasRollback() && command.getBucket() == 0) {
+            throw new PinlogException(ErrorCode.CONFLICT, "Injected refusal");
+          }
+        };
+    try {
+      setSystemSetting("synchronous_standby_names", "absent");
+      executeSql("CHECKPOINT");
+      assertFails(ErrorCode.CONFLICT, "no synchronous standby", administrator::rollBackCutover);
+    } finally {
+      setSystemSetting("synchronous_standby_names", "");
+    }
+    executeSql(LOSE_REOPENING);
+    cluster.commandInterceptor =
+        command -> {
+          if (command.hasCheckRollback() && command.getBucket() == 0) {
+            throw new PinlogException(ErrorCode.CONFLICT, "Injected refusal");
+          }
+        };
+
+    assertFails(ErrorCode.CONFLICT, "Injected refusal", administrator::rollBackCutover);
+
+    assertThat(queryLong(CLOSED_FENCE_COUNT)).isOne();
   }
 
   @Test

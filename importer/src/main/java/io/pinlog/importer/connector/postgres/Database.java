@@ -22,6 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
 import org.postgresql.PGProperty;
 import org.postgresql.util.PSQLWarning;
 
@@ -50,6 +51,8 @@ final class Database implements AutoCloseable {
   /** Connection, rollback, resource, operator intervention, timeout and object-in-use errors. */
   private static final Pattern TRANSIENT_SQL_STATE =
       Pattern.compile("(08|40|53|57)...|55P03|55006|25P0[34]");
+
+  private static final String CANNOT_CONNECT_NOW_SQL_STATE = "57P03";
 
   /** Raised by owner-check.sql. */
   private static final String FOREIGN_OWNER_SQL_STATE = "PL003";
@@ -155,6 +158,7 @@ final class Database implements AutoCloseable {
     private final List<String> extraSettings;
     private volatile @Nullable Connection connection;
     private int networkTimeoutMs;
+    private boolean acceptsStandby;
 
     private Session(boolean replication, List<String> extraSettings) {
       this.replication = replication;
@@ -164,6 +168,12 @@ final class Database implements AutoCloseable {
     /** Makes a call fail if the server sends nothing for {@code timeout}. */
     Session withNetworkTimeout(Duration timeout) {
       networkTimeoutMs = Math.toIntExact(timeout.toMillis());
+      return this;
+    }
+
+    /** By default a standby is unavailable, because it may be about to be promoted. */
+    Session acceptStandby() {
+      acceptsStandby = true;
       return this;
     }
 
@@ -177,6 +187,13 @@ final class Database implements AutoCloseable {
           current.close();
         }
         current.setNetworkTimeout(Runnable::run, networkTimeoutMs);
+        if (!acceptsStandby
+            && "on"
+                .equals(current.unwrap(PGConnection.class).getParameterStatus("in_hot_standby"))) {
+          abortConnection();
+          throw new SQLException(
+              "Expected a primary server, found a standby", CANNOT_CONNECT_NOW_SQL_STATE);
+        }
         try (Statement statement = current.createStatement()) {
           statement.execute(
               Stream.concat(SESSION_SETTINGS.stream(), extraSettings.stream())

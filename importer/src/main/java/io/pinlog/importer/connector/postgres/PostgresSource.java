@@ -252,7 +252,8 @@ public final class PostgresSource implements ChangeSource {
   }
 
   private Preconditions inspectSource() {
-    try (Database.Session inspection = database.createSession("enable_sort = off", "jit = off")) {
+    try (Database.Session inspection =
+        database.createSession("enable_sort = off", "jit = off").acceptStandby()) {
       return new Preconditions(inspection, mapping, objectName);
     }
   }
