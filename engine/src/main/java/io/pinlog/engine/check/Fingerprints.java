@@ -62,9 +62,11 @@ final class Fingerprints {
       ClassHierarchy hierarchy,
       ReleaseArchive archive) {
     Reachability reachability = new Reachability(hierarchy, List.of());
+    reachability.deferInitializers();
     reachability.addDecodedClasses(List.of(converter.getSourceClass()));
     reachability.addReceiverClasses(receiverClasses);
     reachability.addCall(converter.method());
+    reachability.addObservableInitializers();
     MessageDigest digest = Hashes.createSha256();
     for (ClassNode original : reachability.getClasses()) {
       ClassNode methods = new ClassNode();

@@ -3,6 +3,7 @@ package io.pinlog.engine.check;
 import io.pinlog.engine.check.ClassHierarchy.MethodBody;
 import java.lang.reflect.Method;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
@@ -53,6 +54,8 @@ final class Reachability {
   private final Map<String, Set<String>> instantiatedSubtypes = new HashMap<>();
   private final Map<String, Map<VirtualCall, CallSite>> virtualCallsByOwner = new HashMap<>();
   private final Deque<CallPath> pending = new ArrayDeque<>();
+  private final List<MethodBody> deferredInitializers = new ArrayList<>();
+  private boolean defersInitializers;
 
   /** Treats every root class as instantiated, and each of its methods as called. */
   Reachability(ClassHierarchy hierarchy, List<Class<?>> roots) {
@@ -110,6 +113,27 @@ final class Reachability {
   void addReceiverClasses(List<Class<?>> receiverClasses) {
     receiverClasses.forEach(type -> addReceiverClass(Type.getInternalName(type)));
     traversePending();
+  }
+
+  /**
+   * Leaves static initializers to {@link #addObservableInitializers}, except those of enums, whose
+   * constants a codec can supply, and of synthetic classes, which hold the tables of enum switches.
+   */
+  void deferInitializers() {
+    defersInitializers = true;
+  }
+
+  /**
+   * Reaches all deferred initializers if reachable code accesses a static field other than an enum
+   * constant or a synthetic one, because any of them may modify that field's value.
+   */
+  void addObservableInitializers() {
+    defersInitializers = false;
+    int mask = Opcodes.ACC_STATIC | Opcodes.ACC_ENUM | Opcodes.ACC_SYNTHETIC;
+    if (accessedFields.stream().anyMatch(field -> (field.access & mask) == Opcodes.ACC_STATIC)) {
+      deferredInitializers.forEach(method -> reachMethod(method, new CallSite(null, 0)));
+      traversePending();
+    }
   }
 
   Collection<CallPath> getPaths() {
@@ -245,8 +269,17 @@ final class Reachability {
       if (node != null && classes.put(supertype, node) == null) {
         node.methods.stream()
             .filter(method -> method.name.equals("<clinit>"))
-            .forEach(method -> reachMethod(new MethodBody(node, method), site));
+            .forEach(method -> reachInitializer(new MethodBody(node, method), site));
       }
+    }
+  }
+
+  private void reachInitializer(MethodBody initializer, CallSite site) {
+    if (defersInitializers
+        && (initializer.owner().access & (Opcodes.ACC_ENUM | Opcodes.ACC_SYNTHETIC)) == 0) {
+      deferredInitializers.add(initializer);
+    } else {
+      reachMethod(initializer, site);
     }
   }
 

@@ -419,9 +419,7 @@ public final class PlanChecker {
       }
     }
     for (Supplier supplier : current.getSuppliersList()) {
-      if (supplier.getKind() == SupplierKind.SUPPLIER_CONVERTER
-          && supplier.getRelease().equals(options.getRelease())
-          && !listConverterCode(current, supplier).equals(listConverterCode(next, supplier))) {
+      if (supplier.getRelease().equals(options.getRelease()) && changesCode(supplier, next)) {
         throw new PinlogException(
             ErrorCode.CONFLICT,
             "Release %s cannot be retired: the next supplier has other code for %s. Deploy a release that has it first."
@@ -430,6 +428,41 @@ public final class PlanChecker {
                     SupplierNotes.describeSupplier(supplier)));
       }
     }
+  }
+
+  private boolean changesCode(Supplier supplier, Deployment next) {
+    if (supplier.getKind() == SupplierKind.SUPPLIER_CONVERTER) {
+      return !listConverterCode(current, supplier).equals(listConverterCode(next, supplier));
+    }
+    if (supplier.getKind() != SupplierKind.SUPPLIER_FALLBACK_PROJECTOR) {
+      return false;
+    }
+    Map<SchemaKey, ByteString> readers = mapEventsToProjectorReleases(current, supplier);
+    return mapEventsToProjectorReleases(next, supplier).entrySet().stream()
+        .filter(reader -> supplier.getRelease().equals(readers.get(reader.getKey())))
+        .anyMatch(
+            reader ->
+                !findProjectorCode(reader.getValue(), supplier.getName())
+                    .equals(findProjectorCode(supplier.getRelease(), supplier.getName())));
+  }
+
+  /** Returns the first release that reads each event in the projection of {@code supplier}. */
+  private Map<SchemaKey, ByteString> mapEventsToProjectorReleases(
+      Deployment deployment, Supplier supplier) {
+    Map<SchemaKey, ByteString> readers = new HashMap<>();
+    for (ByteString release :
+        Suppliers.listProjectorReleases(deployment, supplier.getStreamType(), supplier.getName())) {
+      SchemaCheck.findProjector(environment.getManifest(release), supplier.getName()).stream()
+          .flatMap(projector -> projector.getEventsList().stream())
+          .forEach(event -> readers.putIfAbsent(new SchemaKey(event), release));
+    }
+    return readers;
+  }
+
+  private Optional<ByteString> findProjectorCode(ByteString release, String projectionName) {
+    return SchemaCheck.findProjector(
+            analyzedManifests.computeIfAbsent(release, analyzer), projectionName)
+        .map(ProjectorManifest::getFingerprint);
   }
 
   /** Returns the fingerprint of each converter that runs for the schema of {@code supplier}. */

@@ -140,16 +140,25 @@ final class SupplierPlanner {
 
   /**
    * Returns the releases whose converters {@code base} prefers, except ramping and withdrawn ones.
-   * Version order alone would prefer a withdrawn release once the start version has passed it.
+   * Version order alone would prefer a withdrawn release once the start version has passed it. A
+   * ramp that a deploy passes was never withdrawn, so its release comes first.
    */
   private List<ByteString> listEstablishedConverterReleases() {
-    List<ByteString> preferred = new ArrayList<>(List.of(base.getCurrentRelease()));
+    List<ByteString> passedRamps =
+        DeployedLogic.listVersions(previous, manifests).stream()
+            .filter(version -> request.hasDeploy() && version.isRamping())
+            .filter(version -> !isAboveStartVersion(planned, version.logic()))
+            .map(version -> version.assignment().getRelease())
+            .toList();
+    List<ByteString> preferred = new ArrayList<>(passedRamps);
+    preferred.add(base.getCurrentRelease());
     preferred.addAll(listSuppliers(base, SupplierKind.SUPPLIER_CONVERTER));
     preferred.remove(ByteString.EMPTY);
     List<ByteString> releases = new ArrayList<>();
     for (ByteString release : preferred) {
       List<LogicManifest> logic = manifests.apply(release).getLogicList();
-      if (logic.stream().noneMatch(own -> isAboveStartVersion(base, own))) {
+      if (passedRamps.contains(release)
+          || logic.stream().noneMatch(own -> isAboveStartVersion(base, own))) {
         // A takeover replaces the converters of its versions.
         releases.addAll(
             listServingReleases(

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plans rollouts of compiled releases. */
@@ -115,6 +116,63 @@ class SchemaCompatibilityTest {
     assertThatThrownBy(() -> model.retireRelease("r2", (_, _) -> Optional.empty()))
         .hasMessageContaining("other code for the converter from Paid");
     model.retireRelease("r1", (_, _) -> Optional.empty());
+  }
+
+  @Test
+  void deployThatPassesARampKeepsItsConverter() {
+    deployRelease(compileRelease(1, PAID_V2, "", UPCASTER));
+    ReleaseManifest.Builder ramped = compileRelease(2, PAID_V2, "", UPCASTER.replace("(1)", "(2)"));
+    model.startDeploy(ramped, DeployOptions.newBuilder().setRampPercent(90)).completeJobs();
+
+    for (int version = 3; version <= 4; version++) {
+      deployRelease(compileRelease(version, PAID_V2, "", ""));
+      assertThat(model.state.getDeployment().getSuppliersList())
+          .map(Supplier::getRelease)
+          .containsExactly(ramped.getRelease());
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, true",
+    "RATES.getFirst(), false",
+    "Table.RATES.getFirst(), false",
+    "Unit.DOLLAR.rate, false"
+  })
+  void retirementComparesOnlyStaticInitializersThatAConverterCanObserve(
+      String expression, boolean isAccepted) {
+    for (int version = 1; version <= 2; version++) {
+      String members =
+          """
+          static final List<Integer> RATES = List.of(%1$d);
+          static class Table { static final List<Integer> RATES = new ArrayList<>(); }
+          static { Table.RATES.add(%1$d); }
+          enum Unit { DOLLAR; final int rate = Math.abs(%1$d); }
+          @Upcaster static Paid upcast(PaidV1 paid) { return new Paid(%2$s); }
+          """
+              .formatted(version, expression);
+      deployRelease(
+          compileRelease(version, PAID_V2, "", members)
+              .setRelease(ByteString.copyFromUtf8("r" + version)));
+    }
+    deployRelease(compileRelease(3, PAID_V2, "", ""));
+
+    assertRetirement("r2", isAccepted);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void retirementReplacesAFallbackProjectorOnlyWithTheSameCode(boolean hasSameCode) {
+    model.featureLevel = FeatureLevels.THIRD_LEVEL;
+    deployRelease(compileRelease(1, PAID_V1 + PROJECTOR, "", ""));
+    deployRelease(compileRelease(2, PAID_V2 + PROJECTOR, "", UPCASTER + DOWNCASTER));
+    String projector = hasSameCode ? PROJECTOR : PROJECTOR.replace("return left", "return right");
+    deployRelease(
+        compileRelease(3, PAID_V2 + projector, "", UPCASTER + DOWNCASTER)
+            .setRelease(ByteString.copyFromUtf8("r3")));
+    model.startRollback(1, false).completeJobs();
+
+    assertRetirement("r3", hasSameCode);
   }
 
   @Test
@@ -422,6 +480,19 @@ class SchemaCompatibilityTest {
         .completeJobs();
     assertThat(Suppliers.getProjectorRelease(model.state.getDeployment(), "totals"))
         .isEqualTo(third.getRelease());
+  }
+
+  private void assertRetirement(String supplier, boolean isAccepted) {
+    if (isAccepted) {
+      model.retireRelease(supplier, (_, _) -> Optional.empty());
+      assertThat(model.state.getDeployment().getSuppliersList())
+          .map(Supplier::getRelease)
+          .isNotEmpty()
+          .doesNotContain(ByteString.copyFromUtf8(supplier));
+    } else {
+      assertThatThrownBy(() -> model.retireRelease(supplier, (_, _) -> Optional.empty()))
+          .hasMessageContaining("the next supplier has other code");
+    }
   }
 
   private void assertRefused(ReleaseManifest.Builder release, String expectedMessage) {

@@ -129,6 +129,13 @@ final class SupplierSimulation {
         || getLogic(supplier).getLogicVersion() > before.getStreamTypes(0).getStartVersion()) {
       return;
     }
+    VersionAssignment ramp =
+        Deployments.findAssignment(before, TYPE, before.getStreamTypes(0).getRampVersion());
+    if (ramp != null
+        && ramp.getLogicVersion() <= after.getStreamTypes(0).getStartVersion()
+        && getLogic(ramp.getRelease()).getUpcastersCount() > 0) {
+      supplier = ramp.getRelease();
+    }
     ByteString successor = findConverterRelease(after).orElseThrow();
     // A ramping release precedes every release but the current one.
     if (!successor.equals(deployedRelease)
