@@ -109,8 +109,9 @@ final class ClusterClock {
       // At least two clocks are wrong. A tie of two clocks, which one can cause, stops no step.
       time.setContradicted(true);
     } else if (!matchesLastMajority(localOffsetMs)) {
+      // A restart clears a node's last majority, so that of either node counts.
       samples.values().stream()
-          .filter(Sample::matchesLastMajority)
+          .filter(sample -> sample.matchesLastMajority() || matchesLastMajority(sample.offsetMs()))
           .forEach(sample -> time.setMonotonicOffsetMs(sample.offsetMs()));
     }
     return time.build();

@@ -92,6 +92,17 @@ class ClusterClockTest {
   }
 
   @Test
+  void restartedPeerThatMatchesTheLastMajorityDecidesATie() {
+    receiveProbe(1, 0, 0);
+    assertTime(0, false);
+    localSkewMs = DAY_MS;
+    receiveProbe(1, 0, 0);
+    assertTime(0, true);
+    receiveProbe(1, -DAY_MS, 0);
+    assertTime(DAY_MS, true);
+  }
+
+  @Test
   void peersWithinAMinuteOfEachOtherOutvoteAWrongClock() {
     localSkewMs = -DAY_MS;
     receiveProbe(1, 0, 0);
