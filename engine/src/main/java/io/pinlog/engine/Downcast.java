@@ -10,11 +10,14 @@ import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
+import com.google.common.math.DoubleMath;
 import io.pinlog.api.v1.Payload;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /** A payload, and the payloads that remain of it after a downcaster. */
 record Downcast(Payload original, List<Payload> results) {
@@ -25,28 +28,56 @@ record Downcast(Payload original, List<Payload> results) {
     ListMultimap<String, Object> sent = collectValues(List.of(original));
     ListMultimap<String, Object> kept = collectValues(results);
     ListMultimap<String, Object> received = collectValues(events);
+    Multiset<String> droppedNulls =
+        Multisets.difference(collectNullFields(List.of(original)), collectNullFields(results));
     return received.keySet().stream()
-        .filter(name -> isReplaced(sent.get(name), kept.get(name), received.get(name)))
+        .filter(
+            name ->
+                isReplaced(
+                    sent.get(name), kept.get(name), received.get(name), droppedNulls.count(name)))
         .filter(name -> !isRenamedField(received.get(name), kept, received))
         .findFirst();
   }
 
   /** Compares the values under one name before the downcast, after it, and in the events. */
-  private static boolean isReplaced(List<Object> sent, List<Object> kept, List<Object> received) {
+  private static boolean isReplaced(
+      List<Object> sent, List<Object> kept, List<Object> received, int droppedNullCount) {
     if (kept.size() >= sent.size()) {
       return false;
     }
     Multiset<Object> keptCounts = HashMultiset.create(kept);
     Multiset<Object> receivedCounts = HashMultiset.create(received);
     Multiset<Object> dropped = Multisets.difference(HashMultiset.create(sent), keptCounts);
+    boolean matchesOnlyDroppedCount =
+        received.size() > kept.size()
+            && received.size() >= dropped.size()
+            && received.size() <= dropped.size() + droppedNullCount;
     if (!kept.isEmpty()
-        && (received.size() != dropped.size() || keptCounts.containsAll(received))) {
-      // The events have another field of that name, which the downcaster kept.
+        && (!matchesOnlyDroppedCount
+            || Multisets.containsOccurrences(receivedCounts, dropped)
+            || receivedCounts.elementSet().stream()
+                .allMatch(value -> isDerivedFrom(value, keptCounts.elementSet())))) {
+      // The events may have another field of that name, which the downcaster kept.
       return false;
     }
     // An upcaster may omit elements, or repeat each value.
     return !Multisets.containsOccurrences(dropped, receivedCounts)
         && !receivedCounts.elementSet().equals(dropped.elementSet());
+  }
+
+  /** Returns whether {@code value} is one of {@code sources}, or a string that includes one. */
+  private static boolean isDerivedFrom(Object value, Set<Object> sources) {
+    return sources.contains(value)
+        || (value instanceof String text
+            && sources.stream()
+                .map(Downcast::formatValue)
+                .anyMatch(source -> !source.isEmpty() && text.contains(source)));
+  }
+
+  private static String formatValue(Object value) {
+    return value instanceof Double number && DoubleMath.isMathematicalInteger(number)
+        ? Long.toString(number.longValue())
+        : value.toString();
   }
 
   /** Returns whether each received field with {@code values} has its own kept field as a source. */
@@ -58,8 +89,17 @@ record Downcast(Payload original, List<Payload> results) {
         >= Multimaps.asMap(received).values().stream().filter(values::equals).count();
   }
 
-  /** Returns the scalars other than null at any depth, by the name of the innermost field. */
+  private static Multiset<String> collectNullFields(List<Payload> payloads) {
+    return collectScalars(payloads, token -> token == JsonToken.VALUE_NULL).keys();
+  }
+
   private static ListMultimap<String, Object> collectValues(List<Payload> payloads) {
+    return collectScalars(payloads, token -> token != JsonToken.VALUE_NULL);
+  }
+
+  /** Returns the scalars that match {@code filter}, by the name of the innermost field. */
+  private static ListMultimap<String, Object> collectScalars(
+      List<Payload> payloads, Predicate<JsonToken> filter) {
     ListMultimap<String, Object> values =
         MultimapBuilder.linkedHashKeys().arrayListValues().build();
     for (Payload payload : payloads) {
@@ -69,7 +109,7 @@ record Downcast(Payload original, List<Payload> results) {
           while (field.inArray()) {
             field = field.getParent();
           }
-          if (token.isScalarValue() && token != JsonToken.VALUE_NULL && field.inObject()) {
+          if (token.isScalarValue() && filter.test(token) && field.inObject()) {
             values.put(
                 field.getCurrentName(),
                 token.isNumeric() ? parser.getDoubleValue() : parser.getText());

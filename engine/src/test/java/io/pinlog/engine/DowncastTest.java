@@ -23,6 +23,13 @@ class DowncastTest {
           {x:1,a:{x:2}}             | {x:1}        | {x:1}         | false
           {x:1}                     | {x:10}       | {x:100}       | false
           {a:[{x:1},{x:2}]}         | {a:[{x:2}]}  | {x:2}         | false
+          {a:[{x:1},{x:null}],x:1}  | {x:1}        | [{x:2},{x:2}] | true
+          {a:[{x:1},{x:null}],x:3}  | {x:3}        | [{x:1},{x:2}] | false
+          {a:[{x:1},{x:null}],x:3}  | {x:3}        | [{x:3},{x:3}] | false
+          {x:null}                  | {}           | {x:2}         | false
+          {x:7,a:{x:9}}             | {x:7}        | {x:"7"}       | false
+          {x:7,a:{x:9}}             | {x:7}        | {x:700}       | false
+          {x:7,a:{x:[8,9]}}         | {x:7}        | {x:["7","#7"]} | false
           """)
   void findsOnlyFieldsWhoseValueWasReplaced(
       String original, String result, String events, boolean isReplaced) {
@@ -33,7 +40,7 @@ class DowncastTest {
 
   private static Payload createPayload(String json) {
     return Payload.newBuilder()
-        .setData(ByteString.copyFromUtf8(json.replaceAll("[a-z]", "\"$0\"")))
+        .setData(ByteString.copyFromUtf8(json.replaceAll("\\b[a-z]\\b", "\"$0\"")))
         .build();
   }
 }

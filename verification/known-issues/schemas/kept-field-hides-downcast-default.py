@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""A downcaster drops the optional currency of each line of a batch, and keeps that of a tip, EUR. One line has no
-currency, so the check of dropped fields passes, and the projector counts the EUR line as USD. No sent field is USD.
+"""A downcaster drops the optional currency of each line of a batch, and keeps that of a tip, EUR. The batch has as many
+lines as tips, so the check of dropped fields passes, and the projector counts the EUR line as USD.
 
-CONTROL=1 gives both lines a currency.
+CONTROL=1 adds a second line.
 """
 import os, sys
 
@@ -40,14 +40,14 @@ class Report implements Projector<Fee, Long> {
 def check_rows(product_directory):
     fixture = Fixture(product_directory)
     fixture.deploy_release("first", SOURCE)
-    lines = [{"cents": 100, "currency": "EUR"}, {"cents": 1, "currency": "EUR" if CONTROL else None}]
+    lines = [{"cents": 100, "currency": "EUR"}] * (2 if CONTROL else 1)
     data = {"lines": lines, "tips": [{"currency": "EUR"}]}
     signal = {"requestId": "r1", "type": "Batch", "schemaVersion": 2, "data": data}
     require_success(fixture.cluster.call_api("/v1/workflows/counter/1/signals", signal))
     log_message(fixture.wait_for_record("counter/1", 8))
     page = require_success(fixture.cluster.call_api("/v1/projections/report/rows"))
     totals = {row["key"]: row["value"] for row in page["rows"]}
-    return totals.get("USD", 0) <= 1, "no EUR amount in the row for USD", totals
+    return totals.get("USD", 0) == 0, "no EUR amount in the row for USD", totals
 
 
 run_reproduction(check_rows)
