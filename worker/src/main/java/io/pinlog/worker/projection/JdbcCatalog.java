@@ -39,6 +39,7 @@ final class JdbcCatalog {
   private final ProjectionManifest manifest;
   private final String name;
   private volatile String clusterId = "";
+  private volatile boolean isLiveSchemaRefused;
 
   JdbcCatalog(JdbcSession session, OwnedApplication ownership, ProjectionManifest manifest) {
     this.session = session;
@@ -50,6 +51,11 @@ final class JdbcCatalog {
 
   String getLiveSchema() {
     return name.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "_");
+  }
+
+  /** Returns whether the live checkpoint was last found to describe other tables. */
+  boolean isLiveSchemaRefused() {
+    return isLiveSchemaRefused;
   }
 
   /**
@@ -72,6 +78,12 @@ final class JdbcCatalog {
             throw createReplacedError();
           }
           storeEpoch();
+          // This precedes an owner's first read of its checkpoint, and follows each failed commit.
+          for (long liveId : listBuildIds("live")) {
+            if (schema.hasOtherBuild(getLiveSchema(), liveId)) {
+              isLiveSchemaRefused = true;
+            }
+          }
         });
   }
 
@@ -337,6 +349,7 @@ final class JdbcCatalog {
             schema.checkLiveSchema(getLiveSchema());
             if (states.contains("live")) {
               schema.checkLiveBuild(getLiveSchema(), next.getBuildId());
+              isLiveSchemaRefused = false;
             }
             session.executeStatements(
                 next.getBuildId(),

@@ -134,6 +134,11 @@ final class JdbcCatalogSchema {
     }
   }
 
+  /** Returns whether {@link #checkLiveBuild} would throw. */
+  boolean hasOtherBuild(String liveSchema, long buildId) throws SQLException {
+    return session.queryLongs(VIEW_BUILD_SQL, liveSchema).stream().anyMatch(id -> id != buildId);
+  }
+
   /** Returns the catalog that the watermark view of {@code liveSchema} reads, if it has one. */
   private Optional<String> findCatalog(String liveSchema) throws SQLException {
     return session.queryRows(row -> row.getString(1), VIEW_CATALOG_SQL, liveSchema).stream()

@@ -146,6 +146,10 @@ final class JdbcProjectionRunner extends ProjectionRunner {
         response.setPendingStreamType(manifest.getStreamType());
       }
     }
+    if (catalog.isLiveSchemaRefused()) {
+      // The watermark is that of other tables, so it confirms no record.
+      response.setPendingStreamType(manifest.getStreamType());
+    }
     if (isLoading) {
       response.setError(
           loadingMessage + ": database " + manifest.getJdbcSecret() + " does not answer");

@@ -356,7 +356,8 @@ class JdbcProjectionTest {
 
     // The renamed tables lack a record that the checkpoint of the next build includes.
     ledger.queryColumn("ALTER SCHEMA moved RENAME TO moved_old");
-    sendAndAwait("0", 1);
+    long missingPosition = await(application.sendAdd("0", 1)).getPosition();
+    awaitRecord("0", missingPosition);
     ledger.queryColumn(
         "ALTER SCHEMA moved RENAME TO moved_new; ALTER SCHEMA moved_old RENAME TO moved");
     await(application.sendAdd("0", 1));
@@ -365,6 +366,23 @@ class JdbcProjectionTest {
             getStatus().getPartitionsList().stream()
                 .anyMatch(partition -> partition.getError().contains("found those of build")));
     assertThat(ledger.readTotal()).isEqualTo(1112);
+    waitUntil(
+        () ->
+            getStatus().getPartitionsList().stream()
+                .noneMatch(partition -> partition.getPendingStreamType().isEmpty()));
+    assertThatThrownBy(
+            () ->
+                await(
+                    projections.awaitRecord(
+                        application.name,
+                        application.name + "/0",
+                        missingPosition,
+                        Duration.ofSeconds(1))))
+        .isInstanceOf(PinlogException.class);
+
+    ledger.queryColumn("DROP SCHEMA moved CASCADE");
+    sendAndAwait("0", 1);
+    assertThat(ledger.readTotal()).isEqualTo(1115);
   }
 
   @Test
