@@ -8,7 +8,7 @@ Found by a model tester of restarts and ramped handlers. It was a regression of 
 
 **Fix.** The planner compares fingerprints without `permits` lists. Stored manifests are unchanged. `computeHandlerFingerprint` does not fit, because it omits a fix in a request's constructor.
 
-That was not enough: a new enum constant undid the fix too. So a version that ramps above 0% keeps each handler that it changed, as in 0.2.0, and the plan says so. A reversal repeats the later deploys without the takeover.
+That was not enough: a new enum constant undid the fix too. So a version that ramps above 0% keeps each handler that it changed, as in 0.2.0, and the plan says so. A model tester showed that its changed libraries must count too. A reversal repeats the later deploys without the takeover.
 
 **Cost.** A hotfix of such a handler must be merged into the ramping JAR.
 

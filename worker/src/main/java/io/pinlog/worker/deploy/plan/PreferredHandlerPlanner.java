@@ -160,15 +160,15 @@ final class PreferredHandlerPlanner {
     if (code == null || code.equals(earlierCode)) {
       return false;
     }
-    ByteString ownClasses = findCode(handler.getRelease(), name).orElseThrow().classes();
+    HandlerCode ownCode = findCode(handler.getRelease(), name).orElseThrow();
     // A change of shared code, such as a new enum constant, must not undo a running ramp's fix.
     if (Suppliers.rampsAboveZero(earlier, handler.getStreamType(), handler.getSchemaVersion())) {
-      return earlierCode != null && ownClasses.equals(earlierCode.classes());
+      return ownCode.equals(earlierCode);
     }
     // The handler may not use the changed library, so that must not undo a change of its classes.
     return earlierCode == null
         || !code.classes().equals(earlierCode.classes())
-        || code.classes().equals(ownClasses);
+        || code.classes().equals(ownCode.classes());
   }
 
   /** Finds the handler of the versions that do not prefer their own. */

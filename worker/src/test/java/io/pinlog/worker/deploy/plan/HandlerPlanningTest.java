@@ -203,6 +203,17 @@ class HandlerPlanningTest {
   }
 
   @Test
+  void rampingVersionKeepsAHandlerWhoseLibraryItChanged() {
+    ByteString ramped = ByteString.copyFromUtf8("ramped");
+    rampRelease(
+        createRelease("first", 2, "logic", 1).setRelease(ramped).setLibraryFingerprint(ramped), 50);
+
+    deployRelease(createRelease("hotfix", 1, "logic", 1));
+
+    assertHandlers("hotfix", "ramped");
+  }
+
+  @Test
   void upgradeKeepsTheHotfixOfAPausedRamp() {
     int featureLevel = model.featureLevel;
     // Like release 0.2.0, this level plans no supplier for a paused ramp.
