@@ -143,10 +143,12 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [One deletion stops splits under a keyed projection](bugs/deletion-prevents-splits.md)
 - [Deletions scanned every pending signal of the cluster](bugs/deletion-scans-all-pending-signals.md)
 - [A pending build blocked deletions of a type that no build read](bugs/deletion-waits-for-unrelated-build.md)
+- [A deploy that passed a ramp dropped the ramp's fix of an upcaster](bugs/deploy-drops-ramped-converter-fix.md)
 - [A deploy brought back a faulty effect handler](bugs/deploy-reverts-handler-fix.md)
 - [Deterministic logic stored histories that did not replay](bugs/deterministic-logic-does-not-replay.md)
 - [A divergent replica serves until the daily scrub](bugs/divergent-replica-serves.md)
 - [The check of dropped fields missed defaults and stopped a correct projection](bugs/dropped-field-check-by-name.md)
+- [A dropped null stops a correct projection](bugs/dropped-null-stops-projection.md)
 - [An effect ran on the handler of another stream type](bugs/effect-runs-on-handler-of-other-type.md)
 - [An empty filter selected every workflow](bugs/empty-filter-selects-every-workflow.md)
 - [Commands exited with 0 after a failed write of their output](bugs/exit-0-after-failed-output.md)
@@ -161,6 +163,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A full disk stored a rebuild that it could not finish](bugs/full-disk-stored-rebuild.md)
 - [A restart of all nodes skips the replay check](bugs/full-restart-skips-replay-check.md)
 - [A group whose members had all lost their data started empty](bugs/group-without-logs-starts-empty.md)
+- [A hotfix misses an unchanged handler of a ramp](bugs/hotfix-misses-unchanged-ramped-handler.md)
 - [`DELETE` with `{"dryRun": true}` deleted](bugs/http-delete-ignores-body.md)
 - [An ID selected another workflow](bugs/id-selects-another-workflow.md)
 - [An idle partition deleted and purged at level 2 after the finalization](bugs/idle-partition-erased-at-second-level.md)
@@ -169,6 +172,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A case-insensitive key split an entity over two streams](bugs/import-case-insensitive-key.md)
 - [A change log's case-insensitive key split an entity](bugs/import-change-log-key-spellings.md)
 - [A chunk exhausted the importer's heap](bugs/import-chunk-exhausts-heap.md)
+- [A completed import voids the marker of another log](bugs/import-completed-import-voids-marker.md)
 - [A marker in flight made the buckets live after a rollback](bugs/import-delayed-marker.md)
 - [A missing update of a `DOUBLE(M,D)` did not stop the cutover](bugs/import-double-without-checksum.md)
 - [A failover undid a successful `import rollback`](bugs/import-failover-undoes-rollback.md)
@@ -178,6 +182,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [One log entry published an entity of any size](bugs/import-large-entity.md)
 - [A quarantined first row parked nothing](bugs/import-late-insert.md)
 - [Three more ways to cut over at an old marker](bugs/import-late-marker.md)
+- [A linked change log hides an aborted import](bugs/import-linked-log-accepts-void-marker.md)
 - [A cutover went live at a marker that arrived after the last abort](bugs/import-marker-after-last-abort.md)
 - [Distinct case-sensitive keys refused a marker](bugs/import-marker-case-sensitive-keys.md)
 - [The marker's SQL released the operator's table lock](bugs/import-marker-commits-transaction.md)
@@ -190,6 +195,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A marker missed equal keys with trailing spaces, in different collations or behind two foreign keys](bugs/import-marker-key-padding.md)
 - [MySQL's marker SQL locked every row](bugs/import-marker-locks-mysql-rows.md)
 - [A new import went live at a marker that another marker followed](bugs/import-marker-of-abandoned-import.md)
+- [An import went live at the marker of another import's aborted cutover](bugs/import-marker-of-aborted-import.md)
 - [A cutover went live at the marker of an aborted one](bugs/import-marker-of-another-cutover.md)
 - [The marker's SQL was quadratic in the mapped tables](bugs/import-marker-quadratic-lookup.md)
 - [The marker's SQL failed in a read-only PostgreSQL database](bugs/import-marker-read-only-database.md)
@@ -217,6 +223,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A cutover was `verified` under an unchecked release](bugs/import-unchecked-release.md)
 - [Three harmful sources passed the preconditions](bugs/import-unchecked-sources.md)
 - [A rollback voided a later marker, and a resynchronization revived a void one](bugs/import-void-markers.md)
+- [An importer that reached a standby stopped, and reopened no fence](bugs/importer-stops-before-promotion.md)
 - [The in-flight limit counted finished requests](bugs/in-flight-limit-counts-finished-requests.md)
 - [An increment continued a history with another deletion](bugs/increment-of-another-deletion.md)
 - [An incremental backup merged two histories](bugs/increment-of-another-history.md)
@@ -264,20 +271,25 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A migration reset a null field that it only validated](bugs/migration-resets-validated-null.md)
 - [A migration under a shadow was not compared](bugs/migration-skips-shadow.md)
 - [A moved secure local cluster used the original's keys](bugs/moved-secure-cluster.md)
+- [A null disabled the check of dropped fields](bugs/null-disables-dropped-field-check.md)
 - [A node of 0.1.0 skipped the checks of migrations and takeovers](bugs/old-node-skips-checks.md)
 - [An older supplier replaced a stream's fixed handler](bugs/older-supplier-replaces-fixed-handler.md)
 - [One refusal made a backlog commit one signal per append](bugs/one-append-per-signal.md)
+- [Exact rows are reported as possibly incomplete](bugs/outage-marks-exact-rows-incomplete.md)
 - [An oversized state did not revert a takeover](bugs/oversized-state-keeps-takeover.md)
 - [After `rollback --park`, an event of a later projector was skipped](bugs/parked-rollback-skips-event-of-later-projector.md)
 - [After `rollback --park`, a projection skipped records](bugs/parked-rollback-skips-events.md)
 - [The effect result that parked a stream was discarded](bugs/parking-discards-effect-result.md)
 - [Unrelated deploys used up a parked effect's attempts](bugs/parking-uses-up-effect-attempts.md)
 - [A reversal left the faulty release current](bugs/partial-reversal.md)
+- [A passed ramp supplies a faulty converter](bugs/passed-ramp-revives-faulty-converter.md)
 - [A withdrawn version lost its fallback projector once a higher version started](bugs/passed-version-loses-fallback-projector.md)
+- [`release patch` misses the live JDBC projector during a database outage](bugs/patch-misses-jdbc-projector-during-outage.md)
 - [A patch missed the projector of the live rows](bugs/patch-misses-live-projector.md)
 - [`release patch` refused a finding that the original release has too](bugs/patch-refuses-moved-finding.md)
 - [A paused ramp ignored a handler's hotfix](bugs/paused-ramp-ignored-hotfix.md)
 - [`--ramp 0` moved a version's workflows to an older handler](bugs/paused-ramp-runs-older-handler.md)
+- [A peer's restart made a node use its wrong clock](bugs/peer-restart-selects-wrong-clock.md)
 - [`Map<Period, V>` failed each step](bugs/period-key-fails-steps.md)
 - [A plus sign in a filter was read as a space](bugs/plus-in-filter.md)
 - [A purge by a client of 0.2.0 skipped the preparation](bugs/previous-client-skips-purge-preparation.md)
@@ -304,6 +316,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A deletion that was finally refused deleted the workflow later](bugs/refused-deletion-executes-later.md)
 - [A deploy that full disks refused stopped every transfer of leadership](bugs/refused-deploy-stopped-transfers.md)
 - [A refused expiry erased a quarantined change](bugs/refused-expiry-erased-quarantine.md)
+- [A partly refused import rollback did not wait for the standbys](bugs/refused-import-rollback-skips-standby.md)
 - [A delayed attempt was stored after its retry had been rejected](bugs/rejected-signal-is-stored-later.md)
 - [`cluster remove` of a dead node waited for a JAR that no node had](bugs/removal-waited-for-lost-jar.md)
 - [A reopened workflow never got the refusal of its signal](bugs/reopened-workflow-loses-refusal.md)
@@ -328,6 +341,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A reset fired timers out of due order](bugs/reset-reorders-timers.md)
 - [A reset repeated an effect that moved to another step](bugs/reset-repeats-moved-effect.md)
 - [The summary of a reset was incomplete](bugs/reset-summary-is-incomplete.md)
+- [A restart forgets a refused schema](bugs/restart-forgets-refused-schema.md)
 - [A cutover hung after a restore, and a divided bucket blocked deletions](bugs/restore-from-cutover.md)
 - [A JDBC projection refused its own tables after an upgrade](bugs/restore-id-at-first-level.md)
 - [A restore into more partitions lost `ImportCompleted`](bugs/restore-loses-import-completion.md)
@@ -342,6 +356,10 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A restored cluster's deletion left the original's archived copy](bugs/restored-cluster-misses-later-archive.md)
 - [A purge kept a deleted row in the status of a restored import](bugs/restored-import-kept-deleted-row.md)
 - [A retirement removed the only fallback projector](bugs/retirement-drops-fallback-projector.md)
+- [`release retire` reported other code for an identical upcaster](bugs/retirement-refuses-identical-converter.md)
+- [A retirement is refused for an identical projector](bugs/retirement-refuses-identical-projector.md)
+- [A retirement revives a faulty library](bugs/retirement-revives-faulty-library.md)
+- [`release retire` replaced a fixed fallback projector with its faulty predecessor](bugs/retirement-revives-faulty-projector.md)
 - [A JDBC projection that returned lacked the streams deleted meanwhile](bugs/returning-tables-omit-deleted-streams.md)
 - [A fix under a withdrawn version number kept the faulty rows](bugs/reused-projection-version-keeps-withdrawn-rows.md)
 - [A reversal gave every new stream to a release that had a ramp](bugs/reversal-ends-ramp.md)
@@ -394,6 +412,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [Stuck logic restarted all workers at once](bugs/stuck-logic-restarts-all-workers.md)
 - [Stuck projectors stopped every application](bugs/stuck-projectors-take-all-threads.md)
 - [A supplied upcaster refuses batches](bugs/supplied-upcaster-refuses-batches.md)
+- [A supplier runs its whole chain of upcasters, including one that the current release has fixed](bugs/supplier-runs-own-converter-chain.md)
 - [A map key with an unpaired surrogate made a state read as null](bugs/surrogate-map-key.md)
 - [Takeovers mishandled failing views and states without a round trip](bugs/takeover-and-failing-views.md)
 - [A takeover could not fix a rejected timer or an oversized event](bugs/takeover-cannot-fix-parked-workflow.md)
@@ -406,12 +425,15 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A host name with an underscore hung the client](bugs/underscore-host-hangs-client.md)
 - [Undoing a reset dropped effects and signals](bugs/undone-reset-drops-tasks.md)
 - [One unreadable sector kept a node from starting](bugs/unreadable-sector-stops-node.md)
+- [An unrelated dropped field stopped a projection](bugs/unrelated-dropped-field-stops-projection.md)
 - [An unrelated hotfix undid a ramp's fix of a handler](bugs/unrelated-hotfix-undid-ramped-handler.md)
+- [An unrelated abandoned import voided a later import's first marker](bugs/unrelated-import-voids-marker.md)
 - [A retry skipped the sync of a new group's directory](bugs/unsynced-group-directory.md)
 - [After an upgrade, a plan misreported the code of projectors](bugs/upgrade-keeps-stale-fingerprints.md)
 - [An upgrade refused signals between workflows](bugs/upgrade-refuses-internal-deliveries.md)
 - [An archived copy outlived its deletion](bugs/upload-outlived-deletion.md)
 - [A version without a handler of its own got that of another stream type](bugs/version-without-handler-gets-other-type.md)
+- [`projection wait` confirmed a record that a refused schema lacked](bugs/wait-confirms-record-of-refused-schema.md)
 - [Text files from Windows failed without a cause](bugs/windows-text-files.md)
 - [A faulty upcaster ran again after it was rolled back or fixed](bugs/withdrawn-converter-supplies-again.md)
 - [An attempt made a withdrawn refusal final](bugs/withdrawn-refusal-became-final.md)
