@@ -290,6 +290,8 @@ class StateComparisonTest {
           if (old.code != null) Objects.checkIndex(old.code, 900);                   ~ true
           if (Optional.ofNullable(old.code).filter(code -> code < 0).isPresent()) throw new IllegalStateException(); ~ true
           if (old.code != null) Objects.checkIndex(old.code, 900); old.code = 500L; order = old; ~ true
+          var errors = new ArrayList<String>(); if (old.code != null && old.code < 0) errors.add("Negative " + old.code); if (!errors.isEmpty()) throw new IllegalStateException(); ~ true
+          record Violation(Long value) {} var errors = new ArrayList<Violation>(); if (old.code != null && old.code < 0) errors.add(new Violation(old.code)); if (!errors.isEmpty()) throw new IllegalStateException(); ~ true
           if (old.code != null && old.code > 9) order.code = old.code;               ~ false
           if (old.code == null || old.code < 9) old.code = 500L; order = old;        ~ false
           """)

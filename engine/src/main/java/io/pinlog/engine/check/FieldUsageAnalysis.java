@@ -47,7 +47,10 @@ final class FieldUsageAnalysis {
   private boolean isRead;
   private boolean isTested;
 
-  /** Whether a path stores the value or leaves it in place. Otherwise a test may only validate. */
+  /**
+   * Whether a path stores the value under its name or leaves it in place. Otherwise a test may only
+   * validate.
+   */
   private boolean isKept;
 
   /** Whether a value went where the analysis cannot follow it. */
@@ -159,7 +162,8 @@ final class FieldUsageAnalysis {
                 && flow.canReturnWithout(access);
         return Set.of();
       }
-      isKept |= depth == names.size();
+      // A store elsewhere may only report a validation error.
+      isKept |= depth == names.size() && (depth == 0 || access.name.equals(names.get(depth - 1)));
       return recordEscape();
     }
     if (flow.hasSeveralReturningSuccessors(consumer)) {
@@ -237,7 +241,6 @@ final class FieldUsageAnalysis {
     Set<Integer> depths = new HashSet<>(Set.of(depth));
     traceCallbacks(flow, call, depth, depths, new HashSet<>());
     isTested |= depth == names.size() && call.desc.contains("Ljava/util/function/Predicate;");
-    isKept |= depth == names.size() && index > 0 && call.name.matches("(add|put|set).*");
     hasEscaped |=
         MethodFlow.countArguments(call) > 1
             && (!PURE_OWNER.matcher(call.owner).matches() || call.desc.matches(".*\\[.*\\).*"));
