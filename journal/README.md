@@ -264,10 +264,12 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A migration stored a faulty takeover's `Optional` or variant](bugs/migration-keeps-takeover-optional.md)
 - [A migration stored the wrong state of an unfinalized takeover](bugs/migration-keeps-takeover-state.md)
 - [The step after a migration or reset read the whole history](bugs/migration-reads-whole-history.md)
+- [A migration that copies only valid values is refused](bugs/migration-refuses-conditional-copy.md)
 - [A migration that copied a field through an override was refused](bugs/migration-refuses-field-read-through-override.md)
 - [A migration that renamed a set of enum constants was refused](bugs/migration-refuses-renamed-enum-set.md)
 - [A migration that gives a validated null field its default is refused](bugs/migration-refuses-validated-default.md)
 - [A migration that reset an empty value passed](bugs/migration-resets-empty-value.md)
+- [A migration that listed errors reset a null field](bugs/migration-resets-null-with-error-list.md)
 - [A migration reset a null field that it only validated](bugs/migration-resets-validated-null.md)
 - [A migration under a shadow was not compared](bugs/migration-skips-shadow.md)
 - [A moved secure local cluster used the original's keys](bugs/moved-secure-cluster.md)

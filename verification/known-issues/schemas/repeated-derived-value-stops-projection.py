@@ -38,7 +38,12 @@ def check_rows(product_directory):
     fixture = Fixture(product_directory)
     field = "customerId" if CONTROL else "id"
     fixture.deploy_release("first", SOURCE % field)
-    signal = {"requestId": "r1", "type": "Order", "schemaVersion": 2, "data": {"id": 7, "customers": [{field: 8}, {field: 9}]}}
+    signal = {
+        "requestId": "r1",
+        "type": "Order",
+        "schemaVersion": 2,
+        "data": {"id": 7, "customers": [{field: 8}, {field: 9}]},
+    }
     require_success(fixture.cluster.call_api("/v1/workflows/counter/1/signals", signal))
     output = fixture.wait_for_record("counter/1", 10)[1]
     keys = [row["key"] for row in require_success(fixture.cluster.call_api("/v1/projections/report/rows"))["rows"]]
