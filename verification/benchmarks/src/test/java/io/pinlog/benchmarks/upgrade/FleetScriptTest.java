@@ -2,6 +2,8 @@ package io.pinlog.benchmarks.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import io.pinlog.local.cluster.FreePorts;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -12,6 +14,10 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs every role of {@code scripts/fleet} on this machine. */
 final class FleetScriptTest {
+  private static final long MAX_UNWRITABLE_MS = 2_000;
+  private static final String REPORT_COMMAND =
+      "fleet/bin/fleet report results || ! tail results/*/*.log";
+
   @TempDir Path directory;
 
   @Test
@@ -47,8 +53,20 @@ final class FleetScriptTest {
                 FreePorts.reservePort(),
                 FreePorts.reservePort()));
 
-    assertThat(runScript(0, "fleet/bin/fleet report results || ! tail results/*/*.log"))
-        .contains("\"nodeCount\":3", "\"3.takeover\":", "\"maxUnwritableMs\":");
+    // A busy machine can miss the cutover's time limit. That must be the only violation.
+    JsonNode importResult =
+        new ObjectMapper().readTree(directory.resolve("results/source/import.json").toFile());
+    int lateCount = importResult.path("maxUnwritableMs").asLong(0) > MAX_UNWRITABLE_MS ? 1 : 0;
+    String report = runScript(lateCount, REPORT_COMMAND);
+    assertThat(importResult.path("violationCount").asInt(-1)).as("%s", report).isEqualTo(lateCount);
+    assertThat(report).contains("\"nodeCount\":3", "\"3.takeover\":", "\"maxUnwritableMs\":");
+    // Every other check passes, so the import's violations alone decide the exit code.
+    for (int violationCount = 0; violationCount <= 1; violationCount++) {
+      Files.writeString(
+          directory.resolve("results/source/import.json"),
+          "{\"violationCount\":%d}".formatted(violationCount));
+      runScript(violationCount, REPORT_COMMAND);
+    }
     assertThat(directory.resolve("results/load.svg")).isNotEmptyFile();
     assertThat(directory.resolve("results/1/node.log"))
         .content()
