@@ -15,6 +15,6 @@ Found by a model tester of replicas. It was a regression from [the first fix of 
 
 **Rejected by reasoning.** More conditions for a deferral: the fourth case needs the decisions of a step that has not run. Executing the earlier timer inside the reset: its step has no position, and a `RESET` record emits no events.
 
-**Cost and limits.** The reset is also refused if the two timers commute, which 0.2.0 accepted. A correcting signal and `--exact` remain. As in 0.2.0, reapplied signals and results precede an overdue timer that has not fired, and their steps may cancel it.
+**Cost and limits.** The reset was also refused if the two timers commute, until [a later fix](periodic-timer-refuses-reset.md). A correcting signal and `--exact` remain. As in 0.2.0, reapplied signals and results precede an overdue timer that has not fired, and their steps may cancel it.
 
 **Test.** `ResetPlannerTest.firingThatWouldOvertakeAnEarlierTimerFailsTheReset`, and `ResetTimerPropertyTest`, which failed at seed 1 before the fix and passed 20,000 seeds after it. Its first oracle called a refusal needless although a restored timer had fired before a tied, earlier one (seed 15); it now accepts that refusal.

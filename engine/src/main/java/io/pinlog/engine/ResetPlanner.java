@@ -17,6 +17,7 @@ import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.ResetSummary;
 import io.pinlog.api.v1.ResetWorkflowRequest;
@@ -49,7 +50,8 @@ import org.jspecify.annotations.Nullable;
  * adopts the original task, and the same holds for its outcome.
  *
  * <p>A stored firing is never left to fire again after the reset. Its step would run at another
- * time, and neither its decisions nor their stored outcomes could be paired.
+ * time, and neither its decisions nor their stored outcomes could be paired. It may precede an
+ * earlier timer only as {@link OvertakenTimers} permits.
  */
 public final class ResetPlanner {
   /** Bounds the lists of a {@link ResetSummary}. */
@@ -72,6 +74,11 @@ public final class ResetPlanner {
     default StreamRecord resolveRefusal(WorkflowInstance instance, StreamRecord input) {
       return UserCode.callLogic(() -> RefusalEvents.resolveInput(input, instance.getDefinition()));
     }
+
+    /** Calls {@link WorkflowInstance#encodeState}, which runs user code. */
+    default Payload encodeState(WorkflowInstance instance) {
+      return instance.encodeState();
+    }
   }
 
   /** {@code task} lacks its payload, so that a long history fits in memory. */
@@ -85,6 +92,7 @@ public final class ResetPlanner {
   private final TimerOrder storedTimerOrder = new TimerOrder(storedTasks);
   private final TaskTable restoredTasks = new TaskTable();
   private final TimerOrder timerOrder = new TimerOrder(restoredTasks);
+  private final OvertakenTimers overtakenTimers;
 
   /**
    * The effects and signals of the restored state that no stored record has decided, by the
@@ -99,6 +107,12 @@ public final class ResetPlanner {
 
   /** The positions of the outcomes, not reapplied, of tasks that an undone record has caused. */
   private final Set<Long> discardedOutcomePositions = new HashSet<>();
+
+  /**
+   * The restored timers, without due times, whose firings an exact reset skips, by the position of
+   * each firing and of each outcome that it has caused.
+   */
+  private final Map<Long, Decision> skippedTimersByPosition = new HashMap<>();
 
   private WorkflowInstance instance;
   private boolean completed;
@@ -123,6 +137,7 @@ public final class ResetPlanner {
     this.target = target;
     this.instance = instance;
     this.executor = executor;
+    overtakenTimers = new OvertakenTimers(restoredTasks, executor);
     summary =
         ResetSummary.newBuilder()
             .setTargetPosition(target.position())
@@ -175,6 +190,43 @@ public final class ResetPlanner {
     } else if (record.getKind() == RecordKind.SIGNAL && !request.hasToPosition()) {
       reapplyRecord(record);
     }
+    continuePeriodicTimer(record, finished);
+  }
+
+  /**
+   * Keeps a timer that its skipped firing has restarted with an equal event, directly or through
+   * other tasks, until one of those steps ends it. It gets the new due time, so no firing is
+   * repeated.
+   */
+  private void continuePeriodicTimer(StreamRecord record, @Nullable Task finished) {
+    Decision skipped = skippedTimersByPosition.get(record.getPosition());
+    if (skipped == null && finished != null) {
+      skipped = skippedTimersByPosition.get(finished.getPosition());
+    }
+    if (skipped == null) {
+      return;
+    }
+    skippedTimersByPosition.put(record.getPosition(), skipped);
+    if (!changesTimer(record, skipped.getName())) {
+      return;
+    }
+    String taskId = Tasks.TIMER_ID_PREFIX + skipped.getName();
+    Task next = storedTasks.findTask(taskId);
+    if (next != null && removeDueTime(next.getDecision()).equals(skipped)) {
+      restoredTasks.putTask(next);
+      timerOrder.addTimer(next);
+    } else {
+      restoredTasks.deleteTask(taskId);
+    }
+  }
+
+  private static boolean changesTimer(StreamRecord record, String name) {
+    return ResetTarget.closesWorkflow(record)
+        || record.getDecisionsList().stream()
+            .filter(decision -> decision.getName().equals(name))
+            .map(Decision::getKind)
+            .anyMatch(
+                kind -> kind == DecisionKind.START_TIMER || kind == DecisionKind.CANCEL_TIMER);
   }
 
   /** Returns the pending effects and signals that only discarded records have decided. */
@@ -253,40 +305,37 @@ public final class ResetPlanner {
       // Otherwise no position would reopen a workflow that has expired.
       boolean isReapplied =
           !request.getExact() && !(request.hasToPosition() && ResetTarget.closesWorkflow(record));
+      StreamRecord firing = record.toBuilder().setPayload(timer.getDecision().getPayload()).build();
       if (isReapplied) {
-        checkTimerOrder(record, endsFirstTimer);
+        checkTimerOrder(timer, firing, endsFirstTimer);
+      } else if (isSameTimer && request.getExact()) {
+        skippedTimersByPosition.put(record.getPosition(), removeDueTime(timer.getDecision()));
       }
       if (isSameTimer || isReapplied) {
         restoredTasks.deleteTask(record.getTaskId());
       }
       if (isReapplied) {
-        reapplyRecord(record.toBuilder().setPayload(timer.getDecision().getPayload()).build());
+        reapplyRecord(firing);
       }
     }
   }
 
-  /** Throws {@code CONFLICT} if {@code firing} would overtake a timer of the restored state. */
-  private void checkTimerOrder(StreamRecord firing, boolean wasStoredInOrder) {
+  /** Throws {@code CONFLICT} if {@code firing} must not overtake a timer of the restored state. */
+  private void checkTimerOrder(Task timer, StreamRecord firing, boolean wasStoredInOrder) {
     if (completed || target.undonePositions().contains(firing.getPosition())) {
       return;
     }
-    Task firstTimer = timerOrder.getFirstTimer();
-    Task storedTimer = storedTasks.findTask(firstTimer.getTaskId());
     // Earlier releases have stored firings out of due order, and a reset keeps that order.
-    if (firstTimer.getTaskId().equals(firing.getTaskId())
-        || (!wasStoredInOrder
-            && storedTimer != null
-            && storedTimer.getDueTimeMs() == firstTimer.getDueTimeMs())) {
-      return;
-    }
-    throw new PinlogException(
-        ErrorCode.CONFLICT,
-        "Stream %s: expected the restored state's %s to fire before %s, which fired at position %d. Use --exact, which applies no later record, or send a signal that corrects the state"
-            .formatted(
-                request.getStreamId(),
-                firstTimer.getTaskId(),
-                firing.getTaskId(),
-                firing.getPosition()));
+    List<Task> earlierTimers =
+        timerOrder.listEarlierTimers(timer).stream()
+            .filter(earlier -> wasStoredInOrder || !hasStoredDueTime(earlier))
+            .toList();
+    overtakenTimers.checkFiring(instance, firing, timer.getDueTimeMs(), earlierTimers);
+  }
+
+  private boolean hasStoredDueTime(Task timer) {
+    Task stored = storedTasks.findTask(timer.getTaskId());
+    return stored != null && stored.getDueTimeMs() == timer.getDueTimeMs();
   }
 
   private void addOutcome(StreamRecord record) {
@@ -371,9 +420,11 @@ public final class ResetPlanner {
     if (!completed) {
       boolean isReadable =
           instance.getDefinition().canReadPayload(Inputs.getDeliveredPayload(record));
-      StepResult result =
-          executor.reapplyInput(
-              instance, isReadable ? record : record.toBuilder().clearDeliveredPayload().build());
+      StreamRecord input = isReadable ? record : record.toBuilder().clearDeliveredPayload().build();
+      if (record.getKind() != RecordKind.TIMER_FIRED) {
+        overtakenTimers.checkInput(instance, input);
+      }
+      StepResult result = executor.reapplyInput(instance, input);
       if (result instanceof StepResult.Accepted accepted) {
         instance = accepted.instance();
         summary.setReappliedCount(summary.getReappliedCount() + 1);

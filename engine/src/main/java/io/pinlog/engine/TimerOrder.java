@@ -4,8 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.pinlog.api.TaskTable;
 import io.pinlog.api.v1.Task;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -42,5 +45,22 @@ final class TimerOrder {
       entriesByTaskId.remove(requireNonNull(entries.pollFirst()).timer().getTaskId());
     }
     return entries.first().timer();
+  }
+
+  /** Returns the timers that precede {@code timer}, which the table must contain. */
+  List<Task> listEarlierTimers(Task timer) {
+    List<Task> timers = new ArrayList<>();
+    Iterator<Entry> iterator =
+        entries.headSet(requireNonNull(entriesByTaskId.get(timer.getTaskId()))).iterator();
+    while (iterator.hasNext()) {
+      Task earlier = iterator.next().timer();
+      if (tasks.findTask(earlier.getTaskId()) == null) {
+        iterator.remove();
+        entriesByTaskId.remove(earlier.getTaskId());
+      } else {
+        timers.add(earlier);
+      }
+    }
+    return timers;
   }
 }

@@ -106,7 +106,7 @@ class ResetPlannerTest {
       }
       """;
 
-  /** Hold cancels the timer pay, which precedes the timer close. */
+  /** Hold cancels the timer pay, which precedes the timer close. Their order changes the state. */
   private static final String TIMER_SOURCE =
       """
       import io.pinlog.sdk.*;
@@ -128,7 +128,7 @@ class ResetPlannerTest {
           }
           if (event instanceof Hold) context.cancelTimer("pay");
           if (event instanceof Close) { %s }
-          return state;
+          return event instanceof Pay ? "paid" : event instanceof Close ? "closed" : state;
         }
       }
       """;

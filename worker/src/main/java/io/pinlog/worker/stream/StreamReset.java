@@ -17,6 +17,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.FindRecordRequest;
 import io.pinlog.api.v1.FindRecordResponse;
+import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.RefusedSignal;
 import io.pinlog.api.v1.ResetSummary;
@@ -218,6 +219,11 @@ final class StreamReset implements ResetPlanner.InputExecutor {
     StreamRecord completed = addRefusalReason(input);
     return watchdog.runLogic(
         () -> ResetPlanner.InputExecutor.super.resolveRefusal(instance, completed));
+  }
+
+  @Override
+  public Payload encodeState(WorkflowInstance instance) {
+    return watchdog.runLogic(instance::encodeState);
   }
 
   @Override
