@@ -179,8 +179,10 @@ final class RuntimeContext implements WorkerContext {
   }
 
   @Override
-  public <T> T runConverter(String streamType, long generation, Supplier<T> converter) {
-    return projectorPermits.runConverter(streamType, generation, () -> runLogic(converter));
+  public <T> T runConverter(
+      String streamType, long generation, Object conversionKey, Supplier<T> converter) {
+    return projectorPermits.runConverter(
+        streamType, generation, conversionKey, () -> runLogic(converter));
   }
 
   @Override

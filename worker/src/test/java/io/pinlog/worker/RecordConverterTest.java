@@ -15,7 +15,8 @@ import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.logic.ProjectorPermits;
 import java.util.List;
 import java.util.concurrent.FutureTask;
-import java.util.function.Supplier;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -44,6 +45,13 @@ class RecordConverterTest extends WorkerTestBase {
           """;
 
   private static final ByteString RELEASE = AccountReleases.compileRelease(SOURCE);
+
+  /** Its upcaster enters {@link #MONITOR} for a batch that starts with a positive amount. */
+  private static final ByteString STUCK_RELEASE =
+      AccountReleases.compileRelease(
+          SOURCE.replace(
+              "return batch.amounts()",
+              "if (batch.amounts().get(0) > 0) synchronized (\"block:upcaster\") {} return batch.amounts()"));
 
   /** Interned, so a release shares it. Entering a monitor cannot be interrupted. */
   private static final Object MONITOR = "block:upcaster";
@@ -75,19 +83,14 @@ class RecordConverterTest extends WorkerTestBase {
 
   @Test
   void stuckConvertersOccupyBoundedThreadsAndDoNotBlockTheirFix() throws InterruptedException {
-    String source =
-        SOURCE.replace(
-            "return batch.amounts()",
-            "synchronized (\"block:upcaster\") {} return batch.amounts()");
-    ByteString stuckRelease = AccountReleases.compileRelease(source);
-    Supplier<List<Payload>> stuckConversion = deployConverter(stuckRelease);
-    Supplier<List<Payload>> fixedConversion = deployConverter(RELEASE);
-    assertThat(stuckConversion.get()).hasSize(2);
+    IntFunction<List<Payload>> stuckConversion = deployConverter(STUCK_RELEASE);
+    IntFunction<List<Payload>> fixedConversion = deployConverter(RELEASE);
+    assertThat(stuckConversion.apply(1)).hasSize(2);
     List<Thread> threads;
     synchronized (MONITOR) {
       threads =
-          Stream.generate(() -> Thread.ofPlatform().start(new FutureTask<>(stuckConversion::get)))
-              .limit(2L * ProjectorPermits.PERMIT_COUNT)
+          IntStream.rangeClosed(1, 2 * ProjectorPermits.PERMIT_COUNT)
+              .mapToObj(amount -> startConversion(stuckConversion, amount))
               .toList();
       // A call without a permit waits for one, or has failed after its timeout.
       waitUntil(
@@ -95,19 +98,49 @@ class RecordConverterTest extends WorkerTestBase {
               countThreads(threads, Thread.State.BLOCKED) == ProjectorPermits.PERMIT_COUNT
                   && countThreads(threads, Thread.State.TIMED_WAITING, Thread.State.TERMINATED)
                       == ProjectorPermits.PERMIT_COUNT);
-      assertThat(fixedConversion.get()).hasSize(2);
+      assertThat(fixedConversion.apply(1)).hasSize(2);
     }
     for (Thread thread : threads) {
       thread.join();
     }
   }
 
+  @Test
+  void conversionsOfOneStuckRecordOccupyOneThread() throws InterruptedException {
+    IntFunction<List<Payload>> conversion = deployConverter(STUCK_RELEASE);
+    assertThat(conversion.apply(1)).hasSize(2);
+
+    List<Thread> threads;
+    synchronized (MONITOR) {
+      threads =
+          Stream.generate(() -> startConversion(conversion, 1))
+              .limit(2L * ProjectorPermits.PERMIT_COUNT)
+              .toList();
+      waitUntil(
+          () ->
+              countThreads(threads, Thread.State.BLOCKED) == 1
+                  && countThreads(threads, Thread.State.TIMED_WAITING, Thread.State.TERMINATED)
+                      == threads.size() - 1);
+      assertThat(conversion.apply(0)).hasSize(2);
+    }
+    for (Thread thread : threads) {
+      thread.join();
+    }
+    assertThat(conversion.apply(1)).hasSize(2);
+  }
+
+  private static Thread startConversion(IntFunction<List<Payload>> conversion, int amount) {
+    return Thread.ofPlatform().start(new FutureTask<>(() -> conversion.apply(amount)));
+  }
+
   private static long countThreads(List<Thread> threads, Thread.State... states) {
     return threads.stream().map(Thread::getState).filter(List.of(states)::contains).count();
   }
 
-  /** Returns a conversion of one batch under the generation that deploys {@code release}. */
-  private Supplier<List<Payload>> deployConverter(ByteString release) {
+  /**
+   * Deploys {@code release}, and returns its conversion of a batch. Each amount has its own stream.
+   */
+  private IntFunction<List<Payload>> deployConverter(ByteString release) {
     partition.deployVersions(assignVersion(1, release));
     WorkerContext context = worker.runtime.getContext();
     waitUntil(
@@ -116,17 +149,19 @@ class RecordConverterTest extends WorkerTestBase {
                 .filter(found -> found.getCurrentRelease().equals(release))
                 .isPresent());
     Deployment deployment = RecordConverter.findDeployment(context, "account").orElseThrow();
-    StreamChange change =
-        StreamChange.newBuilder()
-            .setStreamId(STREAM)
-            .setRecord(
-                StreamRecord.newBuilder()
-                    .setKind(RecordKind.SIGNAL)
-                    .setPayload(TestWorker.createPayload("Batch", "{'amounts':[1,1]}")))
-            .build();
-    return () ->
-        new RecordConverter(context, deployment, "account")
-            .upcastInputs(change, context.getRelease(release).getWorkflow("account", 1));
+    return amount -> {
+      StreamChange change =
+          StreamChange.newBuilder()
+              .setStreamId(STREAM + amount)
+              .setRecord(
+                  StreamRecord.newBuilder()
+                      .setKind(RecordKind.SIGNAL)
+                      .setPayload(
+                          TestWorker.createPayload("Batch", "{'amounts':[" + amount + ",1]}")))
+              .build();
+      return new RecordConverter(context, deployment, "account")
+          .upcastInputs(change, context.getRelease(release).getWorkflow("account", 1));
+    };
   }
 
   private static Request removeCompletion(Request append) {

@@ -32,11 +32,13 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Converts one page of a stream type's records for a consumer, with the suppliers of one
@@ -49,6 +51,9 @@ public final class RecordConverter {
   private record SchemaKey(String name, int version) {}
 
   private record Segment(Pin pin, long startPosition) {}
+
+  /** Consumers have different converters, so one that is stuck must not block the others. */
+  private record ConversionKey(String streamId, long position, String projectionName) {}
 
   private final class DeployedConverters implements EventConverter.Environment {
     private final Map<SchemaKey, List<Release>> releasesBySchema = new HashMap<>();
@@ -104,6 +109,7 @@ public final class RecordConverter {
   private final EventConverter converter;
   private final Map<ByteString, List<WorkflowDefinition>> servedWorkflows = new HashMap<>();
   private final Map<String, StreamHead> heads = new HashMap<>();
+  private @Nullable ConversionKey currentKey;
 
   public RecordConverter(WorkerContext context, Deployment deployment, String streamType) {
     this(context, deployment, streamType, Set.of());
@@ -133,6 +139,7 @@ public final class RecordConverter {
 
   /** Returns the applied inputs of a record in the schemas of {@code target}. */
   public List<Payload> upcastInputs(StreamChange change, WorkflowDefinition target) {
+    currentKey = new ConversionKey(change.getStreamId(), change.getRecord().getPosition(), "");
     return listAppliedInputs(change, _ -> true).stream()
         .flatMap(input -> converter.upcastPayload(input, target).stream())
         .toList();
@@ -143,6 +150,11 @@ public final class RecordConverter {
       StreamChange change,
       ProjectionDefinition preferred,
       Map<ByteString, ProjectionDefinition> fallbacks) {
+    currentKey =
+        new ConversionKey(
+            change.getStreamId(),
+            change.getRecord().getPosition(),
+            preferred.getManifest().getName());
     List<Payload> inputs =
         listAppliedInputs(
             change,
@@ -167,7 +179,8 @@ public final class RecordConverter {
   }
 
   private <T> T runUserCode(Supplier<T> code) {
-    return context.runConverter(streamType, deployment.getGeneration(), code);
+    return context.runConverter(
+        streamType, deployment.getGeneration(), Objects.requireNonNull(currentKey), code);
   }
 
   private List<Payload> listAppliedInputs(StreamChange change, Predicate<Payload> isReadable) {

@@ -70,8 +70,12 @@ public interface WorkerContext {
   /** Like {@link #runLogic}, with a bound on the concurrent projector calls of {@code release}. */
   <T> T runProjector(ByteString release, Supplier<T> projector);
 
-  /** Like {@link #runLogic}, with a bound on the concurrent calls for one type and generation. */
-  <T> T runConverter(String streamType, long generation, Supplier<T> converter);
+  /**
+   * Like {@link #runLogic}, with a bound on the concurrent calls for one type and generation. Calls
+   * with equal {@code conversionKey} run in turn.
+   */
+  <T> T runConverter(
+      String streamType, long generation, Object conversionKey, Supplier<T> converter);
 
   /**
    * Replays a stream read-only from position 0 and compares every digest. Fails with {@code

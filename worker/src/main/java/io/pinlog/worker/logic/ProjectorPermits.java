@@ -8,6 +8,9 @@ import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 
@@ -41,6 +44,10 @@ public final class ProjectorPermits {
     }
   }
 
+  private record Conversion(Scope scope, Object key) {}
+
+  private final Map<Conversion, CountDownLatch> runningConversions = new ConcurrentHashMap<>();
+
   private final LoadingCache<Scope, Semaphore> permitsByScope =
       Caffeine.newBuilder()
           .weakValues()
@@ -52,9 +59,29 @@ public final class ProjectorPermits {
     return runInScope(new Projectors(release), call);
   }
 
-  /** Like {@link #runWithPermit}, for the conversion of stored records. */
-  public <T> T runConverter(String streamType, long generation, Supplier<T> call) {
-    return runInScope(new Converters(streamType, generation), call);
+  /**
+   * Like {@link #runWithPermit}, for the conversion of a stored record. Calls with equal {@code
+   * conversionKey} run in turn, so that the retries of a stuck one take no more permits.
+   */
+  public <T> T runConverter(
+      String streamType, long generation, Object conversionKey, Supplier<T> call) {
+    Conversion conversion = new Conversion(new Converters(streamType, generation), conversionKey);
+    CountDownLatch completion = new CountDownLatch(1);
+    CountDownLatch running;
+    while ((running = runningConversions.putIfAbsent(conversion, completion)) != null) {
+      if (!Uninterruptibles.awaitUninterruptibly(running, TIMEOUT)) {
+        throw new PinlogException(
+            ErrorCode.UNAVAILABLE,
+            "another converter call for this record has kept its thread for %d s; if it is stuck, deploy a fix"
+                .formatted(TIMEOUT.toSeconds()));
+      }
+    }
+    try {
+      return runInScope(conversion.scope(), call);
+    } finally {
+      runningConversions.remove(conversion);
+      completion.countDown();
+    }
   }
 
   private <T> T runInScope(Scope scope, Supplier<T> call) {
