@@ -169,7 +169,7 @@ public final class ImportAdministrator {
             if (progress.getPhase() != ImportPhase.IMPORT_PHASE_COMPLETED) {
               requireInProgress(progress.getPhase());
               VoidMarkers.assignCutoverId(
-                  progress, source, () -> SharedLogs.mayContainVoidMarker(registry, namespace));
+                  progress, source, () -> SharedLogs.isEveryMarkerAmbiguous(registry, namespace));
               recordAction(progress, "cutover", environment)
                   .setPhase(ImportPhase.IMPORT_PHASE_CUTTING_OVER)
                   .setCutoverBucketCount(Math.max(bucketCount, progress.getCutoverBucketCount()));

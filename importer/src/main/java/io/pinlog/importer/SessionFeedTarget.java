@@ -8,8 +8,10 @@ import io.pinlog.client.StoreClient;
 import io.pinlog.importer.feed.Spool;
 import io.pinlog.importer.source.FeedTarget;
 import io.pinlog.importer.state.BucketClient;
+import io.pinlog.importer.state.ImportRegistry;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** The {@link FeedTarget} of an {@link ImportSession}. */
@@ -51,6 +53,14 @@ record SessionFeedTarget(
   @Override
   public boolean isReadyForMarker(long offset) {
     return spool.isReadyForManualFence(offset);
+  }
+
+  @Override
+  public Optional<String> findVoidingImport(List<String> markerTables) {
+    return SharedLogs.findVoidingImport(
+        new ImportRegistry(buckets.getExecutor()),
+        buckets.getNamespace().getImportName(),
+        markerTables);
   }
 
   @Override

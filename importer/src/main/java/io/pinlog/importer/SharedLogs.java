@@ -2,28 +2,45 @@ package io.pinlog.importer;
 
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportNamespace;
-import io.pinlog.api.v1.ImportPhase;
-import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.importer.config.ConfigurationParser;
 import io.pinlog.importer.config.ImportMapping;
 import io.pinlog.importer.connector.changelog.ChangeLogSource;
 import io.pinlog.importer.state.ImportRegistry;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
-/** Finds out whether another import may have left a void marker in an import's change log. */
+/**
+ * Finds out whether a marker without an ID may be another import's void one. Neither the path nor
+ * the content of a log rules that out: a log can be linked, copied or filtered, and a message event
+ * reaches every connector of its database. Only the tables that the marker names do.
+ */
 final class SharedLogs {
   private SharedLogs() {}
 
-  static boolean mayContainVoidMarker(ImportRegistry registry, ImportNamespace namespace) {
-    ImportMapping mapping = ConfigurationParser.parseMapping(namespace.getConfiguration());
+  /** Returns the name of such an import. Empty {@code markerTables} match every change log's. */
+  static Optional<String> findVoidingImport(
+      ImportRegistry registry, String importName, List<String> markerTables) {
     return registry.listImports().entrySet().stream()
-        .filter(entry -> !entry.getKey().equals(namespace.getImportName()))
+        .filter(entry -> !entry.getKey().equals(importName))
         .filter(entry -> VoidMarkers.hasEndedCutover(entry.getValue()))
-        .flatMap(
-            entry -> streamIncompleteLogs(registry.getDefinition(entry.getKey()), entry.getValue()))
-        .map(ConfigurationParser::parseMapping)
-        .anyMatch(other -> ChangeLogSource.mayShareLog(mapping, other));
+        .map(Map.Entry::getKey)
+        .filter(
+            name ->
+                streamConfigurations(registry.getDefinition(name))
+                    .map(ConfigurationParser::parseMapping)
+                    .anyMatch(other -> ChangeLogSource.mayOwnMarker(other, markerTables)))
+        .findFirst();
+  }
+
+  /** Returns whether that holds even for the marker that the import's own SQL prints. */
+  static boolean isEveryMarkerAmbiguous(ImportRegistry registry, ImportNamespace namespace) {
+    List<String> tables =
+        ConfigurationParser.parseMapping(namespace.getConfiguration()).tables().stream()
+            .map(ImportMapping.Table::name)
+            .toList();
+    return findVoidingImport(registry, namespace.getImportName(), tables).isPresent();
   }
 
   /** Returns the {@code former_log_configurations} of the generation {@code next}. */
@@ -36,14 +53,6 @@ final class SharedLogs {
                     instanceof ImportMapping.ChangeLog)
         .distinct()
         .toList();
-  }
-
-  /** In a completed import's last log, the accepted marker supersedes the void ones. */
-  private static Stream<String> streamIncompleteLogs(
-      ImportDefinition definition, ImportProgress progress) {
-    return progress.getPhase() == ImportPhase.IMPORT_PHASE_COMPLETED
-        ? definition.getFormerLogConfigurationsList().stream()
-        : streamConfigurations(definition);
   }
 
   private static Stream<String> streamConfigurations(ImportDefinition definition) {

@@ -23,6 +23,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class DelayedMarkerTest extends ChangeLogTestBase {
   private static final String INSERT = formatEvent("c", 1, null, "a");
   private static final String UPDATE = formatEvent("u", 2, "a", "b");
+  private static final String MARKER_WITH_TOTALS =
+      MARKER.replace("}", ",\"tables\":{\"public.claims\":{\"rows\":1}}}");
 
   private final Queue<Request> delayedRequests = new ConcurrentLinkedQueue<>();
   private volatile int firstDelayedBucket;
@@ -225,7 +227,7 @@ final class DelayedMarkerTest extends ChangeLogTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"changes.jsonl, orders", "moved.jsonl, Claims"})
+  @CsvSource({"changes.jsonl, orders", "moved.jsonl, Claims", "moved.jsonl, orders"})
   void importSkipsTheMarkerOfAnotherImportsAbortedCutover(String path, String table)
       throws Exception {
     appendText(INSERT + MARKER);
@@ -233,6 +235,46 @@ final class DelayedMarkerTest extends ChangeLogTestBase {
     other.requestCutover(256);
     startImporter();
     other.abortCutover();
+
+    assertNewMarkerIsNeeded(0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abortOfAnotherImportVoidsTheMarkerOfARequestedCutover(boolean hasTotals) throws Exception {
+    ImportAdministrator other = createOtherImport("changes.jsonl", "claims");
+    other.requestCutover(256);
+    awaitMarkerRequest().stopImporter();
+    appendText(hasTotals ? MARKER_WITH_TOTALS : MARKER);
+    other.abortCutover();
+    startImporter();
+
+    assertNewMarkerIsNeeded(0);
+  }
+
+  @Test
+  void importSkipsAMarkerThatAlsoHasTheTablesOfAnAbandonedImport() throws Exception {
+    appendText(INSERT + MARKER_WITH_TOTALS.replace("}}}", "},\"orders\":{\"rows\":0}}}"));
+    createOtherImport("other.jsonl", "orders").abandonImport();
+    startImporter();
+
+    assertNewMarkerIsNeeded(0);
+  }
+
+  @Test
+  void importSkipsAVoidMarkerInAnEarlierCopyOfACompletedImportsLog() throws Exception {
+    appendText(INSERT + MARKER);
+    ImportAdministrator other = createOtherImport("other.jsonl", "claims");
+    other.abortCutover();
+    other.requestCutover(256);
+    Files.writeString(
+        directory.resolve("other.jsonl"),
+        INSERT
+            + MARKER
+            + UPDATE
+            + MARKER.replace("}", ",\"cutoverId\":\"" + other.getStatus().cutoverId() + "\"}"));
+    Importer.acquireImport(cluster, createOtherConfiguration("other.jsonl", "claims")).runImport();
+    startImporter();
 
     assertNewMarkerIsNeeded(0);
   }
@@ -250,15 +292,15 @@ final class DelayedMarkerTest extends ChangeLogTestBase {
 
   @ParameterizedTest
   @ValueSource(strings = {"orders", "archive.claims"})
-  void abandonedImportOfAnotherSourceVoidsNoMarker(String table) throws Exception {
+  void abandonedImportOfAnotherSourceVoidsNoMarkerWithTotals(String table) throws Exception {
     createOtherImport("other.jsonl", table).abandonImport();
-    assertMarkerNeedsNoId();
+    assertMarkerNeedsNoId(MARKER_WITH_TOTALS);
   }
 
   @Test
   void concurrentCutoverOfTheSameLogVoidsNoMarker() throws Exception {
     createOtherImport("changes.jsonl", "claims").requestCutover(256);
-    assertMarkerNeedsNoId();
+    assertMarkerNeedsNoId(MARKER);
   }
 
   @Test
@@ -319,8 +361,8 @@ final class DelayedMarkerTest extends ChangeLogTestBase {
     return configuration;
   }
 
-  private void assertMarkerNeedsNoId() throws Exception {
-    appendText(INSERT + MARKER);
+  private void assertMarkerNeedsNoId(String marker) throws Exception {
+    appendText(INSERT + marker);
     RunningImporter importer = startImporter();
     administrator.requestCutover(256);
     assertThat(readProgress().getCutoverId()).isEmpty();

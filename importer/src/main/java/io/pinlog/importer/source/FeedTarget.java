@@ -4,6 +4,7 @@ import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ImportProgress;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** The running import, for a source that can neither store state nor be queried. Methods block. */
@@ -22,6 +23,9 @@ public interface FeedTarget {
 
   /** Returns whether a cutover is requested and every record below {@code offset} is applied. */
   boolean isReadyForMarker(long offset);
+
+  /** Returns another import that may have voided a marker with these tables and without an ID. */
+  Optional<String> findVoidingImport(List<String> markerTables);
 
   /** Returns the sums of the applied records' {@code total_deltas}, by ID. */
   Map<Long, Long> readTotals();

@@ -48,13 +48,14 @@ public final class ChangeLogSource implements ChangeSource, Fence.Manual {
     this.file = new LogFile(Path.of(settings.path()));
   }
 
-  /** A log can be moved or copied, so a common table counts like a common path. */
-  public static boolean mayShareLog(ImportMapping first, ImportMapping second) {
-    return first.source() instanceof ImportMapping.ChangeLog firstLog
-        && second.source() instanceof ImportMapping.ChangeLog secondLog
-        && (firstLog.path().equals(secondLog.path())
-            || first.tables().stream()
-                .anyMatch(table -> TableNames.mayContainTable(second.tables(), table.name())));
+  /**
+   * Returns whether a marker with {@code markerTables} may have been written for {@code mapping}.
+   */
+  public static boolean mayOwnMarker(ImportMapping mapping, List<String> markerTables) {
+    return mapping.source() instanceof ImportMapping.ChangeLog
+        && (markerTables.isEmpty()
+            || markerTables.stream()
+                .anyMatch(name -> TableNames.mayContainTable(mapping.tables(), name)));
   }
 
   /** Decodes every line that the log holds now. */

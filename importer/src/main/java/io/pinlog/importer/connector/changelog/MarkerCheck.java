@@ -6,6 +6,9 @@ import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.importer.config.ImportMapping;
 import io.pinlog.importer.source.FeedListener;
 import io.pinlog.importer.source.FeedTarget;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,12 +50,19 @@ final class MarkerCheck {
       Predicate<LogEvent.Change> isRedelivery,
       FeedListener listener)
       throws InterruptedException {
+    boolean hasReachedLogEnd = false;
     while (true) {
       long readTimeMs = System.currentTimeMillis();
       LogReader.Entry entry = followingLines.readEntry();
       if (entry == null) {
         listener.onHeartbeat(readTimeMs);
-        if (target.isReadyForMarker(feedOffset)) {
+        boolean isReady = target.isReadyForMarker(feedOffset);
+        // The first check lets the request for a marker quote its ID. The last one decides.
+        if ((isReady || !hasReachedLogEnd) && voidAmbiguousMarker(marker)) {
+          return false;
+        }
+        hasReachedLogEnd = true;
+        if (isReady) {
           return !isVoid(feedOffset, marker);
         }
         Thread.sleep(POLL_INTERVAL_MS);
@@ -80,6 +90,28 @@ final class MarkerCheck {
    */
   private static boolean isSuperseded(LogEvent.Marker marker, LogEvent.Marker laterMarker) {
     return marker.cutoverId().isEmpty() || marker.cutoverId().equals(laterMarker.cutoverId());
+  }
+
+  /** Gives the cutover an ID, and returns true, if another import may have voided the marker. */
+  private boolean voidAmbiguousMarker(LogEvent.Marker marker) {
+    if (!marker.cutoverId().isEmpty()) {
+      return false;
+    }
+    Optional<String> otherImport =
+        target.findVoidingImport(marker.tables().propertyStream().map(Map.Entry::getKey).toList());
+    if (otherImport.isEmpty()) {
+      return false;
+    }
+    LOG.warn(
+        "A fence marker without a cutoverId may belong to an ended cutover of import {}. Append a new marker when this import's cutover asks for it",
+        otherImport.get());
+    target.updateProgress(
+        progress -> {
+          if (progress.getCutoverId().isEmpty()) {
+            progress.setCutoverId(UUID.randomUUID().toString());
+          }
+        });
+    return true;
   }
 
   private void voidMarker(long feedOffset) {

@@ -55,7 +55,6 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(300)
 final class MappingVerificationTest {
   private static final String NEVER = "false";
-  private static final String MARKER = "{\"pinlog\":\"fence\"}\n";
 
   @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension();
   private static LocalPostgres server;
@@ -163,7 +162,7 @@ final class MappingVerificationTest {
     ImportAdministrator administrator = startImporter(CLUSTER.getClient());
     administrator.requestCutover(256);
     await().forever().until(() -> Files.exists(directory.resolve("request")));
-    Files.writeString(logFile, formatInsert(2, -1) + MARKER, StandardOpenOption.APPEND);
+    Files.writeString(logFile, formatInsert(2, -1) + formatMarker(2), StandardOpenOption.APPEND);
     ImportStatus status =
         administrator.awaitStatus(current -> current.phase() != ImportStatus.Phase.CUTTING_OVER);
     assertThat(status.liveBucketCount()).isZero();
@@ -197,7 +196,7 @@ final class MappingVerificationTest {
     administrator.requestCutover(256);
     await().forever().until(() -> Files.exists(directory.resolve("request")));
     markerAppended.set(true);
-    Files.writeString(logFile, MARKER, StandardOpenOption.APPEND);
+    Files.writeString(logFile, formatMarker(0), StandardOpenOption.APPEND);
     foldStarted.get();
     administrator.abortCutover();
     aborted.complete(true);
@@ -238,7 +237,7 @@ final class MappingVerificationTest {
     deployMapping(NEVER, "amount == 7", "--takeover");
     listingStarted.get();
     Files.writeString(
-        directory.resolve("log"), formatInsert(2, 2) + MARKER, StandardOpenOption.APPEND);
+        directory.resolve("log"), formatInsert(2, 2) + formatMarker(2), StandardOpenOption.APPEND);
     await()
         .atMost(Duration.ofSeconds(30))
         .until(() -> administrator.getStatus().liveBucketCount() == 256);
@@ -286,7 +285,7 @@ final class MappingVerificationTest {
     deployMapping(NEVER, "amount == 8", "--takeover");
     secondPassStarted.get();
 
-    Files.writeString(directory.resolve("log"), MARKER, StandardOpenOption.APPEND);
+    Files.writeString(directory.resolve("log"), formatMarker(1), StandardOpenOption.APPEND);
 
     assertThat(awaitVerifiedBucketCount(administrator)).isEqualTo(256);
   }
@@ -308,6 +307,14 @@ final class MappingVerificationTest {
     administrator.requestCutover(256);
     await().forever().until(() -> Files.exists(directory.resolve("request")));
     return administrator;
+  }
+
+  /** Names the table, because other tests abort imports in the same cluster. */
+  private String formatMarker(int rowCount) {
+    return """
+        {"pinlog":"fence","tables":{"%s":{"rows":%d}}}
+        """
+        .formatted(name, rowCount);
   }
 
   private String formatInsert(int id, int amount) {
