@@ -30,6 +30,8 @@ Storing the refusal of a marked retry in the log was rejected by reading. It nee
 
 Still open: an HTTP or gRPC attempt that is delayed before a node reads it, or whose caller's disconnection the node does not see. Its bytes equal those of a new call, which P10 allows to succeed, so no node can refuse only one of them. Those callers would have to echo a time too.
 
+A half-closed connection cannot be exempt from rule 5, by reasoning. A caller that gave up and one that half-closed both send only a FIN. An interim response would provoke a reset from the first, but the network can delay that reset too, so its absence proves nothing.
+
 ## Test
 
 `RefusalFenceTest`, `StepDriverFenceTest`, `GrpcApiTest.attemptThatArrivesAfterTheRefusalOfItsRetryIsNotExecuted`, `ReplicationTest.proposalForAnEarlierTermIsNotAppended` and `CommandBatcherTest.entryHasTheLowestMaxTermOfItsCommands`

@@ -10,6 +10,6 @@ Found by a model tester of retention.
 
 **Cost.** The receiver's ID can then never be used, like any deleted ID.
 
-**Rejected, or still open.** Removing the refusal without a tombstone would let a delayed attempt apply the signal.
+**Rejected, or still open.** Removing the refusal without a tombstone would let a delayed attempt apply the signal. For the same reason as this bug, the refusals by a deleted receiver are not stored or listed: nothing could delete their payloads and sender IDs. Each sender records its own.
 
 **Test.** `StreamDeletionTest.thirdLevelDeletesAReceiverThatHasOnlyRefusals` and `ErasureTest.receiverThatHasOnlyRefusalsCanBeDeleted`
