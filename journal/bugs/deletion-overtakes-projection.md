@@ -12,4 +12,4 @@ Found by a model tester of retention.
 
 **Rejected, or still open.** Subscribers are not awaited: the cluster keeps no state for them. Refusing a cursor that is behind a deleted stream was rejected. It would bring no record back, would stop each subscriber that relies on the documented `DELETED` record, and would never let a first scan finish while a policy runs.
 
-**Test.** `ProjectionExactnessTest.deletionWaitsUntilTheProjectionHasAppliedTheStream` and `policyWaitsForTheLiveTablesOfAnEarlierType`. The second reading, after the upload, has no Java test.
+**Test.** `ProjectionExactnessTest.deletionWaitsUntilTheProjectionHasAppliedTheStream` and `policyWaitsForTheLiveTablesOfAnEarlierType`. `ErasureTest.rebuildThatStartsDuringAnUploadDelaysTheExpiry` covers the second reading.

@@ -131,7 +131,8 @@ final class DeterminismScan {
         return Optional.of(describeViolation("An == or != operator", Hazard.REFERENCE_COMPARISON));
       }
       if (catchesResourceError(method, instruction) && flow.canReturn(instruction)) {
-        return Optional.of(describeViolation("A catch clause", Hazard.RESOURCE_ERROR));
+        return Optional.of(
+            describeViolation("A catch clause, or a jump out of finally,", Hazard.RESOURCE_ERROR));
       }
     }
     // A hashCode method may combine identity hashes, because table lookups do not observe them.
@@ -241,14 +242,14 @@ final class DeterminismScan {
                             .matches()));
   }
 
+  /** The handler of a {@code finally} block has no type, and catches everything. */
   private static boolean catchesResourceError(MethodBody method, AbstractInsnNode instruction) {
     return instruction instanceof LabelNode
         && method.node().tryCatchBlocks.stream()
             .anyMatch(
                 block ->
                     block.handler.equals(instruction)
-                        && block.type != null
-                        && RESOURCE_ERROR.matcher(block.type).matches());
+                        && (block.type == null || RESOURCE_ERROR.matcher(block.type).matches()));
   }
 
   private static Stream<Type> listArgumentTypes(MethodFlow flow, AbstractInsnNode call) {

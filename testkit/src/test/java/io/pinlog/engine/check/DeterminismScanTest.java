@@ -231,6 +231,12 @@ class DeterminismScanTest {
             Hazard.RESOURCE_ERROR,
             "try { return compute(add, context); } catch (StackOverflowError e) { return add; }",
             ""),
+        arguments(
+            Hazard.RESOURCE_ERROR, "try { compute(add, context); } finally { return add; }", ""),
+        arguments(
+            Hazard.RESOURCE_ERROR,
+            "for (int i = 0; i < 2; i++) { try { compute(add, context); } finally { continue; } } return add;",
+            ""),
         arguments(Hazard.RANDOMNESS, "return Math.random();", ""),
         arguments(Hazard.RANDOMNESS, "return new Random().nextInt();", ""),
         arguments(
@@ -544,6 +550,12 @@ class DeterminismScanTest {
             "return context.getTime().plus(Duration.ofDays(3)).atZone(ZoneId.of(\"UTC+2\")).format(DateTimeFormatter.ofPattern(\"yyyy-MM-dd'Week'HH\"));",
             ""),
         arguments("return StrictMath.pow(1.03, Math.sqrt(add.amount()));", ""),
+        arguments(
+            "int count = 0; try { try { return 1 / add.amount(); } finally { count++; } } catch (RuntimeException e) { return count; }",
+            ""),
+        arguments(
+            "int count = 0; while (count < 2) { try { synchronized (add) { continue; } } finally { count++; } } return count;",
+            ""),
         arguments(
             "try { return 1 / add.amount(); } catch (ArithmeticException e) { return e.getMessage(); }",
             ""),
