@@ -7,4 +7,6 @@ Found by a model tester of connectors.
 **Why it stays.** A source that really made the four updates writes the same bytes, including the marker. Any importer is wrong for one of the two
 sources, and a refusal would stop the correct one. Other redeliveries fail at a before-image or at the marker. Debezium always logs positions.
 
-**Test.** The case `connectors/redelivered-lines-without-position.py`.
+**Partial fix.** From feature level 3, the totals count such changes, and any leaves the cutover not verified.
+
+**Test.** `FenceMarkerTest#changeWithoutAPositionLeavesTheCutoverUnverified`. The case `connectors/redelivered-lines-without-position.py`.

@@ -91,7 +91,12 @@ final class ImportSession implements CutoverContext, AutoCloseable {
         new Spool(
             environment, configuration.feed(), states, progress.getCheckpoint(), heartbeatTimeMs);
     source.setFeedTarget(
-        new SessionFeedTarget(ownership, progress.getImporterEpoch(), buckets, spool));
+        new SessionFeedTarget(
+            ownership,
+            progress.getImporterEpoch(),
+            buckets,
+            spool,
+            configuration.cutover().allowUnverified()));
     this.sender =
         new FeedSender(spool, buckets, states, configuration.feed().maxChangesPerSecond());
     this.retractor = new RowRetractor(buckets, configuration.copy().maxRowsPerSecond());

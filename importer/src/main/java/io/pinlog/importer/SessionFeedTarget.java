@@ -16,7 +16,11 @@ import java.util.function.Consumer;
 
 /** The {@link FeedTarget} of an {@link ImportSession}. */
 record SessionFeedTarget(
-    ImportOwnership ownership, long sessionEpoch, BucketClient buckets, Spool spool)
+    ImportOwnership ownership,
+    long sessionEpoch,
+    BucketClient buckets,
+    Spool spool,
+    boolean allowsUnverifiedCutover)
     implements FeedTarget {
   @Override
   public ImportProgress readProgress() {

@@ -43,6 +43,16 @@ abstract class ChangeLogTestBase extends ImportTestBase {
     assertThat(administrator.getStatus().liveBucketCount()).isZero();
   }
 
+  /**
+   * The cutover must stop, and continue at the same marker with {@code cutover.allowUnverified}.
+   */
+  void assertCutoverNeedsOverride(String messagePart) throws IOException, InterruptedException {
+    assertCutoverFails(messagePart);
+    editConfiguration("name: test", "name: test\ncutover: {allowUnverified: true}");
+    completeImport();
+    assertThat(readProgress().getMarkerVerified()).isFalse();
+  }
+
   ImportProgress readProgress() {
     return new ImportRegistry(cluster).getProgress("test");
   }

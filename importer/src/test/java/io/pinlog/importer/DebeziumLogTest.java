@@ -4,14 +4,17 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.importer.source.LegacyPayloads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -37,13 +40,21 @@ final class DebeziumLogTest extends ChangeLogTestBase {
 
   @ParameterizedTest
   @ValueSource(strings = {"postgres", "mysql", "mariadb"})
-  void completeLogIsImportedAndVerified(String server) throws Exception {
+  void completeLogIsImported(String server) throws Exception {
     Files.write(logFile, exemptColumnsWithoutChecksums(readLog(server, 1)));
-    assertCutoverIsVerified();
+    completeImport();
     assertThat(readField("1", "/after/amount"))
         .filteredOn(amount -> !amount.isEmpty())
         .containsExactly("100", "150", "100", "150");
     assertThat(readField("1", "/after/price")).containsOnly("-12.50", "");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"postgres", "mysql", "mariadb"})
+  void columnsWithChecksumsAreVerified(String server) throws Exception {
+    List<String> lines = exemptColumnsWithoutChecksums(readLog(server, 1));
+    Files.write(logFile, lines);
+    assertCutoverIsVerified(parseJson(lines.getLast()));
   }
 
   @ParameterizedTest
@@ -53,19 +64,18 @@ final class DebeziumLogTest extends ChangeLogTestBase {
     List<String> lines = readLog(server, 1);
     JsonNode marker = parseJson(lines.removeLast());
     marker.withObject("/tables/claims/outOfRange").removeAll();
-    marker.withObject("/tables/claims/checksums").remove(column + ":float");
-    assertThat(marker.withObject("/tables/claims/values").retain(column).get(column).asInt())
+    marker.withObject("/tables/claims/checksums").retain("id", "id:decimal");
+    assertThat(marker.withObject("/tables/claims/values").retain("id", column).get(column).asInt())
         .isPositive();
     lines.add(marker.toString());
     Files.write(logFile, lines);
-    assertCutoverIsVerified();
+    assertCutoverIsVerified(marker);
   }
 
   @Test
   void logWithoutSchemasIsImportedButItsEncodedColumnsAreUnverified() throws Exception {
     Files.write(logFile, removeSchemas(exemptColumnsWithoutChecksums(readLog("mysql", 1))));
-    completeImport();
-    assertThat(readProgress().getMarkerVerified()).isFalse();
+    assertCutoverNeedsOverride("price");
   }
 
   @Test
@@ -73,7 +83,7 @@ final class DebeziumLogTest extends ChangeLogTestBase {
     List<String> lines = readLog("mysql", 1);
     lines.add(lines.removeLast().replaceAll(", \"\\w+:(time|bytes|decimal)\": \"\\d+\"", ""));
     Files.write(logFile, removeSchemas(exemptColumnsWithoutChecksums(lines)));
-    assertCutoverIsVerified();
+    assertCutoverIsVerified(parseJson(lines.getLast()));
   }
 
   @Test
@@ -91,8 +101,7 @@ final class DebeziumLogTest extends ChangeLogTestBase {
     marker.withObject("/tables/claims/values").put("ratio", "1");
     lines.add(marker.toString());
     Files.write(logFile, lines);
-    completeImport();
-    assertThat(readProgress().getMarkerVerified()).isFalse();
+    assertCutoverNeedsOverride("the columns [ratio]");
   }
 
   @Test
@@ -143,14 +152,32 @@ final class DebeziumLogTest extends ChangeLogTestBase {
   @Test
   void markerMayBeTheContentOfAMessage() throws Exception {
     List<String> lines = exemptColumnsWithoutChecksums(readLog("postgres", 1));
+    JsonNode marker = parseJson(lines.getLast());
     String content = Base64.getEncoder().encodeToString(lines.removeLast().getBytes(UTF_8));
     lines.add(
         "{\"op\":\"m\",\"message\":{\"prefix\":\"pinlog.fence\",\"content\":\"" + content + "\"}}");
     Files.write(logFile, lines);
-    assertCutoverIsVerified();
+    assertCutoverIsVerified(marker);
   }
 
-  private void assertCutoverIsVerified() throws Exception {
+  /**
+   * First removes the columns that the marker omits, as the connector's column.exclude.list does.
+   */
+  private void assertCutoverIsVerified(JsonNode marker) throws Exception {
+    List<String> lines = new ArrayList<>();
+    for (String line : Files.readAllLines(logFile)) {
+      JsonNode root = LegacyPayloads.EXACT_READER.readTree(line);
+      JsonNode event = root.has("payload") ? root.get("payload") : root;
+      JsonNode columns =
+          marker.path("tables").path(event.at("/source/table").asText()).path("values");
+      for (String image : List.of("before", "after")) {
+        if (columns.isObject() && event.path(image) instanceof ObjectNode row) {
+          row.retain(columns.propertyStream().map(Map.Entry::getKey).toList());
+        }
+      }
+      lines.add(root.toString());
+    }
+    Files.write(logFile, lines);
     completeImport();
     assertThat(readProgress().getMarkerVerified()).isTrue();
   }

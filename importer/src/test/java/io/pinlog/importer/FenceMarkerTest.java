@@ -127,8 +127,12 @@ final class FenceMarkerTest extends ChangeLogTestBase {
                 "\"checksums\":{\"due:float\":\"%d\"},\"values\":{\"due\":1},\"outOfRange\":{\"due\":%d}"
                     .formatted(
                         outOfRange ? 0 : computeChecksum("1|1|1500000"), outOfRange ? 1 : 0)));
-    completeImport();
-    assertThat(readProgress().getMarkerVerified()).isEqualTo(!outOfRange);
+    if (outOfRange) {
+      assertCutoverNeedsOverride("the columns [due]");
+    } else {
+      completeImport();
+      assertThat(readProgress().getMarkerVerified()).isTrue();
+    }
   }
 
   @ParameterizedTest
@@ -139,8 +143,33 @@ final class FenceMarkerTest extends ChangeLogTestBase {
             + formatMarker(
                 "\"checksums\":{\"note\":\"%d\"},\"duplicateRowIds\":%d"
                     .formatted(computeChecksum("1|1|a"), duplicateCount)));
+    if (duplicateCount > 0) {
+      assertCutoverNeedsOverride("duplicateRowIds");
+    } else {
+      completeImport();
+      assertThat(readProgress().getMarkerVerified()).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevels.SECOND_LEVEL, FeatureLevels.THIRD_LEVEL})
+  void columnThatTheMarkerOmitsLeavesTheCutoverUnverified(int level) throws Exception {
+    cluster.setFeatureLevel(level);
+    appendText(
+        INSERT + formatMarker("\"checksums\":{\"id\":%d}".formatted(computeChecksum("1|1|1"))));
     completeImport();
-    assertThat(readProgress().getMarkerVerified()).isEqualTo(duplicateCount == 0);
+    assertThat(readProgress().getMarkerVerified()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"r", "c"})
+  void changeWithoutAPositionLeavesTheCutoverUnverified(String operation) throws Exception {
+    cluster.setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    appendText(
+        formatChange(operation, 1, "null", "{\"id\":1}").replace(",\"lsn\":1", "")
+            + formatMarker("\"checksums\":{\"id\":%d}".formatted(computeChecksum("1|1|1"))));
+    completeImport();
+    assertThat(readProgress().getMarkerVerified()).isEqualTo(operation.equals("r"));
   }
 
   @ParameterizedTest
@@ -196,12 +225,22 @@ final class FenceMarkerTest extends ChangeLogTestBase {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"[1e99999999999]", "[1e999]"})
+  void binlogTextMayResembleJsonWithAnOverflowingExponent(String note) throws Exception {
+    appendText(
+        (formatEvent("c", 1, null, note) + formatEvent("u", 2, note, "b"))
+                .replace("\"lsn\"", "\"file\":\"binlog\",\"pos\"")
+            + MARKER);
+    completeImport();
+    assertThat(readField("1", "/after/note")).containsExactly(note, "b");
+  }
+
   @Test
   void roundedChecksumAloneLeavesTheCutoverUnverified() throws Exception {
     cluster.setFeatureLevel(FeatureLevels.SECOND_LEVEL);
     appendPriceAndMarker("double", "1.0E-9", 2e-9);
-    completeImport();
-    assertThat(readProgress().getMarkerVerified()).isFalse();
+    assertCutoverNeedsOverride("the columns [price]");
   }
 
   private void appendPriceAndMarker(String encoding, String loggedValue, double storedValue)

@@ -98,7 +98,8 @@ public final class ConfigurationParser {
     Section feed =
         root.getSection("feed")
             .allowSettings("maxChangesPerSecond", "spoolDirectory", "maxSpoolMiB");
-    Section cutover = root.getSection("cutover").allowSettings("bucketsPerWave", "maxLagMs");
+    Section cutover =
+        root.getSection("cutover").allowSettings("bucketsPerWave", "maxLagMs", "allowUnverified");
     Section verification =
         root.getSection("verification").allowSettings("enabled", "maxRowsPerSecond");
     int copyRate = copy.getInteger("maxRowsPerSecond", 100_000, 0, Integer.MAX_VALUE);
@@ -116,7 +117,8 @@ public final class ConfigurationParser {
             (long) feed.getInteger("maxSpoolMiB", 4096, 1, 1 << 20) << 20),
         new ImportConfiguration.Cutover(
             cutover.getInteger("bucketsPerWave", 16, 1, 256),
-            cutover.getInteger("maxLagMs", 200, 100, 1000)),
+            cutover.getInteger("maxLagMs", 200, 100, 1000),
+            cutover.getBoolean("allowUnverified", false)),
         new ImportConfiguration.Verification(
             verification.getBoolean("enabled", true),
             verification.getInteger("maxRowsPerSecond", verificationRate, 0, Integer.MAX_VALUE)));

@@ -96,7 +96,7 @@ public final class BinlogValues {
     if (text.startsWith("{") || text.startsWith("[") || text.startsWith("\"")) {
       try {
         return normalizeDocument(LegacyPayloads.EXACT_READER.readTree(text));
-      } catch (JsonProcessingException e) {
+      } catch (JsonProcessingException | NumberFormatException e) {
         return value;
       }
     }

@@ -27,6 +27,9 @@ public interface FeedTarget {
   /** Returns another import that may have voided a marker with these tables and without an ID. */
   Optional<String> findVoidingImport(List<String> markerTables);
 
+  /** The setting {@code cutover.allowUnverified}. */
+  boolean allowsUnverifiedCutover();
+
   /** Returns the sums of the applied records' {@code total_deltas}, by ID. */
   Map<Long, Long> readTotals();
 }

@@ -187,7 +187,8 @@ final class EnvelopeDecoder {
                   part,
                   part.before() == null ? null : before,
                   part.after() == null ? null : after,
-                  isFromBinlog(source))));
+                  isFromBinlog(source),
+                  hasPosition(source))));
     }
     boolean snapshotRow = operation == RowChange.Operation.READ;
     return new LogEvent.Change(
@@ -200,6 +201,10 @@ final class EnvelopeDecoder {
         getProcessingTimeMicros(event),
         computeRequestId(change, source, offset),
         snapshotRow ? "" : getPositionGroup(source));
+  }
+
+  private static boolean hasPosition(JsonNode source) {
+    return POSITION_FIELDS.stream().anyMatch(source::hasNonNull);
   }
 
   private static RowChange.Operation decodeOperation(ImportMapping.Table table, String code) {
@@ -244,10 +249,7 @@ final class EnvelopeDecoder {
         new StringJoiner("\n").add(change.table()).add(change.operation().name());
     POSITION_FIELDS.forEach(field -> identity.add(source.path(field).asText("")));
     // Without a log position, a repeated line may be a repeated change, so it is never dropped.
-    identity.add(
-        POSITION_FIELDS.stream().anyMatch(source::hasNonNull)
-            ? source.path("txId").asText("")
-            : "offset " + offset);
+    identity.add(hasPosition(source) ? source.path("txId").asText("") : "offset " + offset);
     identity.add(change.before() == null ? "" : change.before().json().toStringUtf8());
     identity.add(change.after() == null ? "" : change.after().json().toStringUtf8());
     if (format != LogFormat.VERSION_1 && source.hasNonNull("gtid")) {

@@ -19,7 +19,11 @@ final class GapChecks {
 
   /** {@code change} affects one stream, and {@code before} and {@code after} are its images. */
   FeedRecord computeChecks(
-      RowChange change, @Nullable LoggedRow before, @Nullable LoggedRow after, boolean fromBinlog) {
+      RowChange change,
+      @Nullable LoggedRow before,
+      @Nullable LoggedRow after,
+      boolean fromBinlog,
+      boolean hasPosition) {
     FeedRecord.Builder record = FeedRecord.newBuilder();
     if (before != null && needsCheck(before, change.operation())) {
       record.setBeforeFingerprint(computeFingerprint(change.table(), before, fromBinlog));
@@ -38,6 +42,9 @@ final class GapChecks {
               FloatEncoding.listEncodings(format, fromBinlog));
       if (format != LogFormat.VERSION_2) {
         TableTotals.addValueCounts(deltas, change.table(), before, after);
+        if (!hasPosition && change.operation() != RowChange.Operation.READ) {
+          TableTotals.addPositionlessChange(deltas, change.table());
+        }
       }
       record.setTotalDeltas(deltas);
     }

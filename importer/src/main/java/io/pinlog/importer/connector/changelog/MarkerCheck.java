@@ -6,10 +6,12 @@ import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.importer.config.ImportMapping;
 import io.pinlog.importer.source.FeedListener;
 import io.pinlog.importer.source.FeedTarget;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -147,13 +149,20 @@ final class MarkerCheck {
           ErrorCode.IMPORT_GAP,
           "the imported rows do not match the fence marker, so nothing was cut over: "
               + String.join("; ", comparison.mismatches())
-              + ". If the marker precedes the source's last change, append a new one and start again. Otherwise a line is missing, or Debezium has omitted a TRUNCATE or a cascaded change, or has replaced NULL with a column's default (set the converter's replace.null.with.default to false), or the log has partial row images (see source.checkBeforeImages)");
+              + ". If the marker precedes the source's last change, append a new one and start again. Otherwise a line is missing, or Debezium has omitted a TRUNCATE or a cascaded change, or has replaced NULL with a column's default (set the converter's replace.null.with.default to false), or the log has partial row images (see source.checkBeforeImages). A MySQL DOUBLE(M,D) can also differ if D exceeds 22, or until pinlog import resync if the import started below feature level 3");
     }
-    if (!comparison.unchecked().isEmpty()) {
-      LOG.warn(
-          "The cutover is not verified: {} have unchecked before-images, several rows with one stream key and no distinct integer id (duplicateRowIds), or no checksum in the fence marker that the log's encoding can match",
-          comparison.unchecked());
+    if (!comparison.unverifiable().isEmpty() && !target.allowsUnverifiedCutover()) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "the fence marker cannot prove that no change is missing, so nothing was cut over: "
+              + String.join("; ", comparison.unverifiable())
+              + ". Everything else matches. Make sure that the connector has logged the source's last change, set cutover.allowUnverified to true and start again; the marker stays valid");
     }
-    return comparison.unchecked().isEmpty();
+    List<String> reasons =
+        Stream.concat(comparison.unverifiable().stream(), comparison.unchecked().stream()).toList();
+    if (!reasons.isEmpty()) {
+      LOG.warn("The cutover is not verified: {}", String.join("; ", reasons));
+    }
+    return reasons.isEmpty();
   }
 }

@@ -12,6 +12,7 @@ import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -36,6 +37,7 @@ final class TableTotals {
   private static final String ROW_COUNT = "#rows";
   private static final String VALUE_COUNT_SUFFIX = "#values";
   private static final String UNCHECKED_CHANGE_COUNT = "#unchecked";
+  private static final String POSITIONLESS_CHANGE_COUNT = "#positionless";
 
   /** Outside these bounds, the databases and Debezium differ in calendars and infinite values. */
   private static final Instant MIN_TIME = Instant.parse("1600-01-01T00:00:00Z");
@@ -69,10 +71,12 @@ final class TableTotals {
   }
 
   /**
-   * {@code unchecked} names the tables with partial row images or duplicate row IDs, and the
-   * columns whose values were not compared.
+   * The differences, and the reasons why there may be others.
+   *
+   * @param unverifiable what the marker names, but its checksums do not cover
+   * @param unchecked what the operator has omitted from the marker or from the log's lines
    */
-  record Comparison(List<String> mismatches, List<String> unchecked) {}
+  record Comparison(List<String> mismatches, List<String> unverifiable, List<String> unchecked) {}
 
   private TableTotals() {}
 
@@ -102,6 +106,11 @@ final class TableTotals {
       addColumns(deltas, table, after, sameRow ? before : null, 1, floatEncodings);
     }
     return deltas;
+  }
+
+  /** Counts a change whose redelivery would be stored again. */
+  static void addPositionlessChange(RowTotals.Builder deltas, String table) {
+    deltas.addIds(computeId(table, POSITIONLESS_CHANGE_COUNT)).addValues(1);
   }
 
   /** Counts the values that are not NULL, of any type, including those that have no checksum. */
@@ -138,12 +147,14 @@ final class TableTotals {
   /** Compares the {@code tables} of a marker with the sums of all buckets, by total ID. */
   static Comparison compareTotals(
       ImportMapping mapping, JsonNode markerTables, Map<Long, Long> totals) {
-    Comparison comparison = new Comparison(new ArrayList<>(), new ArrayList<>());
+    Comparison comparison = new Comparison(new ArrayList<>(), new ArrayList<>(), new ArrayList<>());
+    Map<Long, Long> omittedTotals = new HashMap<>(totals);
     ImportMapping.ChangeLog settings = (ImportMapping.ChangeLog) mapping.source();
     for (ImportMapping.Table table : mapping.tables()) {
       ToLongFunction<String> imported =
           name -> totals.getOrDefault(computeId(table.name(), name), 0L);
       JsonNode expected = markerTables.path(table.name());
+      streamCoveredIds(table, expected).forEach(omittedTotals::remove);
       long expectedRowCount = parseTotal(expected.path("rows"), table.name() + ".rows");
       if (expectedRowCount != imported.applyAsLong(ROW_COUNT)) {
         comparison
@@ -162,10 +173,19 @@ final class TableTotals {
       if (!unchecked) {
         comparison.mismatches().addAll(findReplacedNulls(table.name(), expected, imported));
       }
-      if (unchecked
-          || expected.path("checksums").isEmpty()
-          || hasDuplicateRowIds(table.name(), expected)) {
-        comparison.unchecked().add(table.name());
+      if (unchecked || expected.path("checksums").isEmpty()) {
+        comparison
+            .unchecked()
+            .add(
+                "table %s has partial row images, or no checksums in the marker"
+                    .formatted(table.name()));
+      }
+      if (imported.applyAsLong(POSITIONLESS_CHANGE_COUNT) > 0) {
+        comparison
+            .unchecked()
+            .add(
+                "table %s has changes without a log position, which may be redeliveries"
+                    .formatted(table.name()));
       }
       List<String> columns = new ArrayList<>();
       Set<String> uncheckedColumns = listColumnsWithValues(table.name(), expected);
@@ -189,8 +209,11 @@ final class TableTotals {
       compareFloatChecksums(table.name(), expected, imported, columns, uncheckedColumns);
       if (unchecked) {
         columns.removeIf(column -> table.streamKey().stream().noneMatch(column::equalsIgnoreCase));
+      } else {
+        comparison
+            .unverifiable()
+            .addAll(describeUnverifiable(table.name(), expected, uncheckedColumns));
       }
-      uncheckedColumns.forEach(column -> comparison.unchecked().add(table.name() + "." + column));
       if (!columns.isEmpty()) {
         comparison
             .mismatches()
@@ -199,7 +222,41 @@ final class TableTotals {
                     .formatted(table.name(), columns));
       }
     }
+    if (omittedTotals.values().stream().anyMatch(total -> total != 0)) {
+      comparison.unchecked().add("the imported rows have a column that the marker omits");
+    }
     return comparison;
+  }
+
+  private static List<String> describeUnverifiable(
+      String table, JsonNode expected, Set<String> uncheckedColumns) {
+    List<String> reasons = new ArrayList<>();
+    if (hasDuplicateRowIds(table, expected)) {
+      reasons.add(
+          "table %s has rows with one stream key and no distinct integer id (duplicateRowIds), which may have exchanged values"
+              .formatted(table));
+    }
+    if (!uncheckedColumns.isEmpty()) {
+      reasons.add(
+          "table %s: the columns %s have values without a checksum that the log's encoding can match"
+              .formatted(table, uncheckedColumns));
+    }
+    return reasons;
+  }
+
+  /** Returns the IDs of the totals of a table, its stream key, and the marker's columns. */
+  private static Stream<Long> streamCoveredIds(ImportMapping.Table table, JsonNode expected) {
+    List<String> columns = new ArrayList<>(table.streamKey());
+    expected.path("values").forEachEntry((column, _) -> columns.add(column));
+    expected.path("checksums").forEachEntry((name, _) -> columns.add(removeEncodingSuffix(name)));
+    List<String> names =
+        new ArrayList<>(List.of(ROW_COUNT, UNCHECKED_CHANGE_COUNT, POSITIONLESS_CHANGE_COUNT));
+    for (String column : columns) {
+      names.add(column + VALUE_COUNT_SUFFIX);
+      Stream.of(Encoding.values()).forEach(encoding -> names.add(column + encoding.suffix));
+      Stream.of(FloatEncoding.values()).forEach(encoding -> names.add(column + encoding.suffix));
+    }
+    return names.stream().map(name -> computeId(table.name(), name));
   }
 
   /** Without the schema wrapper, or with other connector settings, it has another encoding. */

@@ -210,7 +210,8 @@ final class ImportPrograms {
             scheduler.drawElement(List.of(0, 0, 8)),
             Path.of(System.getProperty("java.io.tmpdir")),
             1 << 20),
-        new ImportConfiguration.Cutover(scheduler.random.nextInt(1, 4), 1_000),
+        new ImportConfiguration.Cutover(
+            scheduler.random.nextInt(1, 4), 1_000, /* allowUnverified= */ false),
         new ImportConfiguration.Verification(
             simulation.verificationEnabled, scheduler.drawElement(List.of(0, 0, 10))));
   }

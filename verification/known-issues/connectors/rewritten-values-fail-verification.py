@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""An enum value is renamed while 16 buckets are live. After `import resync`, the importer stops with IMPORT_GAP.
+"""DDL rewrites a column while 16 buckets are live. After `import resync`, the importer stops with IMPORT_GAP.
 
-CONTROL=1 renames a value that no row has.
+CONTROL=1 rewrites it with the same values.
 """
 import os, sys
 
@@ -13,7 +13,7 @@ from importing import *
 def check_cutover():
     fixture = Fixture()
     fixture.start_postgres().execute_sql(
-        "CREATE TYPE status AS ENUM ('open', 'paid'); CREATE TABLE claims (id int PRIMARY KEY, status status);"
+        "CREATE TABLE claims (id int PRIMARY KEY, status text);"
         "INSERT INTO claims SELECT generate_series(1, 200), 'open'"
     )
     fixture.write_configuration({"claims": "id"})
@@ -24,7 +24,9 @@ def check_cutover():
     fixture.importer.wait()
     for (name,) in fixture.postgres.execute_sql("SELECT quote_ident(evtname) FROM pg_event_trigger"):
         fixture.postgres.execute_sql("DROP EVENT TRIGGER " + name)
-    fixture.postgres.execute_sql("ALTER TYPE status RENAME VALUE '%s' TO 'new'" % ("paid" if IS_CONTROL else "open"))
+    fixture.postgres.execute_sql(
+        "ALTER TABLE claims ALTER status TYPE text USING '%s'" % ("open" if IS_CONTROL else "new")
+    )
     fixture.cluster.run_checked("import", "resync", fixture.configuration)
     exit_code = fixture.start_importer("--cutover").wait(120)
     output = fixture.read_importer_log(1)
