@@ -17,6 +17,7 @@ import io.pinlog.client.Subscription;
 import io.pinlog.server.limits.MemoryBudget;
 import io.pinlog.server.limits.RequestBudgets;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -30,10 +31,10 @@ public final class SubscriptionReader implements AutoCloseable {
   /** How long a page that has changes waits for the partitions that have not answered. */
   private static final Duration FILL_TIMEOUT = Duration.ofMillis(200);
 
-  /** Replaces FILL_TIMEOUT once a partition was too late for MAX_LATE_PAGE_COUNT pages in a row. */
+  /** Replaces FILL_TIMEOUT once a partition was too late for seven pages in a row. */
   private static final Duration EXTENDED_FILL_TIMEOUT = Duration.ofMillis(1500);
 
-  private static final int MAX_LATE_PAGE_COUNT = 7;
+  private static final int FIRST_EXTENDED_PAGE_NUMBER = 8;
 
   /** How long to skip records of other types before an empty page reports the progress. */
   private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(5);
@@ -96,8 +97,12 @@ public final class SubscriptionReader implements AutoCloseable {
 
   private SubscriptionPage fillPage(Duration idleTimeout, boolean isSinglePage) {
     int targetBytes = isSinglePage ? SINGLE_PAGE_BYTES : TARGET_PAGE_BYTES;
-    boolean isExtended = isSinglePage && latePageCount >= MAX_LATE_PAGE_COUNT;
-    Duration fillTimeout = isExtended ? EXTENDED_FILL_TIMEOUT : FILL_TIMEOUT;
+    // An empty page can take this long too, so the caller's own timeout allows for it.
+    Duration maxFillTimeout = Collections.max(List.of(idleTimeout, SCAN_TIMEOUT));
+    Duration fillTimeout =
+        isSinglePage
+            ? Collections.min(List.of(computeFillTimeout(), maxFillTimeout))
+            : FILL_TIMEOUT;
     hasPolled = true;
     SubscriptionPage.Builder page = SubscriptionPage.newBuilder();
     long startNanos = System.nanoTime();
@@ -134,12 +139,21 @@ public final class SubscriptionReader implements AutoCloseable {
     if (isSinglePage && hasLatePartition) {
       // A single page discards the reads in progress. The timeout stays extended while that
       // completes the round, so an unavailable partition delays only some of the pages.
-      checkpoint.setLatePageCount(
-          isExtended && !subscription.isRoundComplete()
-              ? 0
-              : Math.min(latePageCount + 1, MAX_LATE_PAGE_COUNT));
+      if (!fillTimeout.equals(FILL_TIMEOUT) && subscription.isRoundComplete()) {
+        checkpoint.setLatePageCount(latePageCount);
+      } else if (!fillTimeout.equals(maxFillTimeout)) {
+        checkpoint.setLatePageCount(latePageCount + 1);
+      }
     }
     return page.setCheckpoint(checkpoint).setCaughtUp(subscription.isCaughtUp()).build();
+  }
+
+  /** Each extension is twice as long as the last, after twice as many pages. */
+  private Duration computeFillTimeout() {
+    long pageNumber = latePageCount + 1L;
+    return pageNumber >= FIRST_EXTENDED_PAGE_NUMBER && Long.bitCount(pageNumber) == 1
+        ? EXTENDED_FILL_TIMEOUT.multipliedBy(pageNumber / FIRST_EXTENDED_PAGE_NUMBER)
+        : FILL_TIMEOUT;
   }
 
   @Override

@@ -25,6 +25,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every page of an HTTP subscriber comes from a new subscription. */
 class SubscriptionReaderTest {
@@ -80,8 +82,9 @@ class SubscriptionReaderTest {
     assertThat(subscription.getWatermarks()).allMatch(watermark -> watermark.logIndex() > 0);
   }
 
-  @Test
-  void partitionThatAnswersAfterTheFillTimeoutIsNotStarved() {
+  @ParameterizedTest
+  @ValueSource(ints = {400, 1700})
+  void partitionThatAnswersAfterTheFillTimeoutIsNotStarved(int delayMs) {
     partitionCount = 2;
     RequestExecutor executor =
         request ->
@@ -90,7 +93,7 @@ class SubscriptionReaderTest {
                 : executeRequest(request)
                     .thenApplyAsync(
                         response -> response,
-                        CompletableFuture.delayedExecutor(400, TimeUnit.MILLISECONDS));
+                        CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS));
     SubscriptionPage page = readSinglePage(executor, SubscribeRequest.getDefaultInstance());
     for (int pageCount = 1;
         pageCount < 33 && page.getCheckpoint().getCursors(1).getLowIndex() < 2;
