@@ -180,6 +180,14 @@ public final class Suppliers {
         .orElse(ProjectionChange.getDefaultInstance());
   }
 
+  /** Returns the generation since which deletions have treated the live rows as they do now. */
+  public static long getRetentionGeneration(Deployment deployment, String projectionName) {
+    ProjectionChange change = getProjectionChange(deployment, projectionName);
+    return change.hasRetentionGeneration()
+        ? change.getRetentionGeneration()
+        : change.getGeneration();
+  }
+
   private static Predicate<Supplier> matchName(SupplierKind kind, String name) {
     return supplier -> supplier.getKind() == kind && supplier.getName().equals(name);
   }

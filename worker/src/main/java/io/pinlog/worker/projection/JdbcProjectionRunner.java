@@ -146,7 +146,9 @@ final class JdbcProjectionRunner extends ProjectionRunner {
         response.setPendingStreamType(manifest.getStreamType());
       }
     }
-    if (catalog.isLiveSchemaRefused()) {
+    if (catalog.isLiveSchemaRefused()
+        || (!current.hasLive()
+            && reported.filter(ReportedWatermark.Report::isReplaced).isPresent())) {
       // The watermark is that of other tables, so it confirms no record.
       response.setPendingStreamType(manifest.getStreamType());
     }
@@ -182,10 +184,15 @@ final class JdbcProjectionRunner extends ProjectionRunner {
       if (e.getCode() == ErrorCode.CONFLICT) {
         builds = ProjectionCheckpoint.getDefaultInstance();
         reportedBuild = null;
+        reportedWatermark.markReplaced();
       }
       throw e;
     }
     refreshBuilds();
+    if (catalog.isLiveSchemaRefused()
+        || builds.getLive().getCursor().getLowIndex() < reportedWatermark.readWatermark()) {
+      reportedWatermark.markReplaced();
+    }
   }
 
   /** A backup that is restored on the original addresses keeps the ID of the cluster map. */
@@ -293,7 +300,8 @@ final class JdbcProjectionRunner extends ProjectionRunner {
                 manifest.toBuilder()
                     .setVersion(live.getVersion())
                     .setStreamType(live.getStreamType())
-                    .build()));
+                    .build(),
+                catalog.isLiveSchemaRefused()));
         reportedBuildId = page.isLast() ? live.getBuildId() : 0;
       }
       reportedBuild = builds.hasLive() ? live : null;
@@ -341,7 +349,12 @@ final class JdbcProjectionRunner extends ProjectionRunner {
 
   /** Tables outlive the removal of their projection, and no deletion waits for them meanwhile. */
   private boolean mayHaveBeenRemoved(ProjectionBuild build) {
-    long changeGeneration = getChangeGeneration();
+    long retentionGeneration = getRetentionGeneration();
+    // A pending build may read a stream type for which no deletion has waited.
+    long changeGeneration =
+        build.getBuildId() == builds.getLive().getBuildId()
+            ? retentionGeneration
+            : Math.max(retentionGeneration, getChangeGeneration());
     return build.getLastActiveGeneration() > 0
         && build.getLastActiveGeneration() < changeGeneration - 1;
   }

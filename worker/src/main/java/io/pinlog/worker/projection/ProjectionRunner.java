@@ -402,6 +402,10 @@ abstract class ProjectionRunner implements AutoCloseable {
         .getGeneration();
   }
 
+  long getRetentionGeneration() {
+    return Suppliers.getRetentionGeneration(ownership.deployment(), manifest.getName());
+  }
+
   /** Moves a build of the deployed version to its supplier. Any other keeps its release. */
   ProjectionBuild adoptRelease(ProjectionBuild build) {
     long generation = ownership.deployment().getGeneration();

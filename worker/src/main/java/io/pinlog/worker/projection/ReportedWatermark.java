@@ -10,6 +10,7 @@ import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.KeyValue;
 import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.ReadValuesRequest;
+import io.pinlog.api.v1.ReportedTables;
 import io.pinlog.api.v1.WriteValuesRequest;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.StoreClient;
@@ -25,8 +26,11 @@ import java.util.Optional;
 final class ReportedWatermark {
   private static final String TABLE = "projection-watermarks";
 
-  /** {@code build} names the tables that have the watermark. It is empty if they are unknown. */
-  record Report(long watermark, ProjectionManifest build) {}
+  /**
+   * {@code build} names the tables that have reached the watermark, and is empty if they are
+   * unknown. If {@code isReplaced}, the live tables may lack records up to the watermark.
+   */
+  record Report(long watermark, ProjectionManifest build, boolean isReplaced) {}
 
   private final StoreClient store;
   private final WorkerContext context;
@@ -82,9 +86,9 @@ final class ReportedWatermark {
   /** Releases up to 0.2.0 write and read only the first eight bytes. */
   private static Report parseReport(ByteString value) {
     try {
+      ReportedTables tables = ReportedTables.parseFrom(value.substring(Long.BYTES));
       return new Report(
-          Longs.fromByteArray(value.toByteArray()),
-          ProjectionManifest.parseFrom(value.substring(Long.BYTES)));
+          Longs.fromByteArray(value.toByteArray()), tables.getBuild(), tables.getIsReplaced());
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("Cannot parse a reported watermark", e);
     }
@@ -95,11 +99,22 @@ final class ReportedWatermark {
     return readReport().map(Report::watermark).orElse(0L);
   }
 
+  /** Tells later owners that the watermark confirms no record, until the next report. */
+  void markReplaced() {
+    readReport()
+        .filter(report -> !report.isReplaced())
+        .ifPresent(report -> writeReport(new Report(report.watermark(), report.build(), true)));
+  }
+
   void writeReport(Report report) {
+    ReportedTables tables =
+        ReportedTables.newBuilder()
+            .setBuild(report.build())
+            .setIsReplaced(report.isReplaced())
+            .build();
     int firstSlot = ownership.slots().getStart();
     ByteString value =
-        ByteString.copyFrom(Longs.toByteArray(report.watermark()))
-            .concat(report.build().toByteString());
+        ByteString.copyFrom(Longs.toByteArray(report.watermark())).concat(tables.toByteString());
     await(
         store.writeValues(
             ownership.groupId(),

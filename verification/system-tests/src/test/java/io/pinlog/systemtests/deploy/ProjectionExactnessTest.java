@@ -775,6 +775,75 @@ class ProjectionExactnessTest {
     assertThat(status.getWatermark()).isGreaterThanOrEqualTo(watermark);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"build", "cluster", "checkpoint"})
+  void ownerWithoutACheckpointConfirmsNoRecordOfReplacedTables(String replacedPart)
+      throws IOException {
+    name = "other" + replacedPart;
+    String update = "UPDATE pinlog_projections.projections SET %s WHERE name = 'NAME';";
+    new SqlLedger(POSTGRES, name).queryColumn("CREATE TABLE public." + name + " AS SELECT 1");
+    deployRelease(formatScalingRelease(false, 1, "(TABLE public." + name + ")"));
+    sendPayment("a", 1);
+    await(projections.awaitRecord(name, name + "/a", 0, TIMEOUT));
+    changeDatabase(update.formatted("format_version = 99"));
+    waitForStatus(status -> status.getError().contains("format version"));
+    changeDatabase(
+        update.formatted("format_version = 1")
+            + switch (replacedPart) {
+              case "build" ->
+                  "DROP VIEW NAME.pinlog_watermarks; CREATE VIEW NAME.pinlog_watermarks AS"
+                      + " SELECT watermark FROM pinlog_projections.checkpoints WHERE build_id = 0";
+              case "cluster" -> update.formatted("cluster_id = 'other'");
+              default -> "DROP SCHEMA NAME CASCADE; DROP TABLE public.NAME";
+            });
+    waitForStatus(status -> status.getError().matches("(?s).*(found those of|public\\.).*"));
+    changeDatabase(update.formatted("format_version = 99"));
+
+    // Each deploy starts another runner.
+    deployRelease(formatScalingRelease(false, 1, "1"));
+
+    waitForStatus(status -> status.getError().contains("format version"));
+    assertThatThrownBy(
+            () -> await(projections.awaitRecord(name, name + "/a", 0, Duration.ofMillis(200))))
+        .hasMessageContaining("Timed out");
+    changeDatabase(update.formatted("format_version = 1"));
+    await(projections.replaceTables(name));
+    await(projections.awaitRecord(name, name + "/a", 0, TIMEOUT));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rollbackDuringAnOutageMarksRowsOnlyIfDeletionsDidNotWait(boolean forgetsDeletedStreams)
+      throws IOException {
+    name = "undone" + forgetsDeletedStreams;
+    String update =
+        "UPDATE pinlog_projections.projections SET format_version = %d WHERE name = 'NAME'";
+    deployRelease(formatScalingRelease(false, 1, "1"));
+    sendPayment("applied", LAST_AMOUNT);
+    await(projections.awaitRecord(name, name + "/applied", 0, TIMEOUT));
+    changeDatabase(update.formatted(99));
+    await(retention.deleteWorkflow(name + "/applied"));
+    sendPayment("unapplied", LAST_AMOUNT);
+    deployRelease(
+        formatScalingRelease(false, 2, "1")
+            .replace(", jdbcSecret", (forgetsDeletedStreams ? FORGETTING : "") + ", jdbcSecret"));
+    if (forgetsDeletedStreams) {
+      await(retention.deleteWorkflow(name + "/unapplied"));
+    }
+    await(deploys.rollBackApplication(name));
+    sendPayment("open", 1);
+
+    changeDatabase(update.formatted(1));
+
+    await(projections.awaitRecord(name, name + "/open", 0, TIMEOUT));
+    assertThat(readTotal()).isEqualTo((forgetsDeletedStreams ? 1 : 2) * LAST_AMOUNT + 1);
+    waitForStatus(
+        status ->
+            forgetsDeletedStreams
+                ? status.getError().contains("incomplete")
+                : status.getError().isEmpty());
+  }
+
   private String formatLogic(int version, String classes, String statements) {
     return """
         import io.pinlog.sdk.*;

@@ -14,7 +14,6 @@ import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.PatchOptions;
 import io.pinlog.api.v1.PreferredHandlers;
-import io.pinlog.api.v1.ProjectionChange;
 import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.ProjectorManifest;
 import io.pinlog.api.v1.ReleaseManifest;
@@ -323,7 +322,7 @@ public final class PlanChecker {
     result.getSuppliersBuilderList().forEach(Supplier.Builder::clearLogicVersions);
     result
         .getProjectionChangesBuilderList()
-        .forEach(ProjectionChange.Builder::clearEarlierFallbacks);
+        .forEach(change -> change.clearEarlierFallbacks().clearRetentionGeneration());
     return result.build();
   }
 

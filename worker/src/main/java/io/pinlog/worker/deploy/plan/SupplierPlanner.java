@@ -532,10 +532,29 @@ final class SupplierPlanner {
     if (change.getGeneration() > 1) {
       earlierFallbacks.removeIf(fallback -> isBeingRetired(fallback.getRelease()));
       next.addProjectionChanges(
-          change.toBuilder()
+          setRetentionGeneration(change.toBuilder(), projection)
               .clearEarlierFallbacks()
               .addAllEarlierFallbacks(new LinkedHashSet<>(earlierFallbacks)));
     }
+  }
+
+  private ProjectionChange.Builder setRetentionGeneration(
+      ProjectionChange.Builder change, ProjectionManifest projection) {
+    boolean isUnchanged =
+        previous.getProjectionsList().stream()
+            .anyMatch(
+                other ->
+                    other.getName().equals(projection.getName())
+                        && other.getJdbcSecret().equals(projection.getJdbcSecret())
+                        && other.getForgetsDeletedStreams()
+                            == projection.getForgetsDeletedStreams());
+    long generation =
+        isUnchanged
+            ? Suppliers.getRetentionGeneration(previous, projection.getName())
+            : previous.getGeneration() + 1;
+    return generation == change.getGeneration()
+        ? change.clearRetentionGeneration()
+        : change.setRetentionGeneration(generation);
   }
 
   private Supplier addPreviouslyNewerVersions(Supplier fallback) {
