@@ -37,6 +37,11 @@ public final class EventConverter {
       return false;
     }
 
+    /** Returns whether {@code release} now has the logic version of {@code record}. May block. */
+    default boolean isAssignedRelease(ByteString release, String streamId, StreamRecord record) {
+      return false;
+    }
+
     /** Returns whether {@code projector} must not run, so that the records that need it wait. */
     default boolean isSuspended(ProjectionDefinition projector) {
       return false;
@@ -226,7 +231,8 @@ public final class EventConverter {
    * A projector that reads a payload as stored is preferred to a downcaster, which loses fields. An
    * emitted event to which only a fallback subscribes selects it only for the records of its own
    * release or of a newer logic, so that a withdrawn projector does not keep applying those of
-   * every version.
+   * every version. A later fallback that reads more of the record replaces an earlier one, unless
+   * that came with the record's logic, and so ignores the other events deliberately.
    */
   private ProjectionDefinition selectProjector(
       String streamId,
@@ -235,6 +241,7 @@ public final class EventConverter {
       List<Payload> payloads,
       ProjectionDefinition preferred,
       Map<ByteString, ProjectionDefinition> fallbacks) {
+    ProjectionDefinition selected = preferred;
     for (Map.Entry<ByteString, ProjectionDefinition> fallback : fallbacks.entrySet()) {
       boolean isWriter = fallback.getKey().equals(record.getRelease());
       ProjectionDefinition candidate = fallback.getValue();
@@ -242,16 +249,20 @@ public final class EventConverter {
       if (subscribed.stream().allMatch(candidate::canReadPayload)
           && subscribed.stream()
               .filter(payload -> !preferred.canReadPayload(payload))
+              .filter(Predicate.not(selected::canReadPayload))
               .anyMatch(
                   payload ->
                       isWriter
                           || preferred.subscribesTo(payload)
                           || inputs.contains(payload)
-                          || environment.isFromNewerLogic(streamId, record))) {
-        return candidate;
+                          || environment.isFromNewerLogic(streamId, record))
+          && (selected.equals(preferred)
+              || (payloads.stream().filter(selected::subscribesTo).allMatch(candidate::subscribesTo)
+                  && !environment.isAssignedRelease(selected.getReleaseId(), streamId, record)))) {
+        selected = candidate;
       }
     }
-    return preferred;
+    return selected;
   }
 
   private Optional<List<Payload>> convertPayload(

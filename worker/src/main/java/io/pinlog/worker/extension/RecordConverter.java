@@ -87,6 +87,18 @@ public final class RecordConverter {
     }
 
     @Override
+    public boolean isAssignedRelease(ByteString release, String streamId, StreamRecord record) {
+      // A stream without a logic has no pin.
+      if (record.getRelease().isEmpty()) {
+        return false;
+      }
+      int logicVersion = findSegment(streamId, record.getPosition()).pin().getLogicVersion();
+      VersionAssignment assignment =
+          Deployments.findReplayAssignment(deployment, streamType, logicVersion);
+      return assignment != null && assignment.getRelease().equals(release);
+    }
+
+    @Override
     public boolean isSuspended(ProjectionDefinition projector) {
       ByteString release = projector.getReleaseId();
       return Suppliers.listSuspendedReleases(deployment, streamType).contains(release)

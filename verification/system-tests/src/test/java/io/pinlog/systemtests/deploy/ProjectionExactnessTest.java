@@ -131,6 +131,30 @@ class ProjectionExactnessTest {
     assertThat(readTotal()).isEqualTo(102);
   }
 
+  @Test
+  void rampingProjectorSkipsNoEventOfAWithdrawnVersion() throws IOException {
+    name = "partial";
+    String classes = FEE_CLASS + "record Tax(long amount) %s {}";
+    String statements = EMIT_FEE + "context.emitEvent(new Tax(10));";
+    String projector = formatProjector(1, "", "Revenue", ADD_AMOUNT);
+    deployRelease(formatLogic(1, "", "") + projector);
+    deployRelease(formatLogic(2, classes.formatted(""), statements) + projector, 50);
+    deployRelease(formatLogic(3, classes.formatted("implements Revenue"), statements) + projector);
+    sendPayment("a", 100);
+    assertThat(readTotal()).isEqualTo(111);
+
+    await(deploys.rollBackApplication(name));
+    sendPayment("a", 100);
+    assertThat(readTotal()).isEqualTo(222);
+
+    // The ramping projector still ignores the Tax of its own logic.
+    assertThat(
+            IntStream.range(0, 100)
+                .anyMatch(key -> sendPayment("b" + key, 0).getLogicVersion() == 2))
+        .isTrue();
+    assertThat(readTotal()).isEqualTo(223);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"current", "ramping"})
   void replacedProjectorStopsRunning(String role) throws IOException {
