@@ -1,4 +1,4 @@
-# Exact rows are reported as possibly incomplete
+# Exact rows were reported as possibly incomplete
 
 Found by a model, while it reran the scripts of earlier bugs.
 
@@ -8,16 +8,16 @@ After a deploy and its rollback during a database outage, the tables had all 10 
 
 ## Cause
 
-Probably `JdbcProjectionRunner.mayHaveBeenRemoved`, which takes two missed generations for a removal of the projection.
+`JdbcProjectionRunner.mayHaveBeenRemoved` took two missed changes of version or type for a removal of the projection.
 
 ## Fix
 
-Not fixed, and no change was tried.
+A deployment records the last generation that added the projection, or changed its secret or `forgetsDeletedStreams`. Only those changes let a deletion pass the live tables, so only they count.
 
 ## Cost
 
-None.
+One field for each projection. Below feature level 3 it is not stored, and the rows are still marked.
 
 ## Test
 
-`verification/known-issues/leads/outage-marks-exact-rows-incomplete.py`, which is expected to fail.
+`ProjectionExactnessTest.rollbackDuringAnOutageMarksRowsOnlyIfDeletionsDidNotWait`
