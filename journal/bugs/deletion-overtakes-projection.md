@@ -13,3 +13,5 @@ Found by a model tester of retention.
 **Rejected, or still open.** Subscribers are not awaited: the cluster keeps no state for them. Refusing a cursor that is behind a deleted stream was rejected. It would bring no record back, would stop each subscriber that relies on the documented `DELETED` record, and would never let a first scan finish while a policy runs.
 
 **Test.** `ProjectionExactnessTest.deletionWaitsUntilTheProjectionHasAppliedTheStream` and `policyWaitsForTheLiveTablesOfAnEarlierType`. `ErasureTest.rebuildThatStartsDuringAnUploadDelaysTheExpiry` covers the second reading.
+
+The finder's script for the rebuild now fails in its set-up, because a rebuild after deletions needs `forgetsDeletedStreams`. With that declared, 0.2.0 loses 160 of 1,404 workflows, and `6dd0379c` none of 1,436.

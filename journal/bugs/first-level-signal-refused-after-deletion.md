@@ -21,3 +21,5 @@ That deletion needs every partition, and one read for each pending delivery.
 ## Test
 
 `DeliveryTest.receiverOfAFirstLevelSignalIsDeletedOnlyAfterItsSenderHasRecordedIt`
+
+The finder's script now fails in its set-up, because level 1 refuses a release with a `RefusalHandler`. A copy without the handler, which counts each payment without `SignalDelivered` as a refund, fails on 0.2.0 and passes on `6dd0379c`.
