@@ -82,4 +82,12 @@ The longest fence was 2,066 ms. The lag then grew by about a second per second, 
 blocked the waves. That points to `FeedSender`, which allows only 128 KiB in flight for all other buckets while a wave catches up, at any cluster size. The
 host also stole over two of the importer's cores from about the time at which the lag began to grow, so this is not confirmed. 16 GB of retained WAL finally filled the source's disk.
 
-This is open. The limit should probably be per node.
+That limit [was removed](bugs/import-starved-feed.md). `verification/known-issues/connectors/harness/rolling_restart.py` then cut 5,000 rows over while three nodes restarted in turn,
+with a round trip of 10 ms. The nodes, the importer, PostgreSQL and the proxy shared three cores of a busy machine. Each size had one run.
+
+| Partitions | Attempted changes/s | Result |
+|---|---|---|
+| 64 | 2,000 | 66 s, a sampled lag of at most 518 ms, and a longest fence of 614 ms. Every workflow had its row's revision and change count |
+| 128 | 5,000 | Unfinished when the run was ended after 230 s, with 52 of 256 buckets live at the third restart. Its lag was not printed, and the cause was not examined |
+
+1,024 partitions at 15,000 changes/s have not been run.
