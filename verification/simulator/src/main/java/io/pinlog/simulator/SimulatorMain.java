@@ -60,6 +60,11 @@ public final class SimulatorMain implements Callable<Integer> {
   boolean transfers;
 
   @Option(
+      names = "--projectors",
+      description = "Runs workers with a projector whose events change during rollouts.")
+  boolean projectors;
+
+  @Option(
       names = "--load",
       description = "Runs clients and the leadership policy on a model of CPU time.")
   boolean load;
@@ -105,6 +110,8 @@ public final class SimulatorMain implements Callable<Integer> {
       return new Mode(" --imports", ImportSimulation::runSeed);
     } else if (transfers) {
       return new Mode(" --transfers", TransferSimulation::runSeed);
+    } else if (projectors) {
+      return new Mode(" --projectors", TransferSimulation::runProjectorSeed);
     }
     return workflows
         ? new Mode(" --workflows", WorkflowSimulation::runSeed)

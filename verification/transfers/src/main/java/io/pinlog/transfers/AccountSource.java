@@ -53,7 +53,7 @@ final class AccountSource {
 
   static String createSource(String streamType, int version, AccountRelease.Variant variant) {
     AccountSource source = new AccountSource(version);
-    return readTemplate()
+    return readTemplate("Account.java.txt")
             .replace("$TYPE", streamType)
             .replace("$VERSION", Integer.toString(version))
             .replace("$LOGIC_CONVERTERS", source.logicConverters)
@@ -114,10 +114,9 @@ final class AccountSource {
     return schemaVersion == version ? name : name + "V" + schemaVersion;
   }
 
-  private static String readTemplate() {
+  static String readTemplate(String fileName) {
     try {
-      return Resources.toString(
-          Resources.getResource(AccountSource.class, "Account.java.txt"), UTF_8);
+      return Resources.toString(Resources.getResource(AccountSource.class, fileName), UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -58,6 +58,10 @@ final class ApplicationOperator {
             "deploy",
             RolloutRequest.newBuilder()
                 .setDeploy(DeployOptions.newBuilder().setRelease(release).setTakeover(true))));
+    awaitFinalization();
+  }
+
+  void awaitFinalization() {
     Rollout finalization = finalizeTakeover();
     // After a clock jump, the automatic finalization can start first.
     while (isAnotherRolloutRunning(finalization)) {
@@ -233,7 +237,7 @@ final class ApplicationOperator {
                 && (code == ErrorCode.DIGEST_MISMATCH || code == ErrorCode.LOGIC_FAILED)));
   }
 
-  private static boolean isAnotherRolloutRunning(Rollout rollout) {
+  static boolean isAnotherRolloutRunning(Rollout rollout) {
     return rollout.getFailure().getCode() == ErrorCode.CONFLICT
         && rollout.getFailure().getMessage().contains("is rolling out generation");
   }
@@ -262,7 +266,7 @@ final class ApplicationOperator {
     rollbacks.recordDeployment(after.getDeployment());
   }
 
-  private Rollout runRollout(String description, RolloutRequest.Builder request) {
+  Rollout runRollout(String description, RolloutRequest.Builder request) {
     request.setApplication(application).setRequestId(context.createRequestId(application));
     long startSequence = context.sequence.incrementAndGet();
     Rollout rollout = awaitRollout(request.build());

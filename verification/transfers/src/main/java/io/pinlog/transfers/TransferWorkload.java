@@ -16,11 +16,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
-/**
- * One run. The caller uploads the releases, calls {@link #deployApplications}, repeats the action
- * of each of {@link #listClients} on a thread of its own, stops them, and calls {@link #finishRun}.
- */
-public final class TransferWorkload {
+/** Moves money between the accounts of two applications, and deletes tickets. */
+public final class TransferWorkload implements ClusterWorkload {
   private static final int CUSTOMER_COUNT = 4;
   private static final int TICKET_CLIENT_COUNT = 2;
 
@@ -89,11 +86,13 @@ public final class TransferWorkload {
     return restored;
   }
 
+  @Override
   public void deployApplications() {
     operators.forEach(ApplicationOperator::deployFirstRelease);
     tickets.deployApplication();
   }
 
+  @Override
   public List<Client> listClients() {
     List<Client> clients =
         new ArrayList<>(
@@ -120,6 +119,7 @@ public final class TransferWorkload {
    * Lets the cluster drain, and checks every invariant. It drains first under the deployments that
    * the operators left, because the repairs would conceal work that is stuck without a cause.
    */
+  @Override
   public void finishRun() {
     probeAccounts(drainCluster());
     context.environment.writeTrace(() -> "the operators repair the deployments");

@@ -16,19 +16,26 @@ import io.pinlog.core.partition.PartitionStateMachine;
 import io.pinlog.simulator.kernel.Scheduler;
 import io.pinlog.simulator.workload.Workload;
 import io.pinlog.transfers.AccountReleases;
+import io.pinlog.transfers.ProjectorWorkload;
 import io.pinlog.worker.WorkerExtensions;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.extension.WorkerExtension;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Runs complete workers with the transfer workload's releases. That workload does the checks. */
 final class TransferModel implements ClusterModel {
   static final AccountReleases RELEASES = new AccountReleases("");
 
   private static final ThreadLocal<SampleReleases> LOADED_RELEASES =
-      ThreadLocal.withInitial(() -> new SampleReleases(RELEASES.listJars()));
+      ThreadLocal.withInitial(
+          () ->
+              new SampleReleases(
+                  Stream.of(RELEASES.listJars(), ProjectorWorkload.listJars())
+                      .flatMap(List::stream)
+                      .toList()));
 
   private final SampleReleases releases = LOADED_RELEASES.get();
   private final Scheduler scheduler;

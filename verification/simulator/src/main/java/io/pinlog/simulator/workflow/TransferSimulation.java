@@ -1,13 +1,19 @@
 package io.pinlog.simulator.workflow;
 
+import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.Request;
 import io.pinlog.simulator.kernel.Coverage;
 import io.pinlog.simulator.kernel.Scheduler;
 import io.pinlog.simulator.kernel.Violation;
+import io.pinlog.transfers.ClusterWorkload;
+import io.pinlog.transfers.ProjectorPath;
+import io.pinlog.transfers.ProjectorWorkload;
 import io.pinlog.transfers.TransferEnvironment;
 import io.pinlog.transfers.TransferInvariant;
 import io.pinlog.transfers.TransferPath;
 import io.pinlog.transfers.TransferWorkload;
+import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -32,21 +38,40 @@ public final class TransferSimulation {
    * @throws Violation if an invariant does not hold
    */
   public static Coverage runSeed(long seed, @Nullable Consumer<String> traceOutput) {
-    Scheduler scheduler = new Scheduler(seed, traceOutput);
     Coverage coverage =
         new Coverage(
             Stream.<Enum<?>>concat(
                     Stream.of(TransferInvariant.values()), Stream.of(TransferPath.values()))
                 .toList());
+    return runWorkload(
+        new Scheduler(seed, traceOutput),
+        coverage,
+        (environment, executor) ->
+            new TransferWorkload(environment, TransferModel.RELEASES, executor));
+  }
+
+  /** Like {@link #runSeed}, with the {@link ProjectorWorkload}. */
+  public static Coverage runProjectorSeed(long seed, @Nullable Consumer<String> traceOutput) {
+    Coverage coverage = new Coverage(List.<Enum<?>>of(ProjectorPath.values()));
+    return runWorkload(
+        new Scheduler(seed, traceOutput),
+        coverage,
+        (environment, executor) ->
+            new ProjectorWorkload(
+                environment, TransferModel.RELEASES, executor, coverage::incrementCount));
+  }
+
+  private static Coverage runWorkload(
+      Scheduler scheduler,
+      Coverage coverage,
+      BiFunction<TransferEnvironment, RequestExecutor, ClusterWorkload> workloadFactory) {
     WorkflowCluster cluster =
         new WorkflowCluster(scheduler, coverage, new TransferModel(scheduler));
     ProcessThreads threads = new ProcessThreads(scheduler, () -> 0);
     RequestRouter router = new RequestRouter(cluster, threads, RequestRouter.EXTERNAL_NODE_ID);
-    TransferWorkload workload =
-        new TransferWorkload(
-            new Environment(cluster),
-            TransferModel.RELEASES,
-            request -> router.execute(seedRequest(request, scheduler)));
+    ClusterWorkload workload =
+        workloadFactory.apply(
+            new Environment(cluster), request -> router.execute(seedRequest(request, scheduler)));
     threads.startThread(
         () -> {
           workload.deployApplications();

@@ -15,4 +15,16 @@ class TransferSimulationTest {
   void seedDeterminesTheRunEvenBesideOtherRuns() throws Exception {
     checks.assertSeedsDetermineTheirTraces(5);
   }
+
+  @Test
+  void projectorSeedsPassAndReachEveryFaultAndPath() {
+    new SeedChecks("--projectors", TransferSimulation::runProjectorSeed)
+        .assertSeedsPassAndReachEveryPath(60);
+  }
+
+  @Test
+  void projectorSeedDeterminesTheRun() throws Exception {
+    new SeedChecks("--projectors", TransferSimulation::runProjectorSeed)
+        .assertSeedsDetermineTheirTraces(3);
+  }
 }
