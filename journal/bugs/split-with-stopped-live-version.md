@@ -10,6 +10,6 @@ Found by a model tester of projections.
 
 **Cost.** During a change of version, the old half also starts only once the first partition has answered.
 
-**Rejected, or still open.** After a change of `type`, a half that has deleted streams of the earlier type cannot compute the live version exactly, so reads still fail until the switch.
+**Rejected, or still open.** After a change of `type`, a half that has deleted streams of the earlier type cannot compute the live version exactly, so reads still fail until the switch. Considered, not built: refusing that split. Only the worker's checkpoint names the live type, so every replica would have to parse it. Refusing for each earlier type of the deployment would block splits for good.
 
 **Test.** `DeletionSplitTest.rowsStayReadableAfterASplitWhileTheNewVersionFailsInAnotherPartition`
