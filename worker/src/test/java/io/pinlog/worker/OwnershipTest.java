@@ -6,8 +6,10 @@ import static io.pinlog.worker.AccountReleases.SECOND_VERSION;
 import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.Assignment;
+import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.SignalResponse;
@@ -15,6 +17,7 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.Futures;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
@@ -131,5 +134,39 @@ class OwnershipTest extends WorkerTestBase {
     assertThat(partition.readRecords(STREAM))
         .extracting(StreamRecord::getRelease)
         .containsExactly(ORIGINAL, FIXED);
+  }
+
+  @Test
+  void acquiresEveryApplicationIfTheStoreAdmitsOneHandoffInEachRound() {
+    worker.sendDeposit(STREAM, 1);
+    AtomicInteger handoffCount = new AtomicInteger();
+    worker.network =
+        request -> {
+          if (request.getStoreQuery().hasGetPartitionState()) {
+            handoffCount.set(0);
+          }
+          return request.getStoreCommand().hasHandoff() && handoffCount.incrementAndGet() > 1
+              ? CompletableFuture.failedFuture(
+                  new PinlogException(ErrorCode.OVERLOADED, "Expected one handoff in each round"))
+              : partition.execute(request);
+        };
+    for (String application : List.of("first", "second")) {
+      Deployment.Builder deployment =
+          Deployment.newBuilder()
+              .setApplication(application)
+              .setGeneration(1)
+              .setCurrentRelease(ORIGINAL);
+      deployment
+          .addStreamTypesBuilder()
+          .setStreamType(application)
+          .setStartVersion(1)
+          .addVersions(assignVersion(1, ORIGINAL));
+      Futures.await(partition.store.installDeployment(TestPartition.GROUP_ID, deployment.build()));
+    }
+    partition.sendAssignment();
+
+    waitUntil(() -> worker.runtime.getContext().getOwnedApplications().size() == 3);
+    worker.sendDeposit(STREAM, 1);
+    assertThat(worker.getBalance(STREAM)).isEqualTo(2);
   }
 }

@@ -57,6 +57,10 @@ public final class OwnedPartition {
   private final ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
   private final Set<OwnedApplication> fenceRequests = ConcurrentHashMap.newKeySet();
 
+  // The successful handoffs of unfinished rounds. Repeating them could fail every retry by
+  // overload.
+  private final Set<OwnedApplication> unpublishedHandoffs = ConcurrentHashMap.newKeySet();
+
   private volatile Map<String, OwnedApplication> applicationsByType = Map.of();
   private volatile List<OwnedApplication> applications = List.of();
   private final CompletableFuture<Acquisition> acquisition = new CompletableFuture<>();
@@ -312,7 +316,9 @@ public final class OwnedPartition {
     PartitionState state = Futures.await(localStore.getPartitionState(getGroupId()));
     List<CompletableFuture<OwnedApplication>> handoffs =
         state.getApplicationsList().stream().map(this::acquireApplication).toList();
-    completeRound(round, handoffs.stream().map(Futures::await).toList());
+    List<OwnedApplication> current = handoffs.stream().map(Futures::await).toList();
+    unpublishedHandoffs.clear();
+    completeRound(round, current);
   }
 
   private void completeRound(long round, List<OwnedApplication> current) {
@@ -356,7 +362,11 @@ public final class OwnedPartition {
     Deployment target = stored.getDeploymentsList().getLast();
     HandoffRequest.Builder request = Deployments.createHandoff(stored, owner);
     long epoch = request.getExpectedEpoch();
-    int index = applications.indexOf(new OwnedApplication(getGroupId(), getSlots(), epoch, target));
+    OwnedApplication latest = new OwnedApplication(getGroupId(), getSlots(), epoch, target);
+    if (unpublishedHandoffs.contains(latest)) {
+      return CompletableFuture.completedFuture(latest);
+    }
+    int index = applications.indexOf(latest);
     if (index >= 0 && !fenceRequests.contains(applications.get(index))) {
       return CompletableFuture.completedFuture(applications.get(index));
     }
@@ -364,8 +374,12 @@ public final class OwnedPartition {
         .handOff(
             getGroupId(), request.setRequestId(environment.createUniqueId().toString()).build())
         .thenApply(
-            response ->
-                new OwnedApplication(getGroupId(), getSlots(), response.getEpoch(), target));
+            response -> {
+              OwnedApplication acquired =
+                  new OwnedApplication(getGroupId(), getSlots(), response.getEpoch(), target);
+              unpublishedHandoffs.add(acquired);
+              return acquired;
+            });
   }
 
   /** Background work that ends when its thread is interrupted. */
