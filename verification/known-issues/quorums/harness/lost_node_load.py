@@ -44,7 +44,8 @@ def run_operation():
     for index in cluster.processes:
         wait_until(lambda: send_request(base_port + index, "/health/live")[0] == 200, 90, "a live node")
     time.sleep(3)
-    for index in lost_indexes:
+    # The removal of the first of two nodes has no quorum, and must be repeated.
+    for index in lost_indexes + lost_indexes[:-1]:
         for _ in range(3):
             code, output = cluster.run_command("cluster", "remove", cluster.get_address(index), "--lost", "--yes", timeout_seconds=25)
             log_message("  remove", index, code, output[-300:])

@@ -4,7 +4,7 @@
 The faults `kill` and `power_off` then discard or tear unsynced writes. Do not use `kill_store`, which can end a process
 between a disk operation and its journal entry.
 """
-import os, random, runpy, subprocess, sys
+import os, random, runpy, subprocess, sys, time
 
 sys.dont_write_bytecode = True
 HARNESS_DIRECTORY = os.path.join(os.path.dirname(os.path.abspath(__file__)), "../../records/harness")
@@ -52,6 +52,11 @@ class PowerCluster(cluster_module.Cluster):
     def stop_cluster(self):
         if self.processes:
             self.fail_power(list(self.processes))
+
+    def list_heads(self):
+        # The recorder ends when two listings are equal, but a handler process can take 25 s to start on busy cores.
+        time.sleep(25)
+        return super().list_heads()
 
     def start_node(self, index):
         # recorder.py may have replaced or damaged files of the stopped node.
