@@ -42,6 +42,10 @@ Those, later runs and the audit found these product bugs:
   checks the reversal itself for a cause.
 - A shared `ObjectMapper` takes a lock on first use, which let one simulation wake another's thread.
 
+## Invoices
+
+The accounts' model computes a reset as a difference, which cannot cross another reset. Invoices have a smaller model that keeps the state after every record, so it predicts each reset's result or refusal. With the pairing of equal requests undone, it failed at seed 2. It was not run against 0.2.0. As a fourth application, it exposed [a livelock of handoffs](bugs/failed-handoff-repeats-all-handoffs.md).
+
 ## Cost
 
 A seed takes about 1.7 s of a virtual core, against a goal of 1 s. The profile is flat: the replicas take about 40%, and

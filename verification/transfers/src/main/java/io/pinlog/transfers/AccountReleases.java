@@ -15,10 +15,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Every release of both account applications, and those of the tickets. Immutable. */
+/** Every release of both account applications, and those of the tickets and invoices. Immutable. */
 public final class AccountReleases {
   private final List<String> applications;
   private final String ticketApplication;
+  private final String invoiceApplication;
+  private final ByteString invoiceJar;
 
   /** Both make the same decisions. */
   private final List<ByteString> ticketJars;
@@ -32,6 +34,10 @@ public final class AccountReleases {
         List.of(
             compileTickets(ticketApplication, "state"),
             compileTickets(ticketApplication, "new Open()"));
+    invoiceApplication = "invoice" + nameSuffix;
+    invoiceJar =
+        ByteString.copyFrom(
+            ReleaseCompiler.compileRelease(readSource("Invoice", invoiceApplication)));
     applications = List.of("bank" + nameSuffix, "shop" + nameSuffix);
     for (String application : applications) {
       for (int version = 1; version <= AccountRelease.MAX_VERSION; version++) {
@@ -49,8 +55,17 @@ public final class AccountReleases {
 
   public List<ByteString> listJars() {
     return Stream.concat(
-            releasesById.values().stream().map(AccountRelease::jar), ticketJars.stream())
+            releasesById.values().stream().map(AccountRelease::jar),
+            Stream.concat(ticketJars.stream(), Stream.of(invoiceJar)))
         .toList();
+  }
+
+  String getInvoiceApplication() {
+    return invoiceApplication;
+  }
+
+  ByteString getInvoiceRelease() {
+    return Hashes.computeSha256(invoiceJar.toByteArray());
   }
 
   String getTicketApplication() {
@@ -85,13 +100,16 @@ public final class AccountReleases {
   }
 
   private static ByteString compileTickets(String application, String finalState) {
+    return ByteString.copyFrom(
+        ReleaseCompiler.compileRelease(
+            readSource("Ticket", application).replace("$FINAL_STATE", finalState)));
+  }
+
+  private static String readSource(String className, String application) {
     try {
-      String source =
-          Resources.toString(
-              Resources.getResource(AccountReleases.class, "Ticket.java.txt"), UTF_8);
-      return ByteString.copyFrom(
-          ReleaseCompiler.compileRelease(
-              source.replace("$TYPE", application).replace("$FINAL_STATE", finalState)));
+      return Resources.toString(
+              Resources.getResource(AccountReleases.class, className + ".java.txt"), UTF_8)
+          .replace("$TYPE", application);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

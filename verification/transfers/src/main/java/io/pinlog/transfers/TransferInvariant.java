@@ -19,6 +19,11 @@ public enum TransferInvariant {
   /** P11: deposits equal balances, open loans, payments and visibly refused transfers. */
   MONEY_IS_CONSERVED,
   /**
+   * P11: each payment of an invoice is one task, which ends with one result unless a reset discards
+   * its decision.
+   */
+  PAYMENT_ENDS_ONCE,
+  /**
    * P11: a receiver applies exactly the transfers that the sender records as delivered, in order.
    */
   TRANSFERS_APPLY_ONCE_IN_ORDER,

@@ -31,6 +31,7 @@ public final class TransferWorkload implements ClusterWorkload {
   private final DeliveryOperator deliveries;
   private final TicketClient tickets;
   private final TicketConsumers ticketConsumers;
+  private final InvoiceClient invoices;
   private final List<ApplicationOperator> operators = new ArrayList<>();
   private final List<ProjectionReader> readers = new ArrayList<>();
 
@@ -46,6 +47,7 @@ public final class TransferWorkload implements ClusterWorkload {
     subscriber = new Subscriber(context, executor);
     tickets = new TicketClient(context, executor);
     ticketConsumers = new TicketConsumers(context, executor, tickets);
+    invoices = new InvoiceClient(context, executor);
     for (String application : releases.listApplications()) {
       operators.add(new ApplicationOperator(context, executor, application));
       for (String suffix : List.of("-balances", "-channels")) {
@@ -90,6 +92,7 @@ public final class TransferWorkload implements ClusterWorkload {
   public void deployApplications() {
     operators.forEach(ApplicationOperator::deployFirstRelease);
     tickets.deployApplication();
+    invoices.deployApplication();
   }
 
   @Override
@@ -112,6 +115,7 @@ public final class TransferWorkload implements ClusterWorkload {
             TICKET_CLIENT_COUNT, new Client("ticket client", 500, tickets::runRandomScript)));
     clients.add(new Client("ticket operator", 10_000, _ -> tickets.deployNextRelease()));
     clients.add(new Client("ticket subscriber", 1_500, ticketConsumers::pollSubscription));
+    clients.add(new Client("invoice client", 1_000, invoices::runRandomScript));
     return clients;
   }
 
@@ -135,6 +139,7 @@ public final class TransferWorkload implements ClusterWorkload {
     readers.forEach(reader -> reader.checkReads(ledger));
     subscriber.checkChanges(ledger);
     ticketConsumers.checkConsumers(tickets.finishTickets());
+    invoices.finishInvoices();
   }
 
   private Ledger drainCluster() {

@@ -72,6 +72,7 @@ final class ValidRecord {
           Check.ROWS_AGREE_WITH_THE_LOGIC,
           Check.ROWS_AND_WATERMARKS_ARE_MONOTONIC,
           Check.MONEY_IS_CONSERVED,
+          Check.PAYMENT_ENDS_ONCE,
           Check.TRANSFERS_APPLY_ONCE_IN_ORDER,
           Check.REFUSAL_COMES_FROM_THE_RECEIVER,
           Check.TIMERS_FIRE_IN_ORDER,
