@@ -12,11 +12,11 @@ The file reader stripped each line, the JVM replaces undecodable bytes with U+FF
 
 ## Fix
 
-A line with trailing whitespace names the stream that exists, and is an error if both do. The command refuses an argument with U+FFFD, and the client an ID or a key with an unpaired surrogate.
+A line with trailing whitespace names the stream that exists, and is an error if both do. The command refuses an argument with undecodable bytes, and the client an ID or a key with an unpaired surrogate.
 
 ## Cost
 
-A lookup for each padded line, and a scan of each ID in the client (not measured). A key that really contains U+FFFD needs `--ids-from` or HTTP.
+A lookup for each padded line, and a scan of each ID in the client (not measured).
 
 ## What failed
 

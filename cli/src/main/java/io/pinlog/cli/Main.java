@@ -22,17 +22,14 @@ import picocli.CommandLine.ScopeType;
     versionProvider = Main.VersionProvider.class,
     scope = ScopeType.INHERIT)
 public final class Main {
-  private static final int REPLACEMENT_CHARACTER = 0xFFFD;
-
   private Main() {}
 
   public static void main(String[] arguments) {
-    for (String argument : arguments) {
-      // The JVM replaces undecodable bytes, so different arguments would name one workflow.
-      if (argument.indexOf(REPLACEMENT_CHARACTER) >= 0) {
+    for (int index = 0; index < arguments.length; index++) {
+      if (!ArgumentEncoding.isIntact(arguments, index)) {
         System.err.printf(
-            "%s: Expected arguments in UTF-8, found undecodable bytes or U+FFFD in %.200s%n",
-            ErrorCode.INVALID_ARGUMENT, argument);
+            "%s: Expected arguments in UTF-8, found undecodable bytes in %.200s%n",
+            ErrorCode.INVALID_ARGUMENT, arguments[index]);
         System.exit(CommandLine.ExitCode.USAGE);
       }
     }
