@@ -5,6 +5,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A Debezium change log that redelivers some lines, and closes its fence on request. */
 final class ChangeLogSource implements LegacySource {
@@ -12,7 +14,8 @@ final class ChangeLogSource implements LegacySource {
   private final Path fenceRequestFile;
   private final long[] revisions = new long[ROW_COUNT];
   private long lsn;
-  private boolean isFenced;
+  // The cutoverId of the last marker; null while the fence is open.
+  private @Nullable String markerCutoverId;
 
   ChangeLogSource(Path directory) throws IOException {
     logFile = Files.createFile(directory.resolve("changes.jsonl"));
@@ -33,12 +36,26 @@ final class ChangeLogSource implements LegacySource {
   }
 
   @Override
-  public synchronized boolean incrementRevision(int rowId) throws IOException {
-    if (!isFenced && Files.exists(fenceRequestFile)) {
-      isFenced = true;
-      Files.writeString(logFile, "{\"pinlog\":\"fence\"}\n", StandardOpenOption.APPEND);
+  public void answerFenceRequest(Supplier<String> cutoverIdReader) throws IOException {
+    if (Files.exists(fenceRequestFile)) {
+      appendMarker(cutoverIdReader.get());
     }
-    if (isFenced) {
+  }
+
+  /** The cutover gets a new ID if another import is abandoned before it accepts its marker. */
+  private synchronized void appendMarker(String cutoverId) throws IOException {
+    if (!cutoverId.equals(markerCutoverId)) {
+      markerCutoverId = cutoverId;
+      Files.writeString(
+          logFile,
+          "{\"pinlog\":\"fence\",\"cutoverId\":\"" + cutoverId + "\"}\n",
+          StandardOpenOption.APPEND);
+    }
+  }
+
+  @Override
+  public synchronized boolean incrementRevision(int rowId) throws IOException {
+    if (markerCutoverId != null) {
       return false;
     }
     String before = formatRow(rowId);
@@ -58,7 +75,7 @@ final class ChangeLogSource implements LegacySource {
     incrementRevision(0);
     long size = Files.size(logFile);
     Files.writeString(logFile, "");
-    while (Files.size(logFile) <= size && !isFenced) {
+    while (Files.size(logFile) <= size && markerCutoverId == null) {
       incrementRevision(0);
     }
   }

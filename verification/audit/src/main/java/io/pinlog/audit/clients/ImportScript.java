@@ -4,20 +4,26 @@ import static io.pinlog.client.Futures.await;
 import static io.pinlog.local.cluster.Polling.sleepFor;
 import static io.pinlog.local.cluster.Polling.waitUntil;
 
+import com.google.protobuf.InvalidProtocolBufferException;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.api.v1.ImportQuery;
+import io.pinlog.api.v1.MetadataEntry;
 import io.pinlog.api.v1.Request;
 import io.pinlog.audit.record.AuditRecord;
 import io.pinlog.audit.record.Check;
 import io.pinlog.audit.record.Probe;
 import io.pinlog.client.StoreClient;
+import io.pinlog.client.internal.MetadataClient;
 import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.local.cluster.Processes;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -76,6 +82,11 @@ final class ImportScript {
           new LegacyApplication(client, record, legacy.source(), legacy.streamPrefix());
       ClientScheduler writers = new ClientScheduler(record, random.nextLong());
       writers.repeatAction(legacy.name(), Duration.ofMillis(20), 100, application::writeEntity);
+      writers.repeatAction(
+          legacy.name() + " fence",
+          Duration.ofMillis(20),
+          1,
+          _ -> legacy.source().answerFenceRequest(() -> readCutoverId(legacy)));
       // Nothing can reopen the fence behind a change log, so its cutover is not interrupted.
       boolean interruptsCutover = random.nextBoolean() && legacy.source() instanceof PostgresSource;
       String outcome;
@@ -229,6 +240,20 @@ final class ImportScript {
         return 0;
       }
       throw e;
+    }
+  }
+
+  /** Returns the cutoverId of {@code pinlog import status}, without the start of a JVM. */
+  private String readCutoverId(Import legacy) {
+    MetadataEntry entry =
+        await(
+                new MetadataClient(client.getClient().withTimeout(IMPORT_TIMEOUT))
+                    .getEntry(Protocol.IMPORT_PROGRESS_KEY_PREFIX + legacy.name()))
+            .orElseThrow();
+    try {
+      return ImportProgress.parseFrom(entry.getValue()).getCutoverId();
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

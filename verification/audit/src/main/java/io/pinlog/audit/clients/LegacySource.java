@@ -2,6 +2,7 @@ package io.pinlog.audit.clients;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.function.Supplier;
 
 /** A legacy table {@code accounts(id, revision)}, whose rows start at revision 0. Thread-safe. */
 interface LegacySource extends Closeable {
@@ -14,6 +15,9 @@ interface LegacySource extends Closeable {
   boolean incrementRevision(int rowId) throws IOException;
 
   long getRevision(int rowId) throws IOException;
+
+  /** Closes the fence if the importer has requested that, and cannot do it itself. */
+  default void answerFenceRequest(Supplier<String> cutoverIdReader) throws IOException {}
 
   /** Crashes and restarts the source's server, if it has one. */
   default void restartServer() throws IOException {}
