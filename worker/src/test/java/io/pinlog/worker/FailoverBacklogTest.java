@@ -99,6 +99,44 @@ class FailoverBacklogTest extends WorkerTestBase {
   }
 
   @Test
+  void reusedRequestIdOfTheSameBatchIsNotAppended() {
+    Futures.await(worker.startDeposit(STREAM, "first", 1));
+    Runnable releaseRetry = holdLookupOfRetry(new AtomicInteger());
+    worker.appendCount.set(0);
+
+    var deposit = worker.startDeposit(STREAM, "reused", 10);
+    var conflict = worker.startSignal(STREAM, "reused", "Withdraw", "{'amount':1}");
+    releaseRetry.run();
+
+    assertFailure(conflict, ErrorCode.CONFLICT);
+    assertThat(Futures.await(deposit).getPosition()).isEqualTo(1);
+    assertThat(worker.appendCount).hasValue(1);
+    assertThat(worker.getBalance(STREAM)).isEqualTo(11);
+  }
+
+  @Test
+  void retryOfAnEarlierRoundNeedsNoAppendAndNoLookup() {
+    Futures.await(worker.startDeposit(STREAM, "first", 1));
+    AtomicInteger lookupCount = new AtomicInteger();
+    Runnable releaseRetry = holdLookupOfRetry(lookupCount);
+    worker.appendCount.set(0);
+
+    // A record of 1 MiB ends its round.
+    var original =
+        worker.startSignal(STREAM, "large", "Deposit", "{'amount':2" + " ".repeat(1 << 20) + "}");
+    worker.awaitLink();
+    var next = worker.startDeposit(STREAM, "next", 4);
+    var retry = worker.startDeposit(STREAM, "large", 100);
+    releaseRetry.run();
+
+    assertThat(Futures.await(retry)).isEqualTo(Futures.await(original));
+    assertThat(Futures.await(next).getPosition()).isEqualTo(2);
+    assertThat(worker.appendCount).hasValue(2);
+    assertThat(lookupCount).hasValue(0);
+    assertThat(worker.getBalance(STREAM)).isEqualTo(7);
+  }
+
+  @Test
   void rejectedRequestThatItsBatchLaterStoresGetsTheStoredResponse() {
     Futures.await(worker.startDeposit(STREAM, "first", 1));
     Runnable releaseRetry = holdLookupOfRetry(new AtomicInteger());

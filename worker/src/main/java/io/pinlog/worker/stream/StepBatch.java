@@ -47,7 +47,11 @@ final class StepBatch {
 
   private static final int MIN_EARLY_LOOKUP_COUNT = 8;
 
-  private record Acceptance(Step step, SignalResponse response) {}
+  private record Acceptance(Step step, SignalResponse response) {
+    boolean isRetriedBy(Step other) {
+      return Retries.isRetry(other.inputFactory().apply(0), step.inputFactory().apply(0));
+    }
+  }
 
   private record Refusal(Step step, Failure failure) {
     void failStep() {
@@ -189,7 +193,34 @@ final class StepBatch {
       answerRefusals(executed.refusals());
     } else if (commitSteps(executed.execution(), executed.acceptances())) {
       answerRefusals(answerConfirmedRefusals(executed, appendPosition));
+      if (executed.acceptances().size() + executed.refusals().size() < pending.size()) {
+        answerRepeatedSteps(executed.acceptances());
+      }
     }
+  }
+
+  /**
+   * Answers the pending steps that have a request ID of {@code committed}. The store would refuse
+   * the next round's whole append for any of them.
+   */
+  private void answerRepeatedSteps(List<Acceptance> committed) {
+    Map<String, Acceptance> acceptancesById = new HashMap<>();
+    committed.forEach(
+        acceptance -> acceptancesById.putIfAbsent(acceptance.step().requestId(), acceptance));
+    List<Step> conflictingSteps = new ArrayList<>();
+    for (Step step : pending) {
+      Acceptance original = acceptancesById.get(step.requestId());
+      if (original == null || step.result().isDone()) {
+        continue;
+      }
+      if (original.isRetriedBy(step)) {
+        session.stream.expectsRetries = true;
+        step.result().complete(original.response());
+      } else {
+        conflictingSteps.add(step);
+      }
+    }
+    Lists.partition(conflictingSteps, Protocol.MAX_LOOKUP_COUNT).forEach(this::answerStoredSteps);
   }
 
   /**
@@ -260,9 +291,8 @@ final class StepBatch {
       Acceptance original = acceptancesById.get(step.requestId());
       if (original != null) {
         session.stream.expectsRetries = true;
-        // Any other use of the request ID is refused in the next round, once the ID is stored.
-        if (Retries.isRetry(
-            step.inputFactory().apply(0), original.step().inputFactory().apply(0))) {
+        // Any other use of the request ID is refused once the ID is stored.
+        if (original.isRetriedBy(step)) {
           acceptances.add(new Acceptance(step, original.response()));
         }
         continue;
