@@ -1,6 +1,7 @@
 package io.pinlog.engine.loading;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
@@ -8,11 +9,14 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.security.MessageDigest;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.zip.Inflater;
@@ -70,6 +74,7 @@ final class CompressedJar {
   }
 
   private final ByteString hash;
+  private final ByteString contentHash;
   private final Map<String, StoredFile> files = new HashMap<>();
   private final SizeCounter size = new SizeCounter();
 
@@ -77,6 +82,8 @@ final class CompressedJar {
   CompressedJar(ByteString hash, byte[] jar, BiPredicate<String, Supplier<byte[]>> extractor) {
     this.hash = hash;
     byte[] buffer = new byte[16 << 10];
+    MessageDigest digest = Hashes.createSha256();
+    Map<String, byte[]> fileHashes = new TreeMap<>();
     try (JarReader input = new JarReader(jar)) {
       for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
         String name = entry.getName();
@@ -84,7 +91,9 @@ final class CompressedJar {
         // Reading to the end verifies the checksum and the sizes.
         for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
           size.addBytes(0, count);
+          digest.update(buffer, 0, count);
         }
+        byte[] fileHash = digest.digest();
         checkSize(entry.getSize(), Protocol.MAX_RELEASE_BYTES, "uncompressed bytes in " + name);
         boolean deflated = entry.getMethod() == ZipEntry.DEFLATED;
         int length = Math.toIntExact(deflated ? entry.getCompressedSize() : entry.getSize());
@@ -93,16 +102,28 @@ final class CompressedJar {
         if (!entry.isDirectory() && !extractor.test(name, () -> inflateFile(file))) {
           size.addBytes(2L * name.length() + ENTRY_OVERHEAD_BYTES + length, 0);
           files.putIfAbsent(name, file);
+          fileHashes.putIfAbsent(name, fileHash);
         }
       }
     } catch (IOException | IllegalArgumentException e) {
       throw new PinlogException(
           ErrorCode.RELEASE_REFUSED, "The release is not a valid JAR: " + e, e);
     }
+    fileHashes.forEach(
+        (name, fileHash) -> {
+          digest.update((name.length() + ":" + name).getBytes(StandardCharsets.UTF_8));
+          digest.update(fileHash);
+        });
+    contentHash = ByteString.copyFrom(digest.digest());
   }
 
   ByteString getHash() {
     return hash;
+  }
+
+  /** Covers the names and contents of the files, but not their order, times or compression. */
+  ByteString getContentHash() {
+    return contentHash;
   }
 
   long getCompressedBytes() {

@@ -72,10 +72,10 @@ public final class ReleaseArchive {
     return jars.get(0).getHash();
   }
 
-  /** Returns the SHA-256 over the hashes of the nested libraries. */
+  /** Returns the SHA-256 over the content hashes of the nested libraries. */
   public ByteString computeLibraryHash() {
     return Hashes.computeSha256(
-        ByteString.copyFrom(jars.stream().skip(1).map(CompressedJar::getHash).toList())
+        ByteString.copyFrom(jars.stream().skip(1).map(CompressedJar::getContentHash).toList())
             .toByteArray());
   }
 

@@ -6,9 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.engine.Release;
+import io.pinlog.engine.loading.ReleaseArchive;
 import io.pinlog.testkit.ReleaseCompiler;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.time.LocalDateTime;
 import java.util.Map;
 import java.util.Set;
+import java.util.zip.ZipEntry;
+import java.util.zip.ZipOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -137,6 +143,27 @@ class FingerprintsTest {
             HANDLER_SOURCE.replace("* 16", "* 100") + "record Cancel() implements Request {}");
     assertThat(ReleaseChecks.computeHandlerFingerprint(release, "pay"))
         .isEqualTo(ReleaseChecks.computeHandlerFingerprint(HANDLER_RELEASE, "pay"));
+  }
+
+  @Test
+  void libraryHashCoversNamesAndContentsButNoTimestamps() throws IOException {
+    assertThat(computeLibraryHash("rates", "10", 2020))
+        .isEqualTo(computeLibraryHash("rates", "10", 2021))
+        .isNotEqualTo(computeLibraryHash("rates", "11", 2020))
+        .isNotEqualTo(computeLibraryHash("fees", "10", 2020));
+  }
+
+  private static ByteString computeLibraryHash(String name, String content, int year)
+      throws IOException {
+    ByteArrayOutputStream library = new ByteArrayOutputStream();
+    try (ZipOutputStream output = new ZipOutputStream(library)) {
+      ZipEntry entry = new ZipEntry(name);
+      entry.setTimeLocal(LocalDateTime.of(year, 1, 1, 0, 0));
+      output.putNextEntry(entry);
+      output.write(content.getBytes(UTF_8));
+    }
+    byte[] jar = ReleaseCompiler.createJar(Map.of("lib/rates.jar", library.toByteArray()));
+    return ReleaseArchive.parseJar(jar).computeLibraryHash();
   }
 
   private static Release loadRelease(String source) {
