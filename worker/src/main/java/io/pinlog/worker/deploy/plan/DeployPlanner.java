@@ -135,6 +135,11 @@ public final class DeployPlanner {
     Map<VersionKey, ReleaseManifest> takeovers = new TreeMap<>(VersionKey.ORDER);
     Map<VersionKey, ReleaseManifest> rampTakeovers = new HashMap<>();
     List<VersionKey> keys = new ArrayList<>();
+    boolean isDeployed =
+        editor.getCurrentRelease().equals(release.getRelease())
+            || editor.listVersions().stream()
+                .anyMatch(
+                    key -> editor.getAssignment(key).getRelease().equals(release.getRelease()));
     for (LogicManifest logic : release.getLogicList()) {
       VersionKey key = new VersionKey(logic.getStreamType(), logic.getLogicVersion());
       keys.add(key);
@@ -143,7 +148,8 @@ public final class DeployPlanner {
         continue;
       }
       ReleaseManifest servingRelease = manifests.apply(editor.getAssignment(key).getRelease());
-      if (changesLogic(DeploymentEditor.getLogic(key, servingRelease), logic, options)) {
+      LogicManifest serving = DeploymentEditor.getLogic(key, servingRelease);
+      if (changesLogic(serving, logic, options, isDeployed)) {
         takeovers.put(key, release);
       } else if (rampPercent < FULL_RAMP_PERCENT
           && key.logicVersion() == getLatestVersions(release).getOrDefault(key.streamType(), 0)
@@ -153,6 +159,13 @@ public final class DeployPlanner {
         rampTakeovers.put(key, release);
         editor.addNote(
             "%s version %d is taken over from release %s, whose effect handlers or projectors differ."
+                .formatted(
+                    key.streamType(),
+                    key.logicVersion(),
+                    SupplierNotes.formatRelease(servingRelease.getRelease())));
+      } else if (!serving.getRefusalFingerprint().equals(logic.getRefusalFingerprint())) {
+        editor.addNote(
+            "%s version %d stays on release %s, whose code for refused signals may differ. Pass --takeover to replace it."
                 .formatted(
                     key.streamType(),
                     key.logicVersion(),
@@ -193,13 +206,15 @@ public final class DeployPlanner {
   }
 
   /**
-   * A manifest of release 0.2.0 has no refusal fingerprint, so there {@code --takeover} decides.
+   * Release 0.2.0 had no refusal fingerprint. So {@code --takeover} decides for its manifests, and
+   * for a JAR that is already deployed, which it may have accepted.
    */
   private static boolean changesLogic(
-      LogicManifest serving, LogicManifest deployed, DeployOptions options) {
+      LogicManifest serving, LogicManifest deployed, DeployOptions options, boolean isDeployed) {
     return !serving.getFingerprint().equals(deployed.getFingerprint())
         || (!serving.getRefusalFingerprint().equals(deployed.getRefusalFingerprint())
-            && (options.getTakeover() || !serving.getRefusalFingerprint().isEmpty()));
+            && (options.getTakeover()
+                || (!isDeployed && !serving.getRefusalFingerprint().isEmpty())));
   }
 
   private static boolean isRampable(StreamTypeDeployment.Builder type, int logicVersion) {
