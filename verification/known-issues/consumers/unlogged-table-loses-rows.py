@@ -1,6 +1,7 @@
 #!/usr/bin/env python3
 """PostgreSQL empties an UNLOGGED table after a crash, but keeps the checkpoint. The projection continues without
-the earlier rows and without an error. CONTROL=1 creates an ordinary table."""
+the earlier rows and without an error. ALTER TABLE stands in for an unlogged table of an existing build.
+CONTROL=1 leaves the table logged."""
 import os, sys
 
 sys.dont_write_bytecode = True
@@ -11,9 +12,11 @@ from reporting import *
 def check_crash(product_directory):
     fixture = Fixture(product_directory)
     source = JDBC_SOURCE % 'type = "payment", jdbcSecret = "reports"'
-    fixture.deploy_release("first", source if CONTROL else source.replace("CREATE TABLE", "CREATE UNLOGGED TABLE"))
+    fixture.deploy_release("first", source)
     fixture.append_record("payment/1")
     fixture.wait_for_record("payment/1")
+    if not CONTROL:
+        fixture.postgres.execute_sql("ALTER TABLE report.entries SET UNLOGGED")
     fixture.postgres.crash_server()
     fixture.postgres.start_server()
     fixture.append_record("payment/2")

@@ -411,6 +411,7 @@ final class JdbcCatalog {
     schema.executeSql("CREATE SCHEMA " + buildSchema);
     schema.createWatermarkView(buildSchema, buildId);
     session.executeStatements(buildId, buildSchema, plan.statements());
+    JdbcSchemas.setTablesLogged(session, buildSchema);
     for (Map.Entry<Integer, ProjectionBuild> entry : plan.checkpoints().entrySet()) {
       SlotRange slots = entry.getValue().getCursor().getSlots();
       schema.executeSql(

@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -48,7 +49,11 @@ final class JdbcProjectionRunner extends ProjectionRunner {
   private final Supplier<String> clusterId = Suppliers.memoize(this::readClusterId);
   private final ReportedWatermark reportedWatermark;
   private final ReentrantLock refreshLock = new ReentrantLock();
+  private final ReentrantLock rebuildLock = new ReentrantLock();
   private volatile ProjectionCheckpoint builds = ProjectionCheckpoint.getDefaultInstance();
+
+  /** The start time of the last requested build. Any build that started earlier is replaced. */
+  private final AtomicLong rebuildTimeMs = new AtomicLong();
 
   /** The live build when the deployed version last was known to have one. Confined to the loop. */
   private long configuredLiveId;
@@ -90,7 +95,7 @@ final class JdbcProjectionRunner extends ProjectionRunner {
         checkRebuild();
       }
       loadBuilds();
-      configureBuilds(request.getRebuild());
+      startRebuild(request.getRebuild());
       loop.wakeUp();
     } else if (request.getOperationCase() != ProjectionRequest.OperationCase.OPERATION_NOT_SET) {
       throw new PinlogException(
@@ -157,9 +162,37 @@ final class JdbcProjectionRunner extends ProjectionRunner {
           loadingMessage + ": database " + manifest.getJdbcSecret() + " does not answer");
     }
     return response
-        .setRebuilding(current.hasPending() || !matchesManifest(current.getLive()))
+        .setRebuilding(current.hasPending() || needsReplacement(current.getLive()))
         .setSqlSchema(catalog.getLiveSchema())
         .build();
+  }
+
+  /** The lock keeps an earlier request from overwriting the time of a later one. */
+  private void startRebuild(String requestId) {
+    rebuildLock.lock();
+    try {
+      configureBuilds(requestId);
+      long startTimeMs = getNewestBuild().getStartTimeMs();
+      if (startTimeMs > rebuildTimeMs.get()) {
+        reportedWatermark.writeRebuildTimeMs(startTimeMs);
+        rebuildTimeMs.accumulateAndGet(startTimeMs, Math::max);
+      }
+    } finally {
+      rebuildLock.unlock();
+    }
+  }
+
+  private ProjectionBuild getNewestBuild() {
+    ProjectionCheckpoint current = builds;
+    return current.hasPending() ? current.getPending() : current.getLive();
+  }
+
+  private boolean precedesRebuild(ProjectionBuild build) {
+    return build.getStartTimeMs() < rebuildTimeMs.get();
+  }
+
+  private boolean needsReplacement(ProjectionBuild build) {
+    return !matchesManifest(build) || precedesRebuild(build);
   }
 
   /** A later owner may already have reported a higher watermark than the one that was last read. */
@@ -178,6 +211,7 @@ final class JdbcProjectionRunner extends ProjectionRunner {
       return;
     }
     reportedBuildId = 0;
+    rebuildTimeMs.accumulateAndGet(reportedWatermark.readRebuildTimeMs(), Math::max);
     try {
       catalog.acquireOwnership(clusterId.get(), this::matchesHistory);
     } catch (PinlogException e) {
@@ -258,8 +292,7 @@ final class JdbcProjectionRunner extends ProjectionRunner {
   @Override
   Optional<ProjectionBuild> maintainBuilds() {
     // A database that went back in time may have lost the pending build.
-    if (builds.getLive().getBuildId() != configuredLiveId
-        || !matchesManifest(builds.hasPending() ? builds.getPending() : builds.getLive())) {
+    if (builds.getLive().getBuildId() != configuredLiveId || needsReplacement(getNewestBuild())) {
       configureBuilds("");
       configuredLiveId = builds.getLive().getBuildId();
     }
@@ -326,8 +359,13 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     next.setLastActiveGeneration(ownership.deployment().getGeneration());
     if (stored.getBuildId() == builds.getPending().getBuildId()) {
       checkPendingPage(builds, next, page);
-    } else if (page.changes().stream().anyMatch(ProjectionRunner::isDeletion)
-        && stored.getCursor().getLowIndex() < reportedWatermark.readWatermark()) {
+      // A pending build also falls behind when it fails, so only the live one shows lost commits.
+      ProjectionBuild live = builds.getLive();
+      if (meetsDeletionBehindReport(stored, page)
+          && (live.getOmitsDeletedStreams() || meetsDeletionBehindReport(live, page))) {
+        next.setHasLostDeletedStreams(true);
+      }
+    } else if (meetsDeletionBehindReport(stored, page)) {
       // The database has lost commits, on which the deletion may have relied.
       next.setOmitsDeletedStreams(true);
     }
@@ -345,6 +383,11 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     catalog.commitPage(stored, next.build(), statements);
     refreshBuilds();
     return page;
+  }
+
+  private boolean meetsDeletionBehindReport(ProjectionBuild build, Page page) {
+    return page.changes().stream().anyMatch(ProjectionRunner::isDeletion)
+        && build.getCursor().getLowIndex() < reportedWatermark.readWatermark();
   }
 
   /** Tables outlive the removal of their projection, and no deletion waits for them meanwhile. */
@@ -380,7 +423,7 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     catalog.configureBuilds(
         rebuildRequestId,
         Stream.of(current.getLive(), current.getPending())
-            .filter(this::isWithdrawn)
+            .filter(build -> isWithdrawn(build) || precedesRebuild(build))
             .mapToLong(ProjectionBuild::getBuildId)
             .toArray(),
         planBuild());
@@ -388,12 +431,17 @@ final class JdbcProjectionRunner extends ProjectionRunner {
   }
 
   private JdbcCatalog.BuildPlan planBuild() {
+    long startTimeMs =
+        Math.max(
+            context.getEnvironment().getTimeMs(),
+            Math.max(getNewestBuild().getStartTimeMs(), rebuildTimeMs.get()) + 1);
     return new JdbcCatalog.BuildPlan(
         projector.createSchemaStatements(createBuild(ownership.slots()).getRelease()),
         await(new ClusterClient(context.getExecutor()).listPartitions()).stream()
             .collect(
                 Collectors.toMap(
                     GroupInfo::getGroupId,
-                    partition -> createBuild(partition.getSlots()).build())));
+                    partition ->
+                        createBuild(partition.getSlots()).setStartTimeMs(startTimeMs).build())));
   }
 }

@@ -3,7 +3,7 @@ package io.pinlog.worker.projection;
 import java.sql.SQLException;
 import java.util.List;
 
-/** Drops the schema of a replaced build, and nothing outside it. */
+/** Alters or drops the schema of a build, and nothing outside it. */
 final class JdbcSchemas {
   /**
    * A schema's members are the objects in it, and their parts: whatever depends on a member other
@@ -27,7 +27,29 @@ final class JdbcSchemas {
       ORDER BY 1
       """;
 
+  /** A logged table cannot reference an unlogged one, so referenced tables sort first. */
+  private static final String NEXT_UNLOGGED_SQL =
+      """
+      SELECT member.oid::regclass::text FROM pg_class member
+      WHERE relnamespace = to_regnamespace(?) AND relpersistence = 'u' AND relkind IN ('r', 'S')
+      ORDER BY EXISTS (
+        SELECT FROM pg_constraint JOIN pg_class referenced ON referenced.oid = confrelid
+        WHERE conrelid = member.oid AND confrelid <> conrelid AND referenced.relpersistence = 'u')
+      LIMIT 1
+      """;
+
   private JdbcSchemas() {}
+
+  /** A crash resets unlogged tables and sequences, but not the checkpoint that describes them. */
+  static void setTablesLogged(JdbcSession session, String schema) throws SQLException {
+    while (true) {
+      List<String> names = session.queryRows(row -> row.getString(1), NEXT_UNLOGGED_SQL, schema);
+      if (names.isEmpty()) {
+        return;
+      }
+      session.executeSql("ALTER TABLE " + names.getFirst() + " SET LOGGED");
+    }
+  }
 
   /**
    * Returns false if a reader of the tables postpones the drop, which must not delay the live

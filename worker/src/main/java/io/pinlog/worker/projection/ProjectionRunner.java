@@ -253,7 +253,9 @@ abstract class ProjectionRunner implements AutoCloseable {
                 isPendingReady(builds) ? builds.getPending().getCursor().getLowIndex() : 0)
             .setError(loop.getLastError());
     boolean isRunning = response.getError().isEmpty();
-    if (isRunning && isIncomplete(build)) {
+    boolean hasLostStreams =
+        build.getHasLostDeletedStreams() && !manifest.getForgetsDeletedStreams();
+    if (isRunning && (isIncomplete(build) || hasLostStreams)) {
       response.setError(
           "The rows of projection %s may be incomplete: streams were deleted before it applied their records. %s"
               .formatted(manifest.getName(), FORGETTING_ADVICE));

@@ -21,7 +21,8 @@ import java.util.Optional;
 
 /**
  * A copy of a JDBC projection's watermark in the partition. No status exceeds it, so a new owner
- * that cannot reach the database reports no less than its predecessor. Thread-safe; blocks.
+ * that cannot reach the database reports no less than its predecessor. The partition also keeps the
+ * last rebuild request, which the database may lose. Thread-safe; blocks.
  */
 final class ReportedWatermark {
   private static final String TABLE = "projection-watermarks";
@@ -77,9 +78,14 @@ final class ReportedWatermark {
   }
 
   private static Optional<Report> readEntry(StoreClient store, int groupId, KeyValue.Builder key) {
+    return readValue(store, groupId, key).map(ReportedWatermark::parseReport);
+  }
+
+  private static Optional<ByteString> readValue(
+      StoreClient store, int groupId, KeyValue.Builder key) {
     ReadValuesRequest request = ReadValuesRequest.newBuilder().setTable(TABLE).addKeys(key).build();
     return await(store.readValues(groupId, request)).getEntriesList().stream()
-        .map(entry -> parseReport(entry.getValue()))
+        .map(KeyValue::getValue)
         .findFirst();
   }
 
@@ -115,6 +121,31 @@ final class ReportedWatermark {
     int firstSlot = ownership.slots().getStart();
     ByteString value =
         ByteString.copyFrom(Longs.toByteArray(report.watermark())).concat(tables.toByteString());
+    writeEntries(
+        createKey(firstSlot, name).setValue(value).build(),
+        createRangeKey(firstSlot, Slots.countSlots(ownership.slots())).setValue(value).build());
+  }
+
+  /**
+   * Returns the {@code start_time_ms} of the last requested build, or 0. The new half of a split
+   * needs none, because all partitions share each build.
+   */
+  long readRebuildTimeMs() {
+    return readValue(store, ownership.groupId(), createRebuildKey())
+        .map(value -> Longs.fromByteArray(value.toByteArray()))
+        .orElse(0L);
+  }
+
+  void writeRebuildTimeMs(long startTimeMs) {
+    writeEntries(
+        createRebuildKey().setValue(ByteString.copyFrom(Longs.toByteArray(startTimeMs))).build());
+  }
+
+  private KeyValue.Builder createRebuildKey() {
+    return createKey(ownership.slots().getStart(), name + "/rebuild");
+  }
+
+  private void writeEntries(KeyValue... entries) {
     await(
         store.writeValues(
             ownership.groupId(),
@@ -122,9 +153,7 @@ final class ReportedWatermark {
                 .setApplication(ownership.deployment().getApplication())
                 .setOwner(context.getOwner())
                 .setTable(TABLE)
-                .addEntries(createKey(firstSlot, name).setValue(value))
-                .addEntries(
-                    createRangeKey(firstSlot, Slots.countSlots(ownership.slots())).setValue(value))
+                .addAllEntries(List.of(entries))
                 .build()));
   }
 }

@@ -200,7 +200,9 @@ final class RowProjectionRunner extends ProjectionRunner {
       checkRebuild();
       // A full disk refuses this write. It would admit the checkpoint, but never the build's rows.
       tables.registerName();
-      replacePendingBuild(checkpoint.toBuilder().setRebuildRequestId(requestId));
+      ProjectionCheckpoint.Builder next = checkpoint.toBuilder().setRebuildRequestId(requestId);
+      next.getLiveBuilder().setNeedsRebuild(true);
+      replacePendingBuild(next);
     }
   }
 
@@ -400,7 +402,7 @@ final class RowProjectionRunner extends ProjectionRunner {
       next.setPending(adoptRelease(stored.getPending()));
     } else {
       Checkpoints.discardPendingBuild(next);
-      if (!matchesManifest(stored.getLive())) {
+      if (!matchesManifest(stored.getLive()) || stored.getLive().getNeedsRebuild()) {
         next.setPending(createNextBuild(stored));
       }
     }

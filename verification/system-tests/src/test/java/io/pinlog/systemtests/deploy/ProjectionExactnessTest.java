@@ -868,6 +868,135 @@ class ProjectionExactnessTest {
                 : status.getError().isEmpty());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rebuildContinuesAfterTheRollbackOfAnotherVersion(boolean isKeyed) throws IOException {
+    name = "resumed" + isKeyed;
+    long generation = startFailingRebuild(isKeyed).getGeneration();
+    deployFailingProjector(isKeyed, 2);
+    waitForStatus(status -> status.getError().contains("missing2"));
+
+    await(deploys.rollBackApplication(name));
+
+    assertThat(waitForStatus(status -> status.getGeneration() > generation + 1).getRebuilding())
+        .isTrue();
+    deployRelease(formatScalingRelease(isKeyed, 1, "1"));
+    assertThat(readTotal()).isEqualTo(100);
+  }
+
+  @Test
+  void rebuildThatTheDatabaseLostStartsAgain() throws IOException {
+    name = "lostrebuild";
+    startFailingRebuild(false);
+
+    changeDatabase(
+        "UPDATE pinlog_projections.builds SET state = 'obsolete' WHERE name = 'NAME' AND state = 'pending';"
+            + "UPDATE pinlog_projections.projections SET rebuild_request_id = '' WHERE name = 'NAME'");
+
+    deployRelease(formatScalingRelease(false, 1, "1"));
+    assertThat(readTotal()).isEqualTo(100);
+  }
+
+  @Test
+  void pendingBuildThatLostCommitsReportsADeletedStream() throws IOException {
+    name = "lostpending";
+    deployRelease(formatScalingRelease(false, 1, "1"));
+    sendPayment("open", 1);
+    assertThat(readTotal()).isEqualTo(1);
+    String condition =
+        " WHERE build_id = (SELECT build_id FROM pinlog_projections.builds WHERE name = 'lostpending' AND state = 'live')";
+    String live =
+        new SqlLedger(POSTGRES, name)
+            .queryColumn(
+                "SELECT encode(progress, 'hex') FROM pinlog_projections.checkpoints" + condition)
+            .getFirst();
+    ProjectionBuild pending =
+        ProjectionBuild.parseFrom(HexFormat.of().parseHex(live)).toBuilder()
+            .setBuildId(9999)
+            .build();
+    sendPayment("closed", LAST_AMOUNT);
+    await(retention.deleteWorkflow(name + "/closed"));
+    assertThat(readTotal()).isEqualTo(LAST_AMOUNT + 1);
+
+    // The state of a standby whose replication stopped before a switch.
+    changeDatabase(
+        """
+        DELETE FROM NAME.payments WHERE amount > 1;
+        CREATE SCHEMA pinlog_build_9999;
+        CREATE TABLE pinlog_build_9999.payments AS TABLE NAME.payments;
+        UPDATE pinlog_projections.checkpoints SET progress = decode('%2$s', 'hex') %1$s;
+        INSERT INTO pinlog_projections.builds VALUES (9999, 'NAME', 'pending', 1, 'NAME');
+        INSERT INTO pinlog_projections.checkpoints (build_id, group_id, slots, progress)
+        SELECT 9999, group_id, slots, decode('%3$s', 'hex') FROM pinlog_projections.checkpoints %1$s
+        """
+            .formatted(condition, live, HexFormat.of().formatHex(pending.toByteArray())));
+
+    sendPayment("open", 1);
+    assertThat(readTotal()).isEqualTo(2);
+    waitForStatus(status -> !status.getRebuilding() && status.getError().contains("incomplete"));
+  }
+
+  @Test
+  void documentedLagIsNullUntilEveryPartitionHasCommitted() throws IOException {
+    String document =
+        Files.readString(Path.of(System.getProperty("pinlog.root"), "docs/projections.md"));
+    int start = document.indexOf("SELECT counter, amount, lag_ms");
+    String query =
+        "SELECT lag_ms FROM (%s) AS report"
+            .formatted(document.substring(start, document.indexOf(';', start)));
+    SqlLedger ledger = new SqlLedger(POSTGRES, "counter_report");
+    ledger.queryColumn(
+        """
+        CREATE SCHEMA counter_report;
+        CREATE TABLE counter_report.totals (counter, amount) AS VALUES ('a', 1);
+        CREATE TABLE counter_report.pinlog_watermarks (lag_ms) AS VALUES (900), (NULL)
+        """);
+    assertThat(ledger.queryColumn(query)).singleElement().isNull();
+
+    ledger.queryColumn(
+        "UPDATE counter_report.pinlog_watermarks SET lag_ms = 5000 WHERE lag_ms IS NULL");
+    assertThat(ledger.queryColumn(query)).containsExactly("5000");
+  }
+
+  @Test
+  void unloggedTablesBecomeLogged() throws IOException {
+    name = "durable";
+    deployRelease(
+        formatScalingRelease(false, 1, "1")
+            .replace(
+                "\"CREATE TABLE payments (amount bigint)\"",
+                """
+                "CREATE UNLOGGED TABLE payments (amount bigint, payer int)");
+                sql.addStatement("CREATE UNLOGGED TABLE payers (id serial PRIMARY KEY, parent int REFERENCES payers)");
+                sql.addStatement("ALTER TABLE payments ADD FOREIGN KEY (payer) REFERENCES payers"
+                """));
+    sendPayment("a", 100);
+
+    assertThat(readTotal()).isEqualTo(100);
+    assertThat(
+            new SqlLedger(POSTGRES, name)
+                .queryColumn(
+                    "SELECT relpersistence FROM pg_class WHERE relnamespace = 'durable'::regnamespace AND relkind = 'r'"))
+        .containsExactly("p", "p");
+  }
+
+  /** Leaves a live total of -100 for a payment of 100, and a rebuild that cannot apply it. */
+  private ProjectionResponse startFailingRebuild(boolean isKeyed) throws IOException {
+    deployRelease(formatScalingRelease(isKeyed, 1, "-1"));
+    sendPayment("a", 100);
+    assertThat(readTotal()).isEqualTo(-100);
+    deployFailingProjector(isKeyed, 1);
+    await(projections.startRebuild(name));
+    return waitForStatus(status -> status.getError().contains("missing1"));
+  }
+
+  private void deployFailingProjector(boolean isKeyed, int version) throws IOException {
+    String column = "missing" + version;
+    deployRelease(
+        formatScalingRelease(
+            isKeyed, version, isKeyed ? "Long.parseLong(\"" + column + "\")" : column));
+  }
+
   private String formatLogic(int version, String classes, String statements) {
     return """
         import io.pinlog.sdk.*;
