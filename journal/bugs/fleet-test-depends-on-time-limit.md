@@ -16,7 +16,7 @@ The test requires that the report fails exactly if the measured time exceeds the
 
 ## Cost
 
-CI no longer enforces this limit. `scripts/fleet`, `scripts/bench import` and `scripts/audit` do.
+CI no longer enforces this limit. `scripts/fleet` and `scripts/bench import` do.
 
 ## Test
 

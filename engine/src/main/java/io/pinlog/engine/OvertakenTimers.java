@@ -36,6 +36,7 @@ final class OvertakenTimers {
     final Set<String> timerIds = new HashSet<>();
 
     final Set<String> receiverIds = new HashSet<>();
+    final Set<String> effectNames = new HashSet<>();
     WorkflowInstance instance;
     boolean refused;
     boolean completed;
@@ -59,6 +60,7 @@ final class OvertakenTimers {
           case START_TIMER, CANCEL_TIMER ->
               timerIds.add(Tasks.TIMER_ID_PREFIX + decision.getName());
           case SEND_SIGNAL -> receiverIds.add(decision.getName());
+          case SCHEDULE_EFFECT -> effectNames.add(decision.getName());
           case COMPLETE_WORKFLOW -> completed = true;
           default -> {}
         }
@@ -149,6 +151,7 @@ final class OvertakenTimers {
         && earlyInput.listReappliedDecisions().equals(lateInput.listReappliedDecisions())
         && Collections.disjoint(earlyTimers.timerIds, earlyInput.timerIds)
         && Collections.disjoint(earlyTimers.receiverIds, earlyInput.receiverIds)
+        && Collections.disjoint(earlyTimers.effectNames, earlyInput.effectNames)
         && executor
             .encodeState(lateInput.instance)
             .equals(executor.encodeState(lateTimers.instance));

@@ -108,12 +108,6 @@ public final class ResetPlanner {
   /** The positions of the outcomes, not reapplied, of tasks that an undone record has caused. */
   private final Set<Long> discardedOutcomePositions = new HashSet<>();
 
-  /**
-   * The restored timers, without due times, whose firings an exact reset skips, by the position of
-   * each firing and of each outcome that it has caused.
-   */
-  private final Map<Long, Decision> skippedTimersByPosition = new HashMap<>();
-
   private WorkflowInstance instance;
   private boolean completed;
   private StreamRecord lastRecord = StreamRecord.getDefaultInstance();
@@ -190,43 +184,6 @@ public final class ResetPlanner {
     } else if (record.getKind() == RecordKind.SIGNAL && !request.hasToPosition()) {
       reapplyRecord(record);
     }
-    continuePeriodicTimer(record, finished);
-  }
-
-  /**
-   * Keeps a timer that its skipped firing has restarted with an equal event, directly or through
-   * other tasks, until one of those steps ends it. It gets the new due time, so no firing is
-   * repeated.
-   */
-  private void continuePeriodicTimer(StreamRecord record, @Nullable Task finished) {
-    Decision skipped = skippedTimersByPosition.get(record.getPosition());
-    if (skipped == null && finished != null) {
-      skipped = skippedTimersByPosition.get(finished.getPosition());
-    }
-    if (skipped == null) {
-      return;
-    }
-    skippedTimersByPosition.put(record.getPosition(), skipped);
-    if (!changesTimer(record, skipped.getName())) {
-      return;
-    }
-    String taskId = Tasks.TIMER_ID_PREFIX + skipped.getName();
-    Task next = storedTasks.findTask(taskId);
-    if (next != null && removeDueTime(next.getDecision()).equals(skipped)) {
-      restoredTasks.putTask(next);
-      timerOrder.addTimer(next);
-    } else {
-      restoredTasks.deleteTask(taskId);
-    }
-  }
-
-  private static boolean changesTimer(StreamRecord record, String name) {
-    return ResetTarget.closesWorkflow(record)
-        || record.getDecisionsList().stream()
-            .filter(decision -> decision.getName().equals(name))
-            .map(Decision::getKind)
-            .anyMatch(
-                kind -> kind == DecisionKind.START_TIMER || kind == DecisionKind.CANCEL_TIMER);
   }
 
   /** Returns the pending effects and signals that only discarded records have decided. */
@@ -308,8 +265,6 @@ public final class ResetPlanner {
       StreamRecord firing = record.toBuilder().setPayload(timer.getDecision().getPayload()).build();
       if (isReapplied) {
         checkTimerOrder(timer, firing, endsFirstTimer);
-      } else if (isSameTimer && request.getExact()) {
-        skippedTimersByPosition.put(record.getPosition(), removeDueTime(timer.getDecision()));
       }
       if (isSameTimer || isReapplied) {
         restoredTasks.deleteTask(record.getTaskId());

@@ -39,6 +39,7 @@ class ResetPeriodicTimerTest {
     NOTE_CANCELS_REMINDER,
     NOTE_IS_REJECTED_AFTER_REMINDER,
     BOTH_START_ONE_TIMER,
+    BOTH_CALL_ONE_HANDLER,
     BOTH_SIGNAL_ONE_RECEIVER
   }
 
@@ -122,14 +123,16 @@ class ResetPeriodicTimerTest {
 
     private static void applyReminder(State state, Context context) {
       state.reminderCount++;
-      context.scheduleEffect("call", new Call(false, -1));
+      context.scheduleEffect(
+          state.dependency == Dependency.BOTH_CALL_ONE_HANDLER ? "call" : "notify",
+          new Call(false, -1));
       switch (state.dependency) {
         case REMINDER_STORES_POLL_COUNT -> state.reminderCount += state.pollCount;
         case REMINDER_REQUESTS_POLL_COUNT ->
-            context.scheduleEffect("call", new Call(false, state.pollCount));
+            context.scheduleEffect("notify", new Call(false, state.pollCount));
         case REMINDER_EMITS_POLL_COUNT -> context.emitEvent(new Call(false, state.pollCount));
         case REMINDER_REQUESTS_RESULT_COUNT ->
-            context.scheduleEffect("call", new Call(false, state.resultCount));
+            context.scheduleEffect("notify", new Call(false, state.resultCount));
         case REMINDER_CANCELS_POLL -> context.cancelTimer("poll");
         default -> addSharedDecision(state, context);
       }
@@ -157,8 +160,11 @@ class ResetPeriodicTimerTest {
     }
   }
 
+  @Effect(type = "shipment", name = "notify")
+  static class NotifyHandler extends CallHandler {}
+
   private final WorkflowTester tester =
-      WorkflowTester.fromClasses(ShipmentLogic.class, CallHandler.class);
+      WorkflowTester.fromClasses(ShipmentLogic.class, CallHandler.class, NotifyHandler.class);
 
   @AfterEach
   void closeTester() {
@@ -196,18 +202,16 @@ class ResetPeriodicTimerTest {
     assertThat(tester.getHistory(STREAM)).isEqualTo(history);
   }
 
+  /** A periodic timer cannot be told from the retry of a payment that has since succeeded. */
   @Test
-  void exactResetContinuesAPeriodicTimerAtItsNextDueTime() {
+  void exactResetDoesNotRepeatAFiredTimerThatRestartedItself() {
     runHistory(Dependency.NONE);
 
-    for (int resetCount = 0; resetCount < 2; resetCount++) {
-      tester.resetWorkflow(createRequest().setToPosition(0).setExact(true).build());
-      tester.advanceTime(Duration.ofSeconds(2));
-      assertThat(getState().pollCount).isZero();
-      tester.advanceTime(Duration.ofSeconds(2));
-      assertThat(getState().pollCount).isEqualTo(1);
-    }
-    assertThat(listEffects()).hasSize(5);
+    tester.resetWorkflow(createRequest().setToPosition(0).setExact(true).build());
+    tester.advanceTime(Duration.ofSeconds(8));
+
+    assertThat(getState().pollCount).isZero();
+    assertThat(listEffects()).hasSize(3).doesNotHaveDuplicates();
   }
 
   @Test

@@ -153,6 +153,24 @@ class ResetPlannerTest {
   }
 
   @Test
+  void timersWithoutStateCommuteUnlessOneCompletesTheWorkflow() {
+    String source = TIMER_SOURCE.replace("\"paid\"", "state").replace("\"closed\"", "state");
+
+    assertThat(
+            planUndo(
+                    source.formatted(5, "context.emitEvent(new Email());"), "Open Hold closed Note")
+                .getDecisionsList())
+        .extracting(Decision::getName)
+        .containsExactly("pay");
+    assertThatThrownBy(
+            () ->
+                planUndo(
+                    source.formatted(5, "return context.completeWorkflow(state);"),
+                    "Open Hold closed"))
+        .hasMessageContainingAll("timer:pay", "timer:close", "position 2");
+  }
+
+  @Test
   void firingThatWasStoredOutOfOrderKeepsThatOrder() {
     assertThat(planUndo(TIMER_SOURCE.formatted(5, ""), "Open Note closed").getDecisionsList())
         .extracting(Decision::getName)
