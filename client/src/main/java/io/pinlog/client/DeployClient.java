@@ -18,7 +18,6 @@ import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.JobRequest;
 import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.MigrationJob;
-import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.ReplayJob;
 import io.pinlog.api.v1.Request;
@@ -308,20 +307,8 @@ public final class DeployClient {
         >= FeatureLevels.SECOND_LEVEL) {
       return;
     }
-    for (NodeStatus node : Futures.await(cluster.getStatus()).getNodesList()) {
-      if (node.getBuild().getMaxFeatureLevel() < FeatureLevels.SECOND_LEVEL) {
-        throw new PinlogException(
-            ErrorCode.CONFLICT,
-            "%s: expected every node to support feature level %d, found %s at %s; upgrade or start that node"
-                .formatted(
-                    operation,
-                    FeatureLevels.SECOND_LEVEL,
-                    node.getReachable()
-                        ? FeatureLevels.describeBuild(node.getBuild())
-                        : "no answer",
-                    node.getNode().getAddress()));
-      }
-    }
+    FeatureLevels.requireSecondLevelNodes(
+        Futures.await(cluster.getStatus()).getNodesList(), operation);
   }
 
   private CompletableFuture<DeployResponse> callCoordinator(DeployRequest.Builder request) {

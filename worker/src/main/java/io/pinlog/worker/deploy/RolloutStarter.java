@@ -124,6 +124,9 @@ final class RolloutStarter {
     if (firstLevel && request.hasRollback()) {
       FirstLevelRollbacks.checkChanges(
           plan.changes(), () -> await(new ClusterClient(executor).getStatus()).getNodesList());
+    } else if (firstLevel && request.hasDeploy() && !request.getDeploy().getTakeover()) {
+      FirstLevelTakeovers.checkChanges(
+          plan.changes(), () -> await(new ClusterClient(executor).getStatus()).getNodesList());
     }
     return PlanChecker.checkPlan(
         state,
