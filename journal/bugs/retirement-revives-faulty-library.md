@@ -8,16 +8,16 @@ A total was 1070 instead of 107.
 
 ## Cause
 
-By reading: `PlanChecker` does not compare the libraries of fallback projectors.
+`PlanChecker` did not compare the libraries of fallback projectors.
 
 ## Fix
 
-Not fixed, and no change was tried.
+A retirement also compares the `library_fingerprint` of the two releases.
 
 ## Cost
 
-None.
+Any difference in a nested library counts, even a rebuilt or unused one. That supplier retires after a deploy that has the projector.
 
 ## Test
 
-`verification/known-issues/ramps/retirement-revives-faulty-library.py`, which is expected to fail.
+`SchemaCompatibilityTest.retirementComparesTheLibrariesOfFallbackProjectors`

@@ -459,9 +459,9 @@ public final class PlanChecker {
   }
 
   private Optional<ByteString> findProjectorCode(ByteString release, String projectionName) {
-    return SchemaCheck.findProjector(
-            analyzedManifests.computeIfAbsent(release, analyzer), projectionName)
-        .map(ProjectorManifest::getFingerprint);
+    ReleaseManifest manifest = analyzedManifests.computeIfAbsent(release, analyzer);
+    return SchemaCheck.findProjector(manifest, projectionName)
+        .map(projector -> projector.getFingerprint().concat(manifest.getLibraryFingerprint()));
   }
 
   /** Returns the fingerprint of each converter that runs for the schema of {@code supplier}. */

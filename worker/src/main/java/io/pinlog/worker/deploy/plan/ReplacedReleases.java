@@ -8,14 +8,17 @@ import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionRelease;
 import io.pinlog.worker.deploy.plan.DeploymentEditor.VersionKey;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The assignments before a sequence of generations, derived from their stored differences. */
 final class ReplacedReleases {
   private final Map<VersionKey, Boolean> servedByVersion = new HashMap<>();
   private final Map<VersionKey, ByteString> firstReleases = new HashMap<>();
+  private final Set<VersionKey> addedVersions = new HashSet<>();
 
   ReplacedReleases(List<GenerationRecord> generations) {
     Deployment preceding = Deployment.getDefaultInstance();
@@ -30,6 +33,7 @@ final class ReplacedReleases {
             && findSuspendedAssignment(preceding, key) == null) {
           // Added, not resumed: an earlier release served a retired version with this number.
           firstReleases.remove(key);
+          addedVersions.add(key);
         }
       }
       preceding = generation.getDeployment();
@@ -46,10 +50,15 @@ final class ReplacedReleases {
    * version that was added later, returns the release that added it.
    */
   ByteString getRelease(VersionKey key, Deployment target, VersionAssignment current) {
-    VersionAssignment suspended = findSuspendedAssignment(target, key);
+    VersionAssignment suspended = findTargetSuspension(target, key);
     return suspended != null
         ? suspended.getRelease()
         : firstReleases.getOrDefault(key, current.getRelease());
+  }
+
+  /** Ignores a retired version of {@code target} whose number a later deploy has reused. */
+  @Nullable VersionAssignment findTargetSuspension(Deployment target, VersionKey key) {
+    return addedVersions.contains(key) ? null : findSuspendedAssignment(target, key);
   }
 
   /** The deployment of a generation record lists only its suspended assignments. */

@@ -102,8 +102,7 @@ public final class RollbackPlanner {
       } else if (!release.equals(assignment.getRelease()) || endsShadow) {
         editor.restoreVersion(key, manifests.apply(release));
       }
-      boolean wasSuspended =
-          ReplacedReleases.findSuspendedAssignment(target.getDeployment(), key) != null;
+      boolean wasSuspended = replaced.findTargetSuspension(target.getDeployment(), key) != null;
       // A release that `--park` withdrew serves again only after a deploy of it.
       ByteString restoredRelease = editor.getAssignment(key).getRelease();
       boolean restoresSuspendedRelease =

@@ -26,11 +26,16 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Compares random sequences of every command with models of P12 and of the suppliers. */
 class RolloutPropertyTest {
-  private static final int SEED_COUNT = 1000;
+  private static final int SEED_COUNT = Integer.getInteger("pinlog.rolloutSeeds", 1000);
+
+  /** Rolls back to a generation that had parked a version whose number was later reused. */
+  private static final int REUSED_VERSION_SEED = 2164;
+
   private static final int COMMAND_COUNT = 16;
   private static final String EFFECT = "pay";
 
@@ -78,7 +83,9 @@ class RolloutPropertyTest {
   @Test
   void commandsKeepWithdrawnReleasesOutAndRunTheLastDeployedHandler() {
     Map<String, Integer> commitCounts = new TreeMap<>();
-    for (int seed = 0; seed < SEED_COUNT; seed++) {
+    for (int seed :
+        IntStream.concat(IntStream.of(REUSED_VERSION_SEED), IntStream.range(0, SEED_COUNT))
+            .toArray()) {
       Simulation simulation = new Simulation(seed, commitCounts);
       try {
         for (int index = 1; index <= COMMAND_COUNT; index++) {

@@ -176,6 +176,22 @@ class SchemaCompatibilityTest {
   }
 
   @Test
+  void retirementComparesTheLibrariesOfFallbackProjectors() {
+    model.featureLevel = FeatureLevels.THIRD_LEVEL;
+    deployRelease(compileRelease(1, PAID_V1 + PROJECTOR, "", ""));
+    for (int version = 2; version <= 4; version++) {
+      deployRelease(
+          compileRelease(version, PAID_V2 + PROJECTOR, "", UPCASTER + DOWNCASTER)
+              .setRelease(ByteString.copyFromUtf8("r" + version))
+              .setLibraryFingerprint(ByteString.copyFromUtf8(version == 2 ? "faulty" : "fixed")));
+    }
+    model.startRollback(1, false).completeJobs();
+
+    assertRetirement("r4", true);
+    assertRetirement("r3", false);
+  }
+
+  @Test
   void suspendedProjectorRetiresOnlyAfterTheVersionThatNeedsIt() {
     model.featureLevel = FeatureLevels.THIRD_LEVEL;
     deployRelease(compileRelease(1, PAID_V1 + PROJECTOR, "", ""));
