@@ -6,7 +6,7 @@ LIBRARY_DIRECTORY = os.path.dirname(os.path.abspath(__file__))
 sys.path.insert(0, os.path.join(LIBRARY_DIRECTORY, "..", "..", "connectors", "lib"))
 from importing import *
 
-MYSQL_BIN = os.environ.get("MYSQL_HOME", "/usr") + "/bin/"
+MYSQL_HOME = os.environ.get("MYSQL_HOME", "/usr")
 DEBEZIUM_DIRECTORY = os.path.join(LIBRARY_DIRECTORY, "..", "..", "..", "benchmarks", "debezium")
 MYSQL_PORT = BASE_PORT + 5
 CONNECTOR_SETTINGS = """
@@ -23,6 +23,15 @@ offset.storage=org.apache.kafka.connect.storage.MemoryOffsetBackingStore
 """
 
 
+def find_mysql_program(name):
+    path = shutil.which(name, path="{0}/bin:{0}/sbin".format(MYSQL_HOME))
+    assert path, (
+        "%s is not in bin or sbin of MYSQL_HOME=%s. Install MySQL, for example with `micromamba create -p PREFIX"
+        " -c conda-forge mysql-server=8.4 mysql-client=8.4`, and set MYSQL_HOME=PREFIX" % (name, MYSQL_HOME)
+    )
+    return path
+
+
 def start_process(command, **options):
     process = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL, text=True, **options)
     atexit.register(lambda: (process.kill(), process.wait()))
@@ -33,7 +42,7 @@ class BinlogFixture(Fixture):
     def start_mysql(self, *options):
         socket_option = "--socket=%s/socket" % self.directory
         self.client = [
-            MYSQL_BIN + "mysql",
+            find_mysql_program("mysql"),
             "--no-defaults",
             "-NBr",
             "--default-character-set=utf8mb4",
@@ -41,7 +50,8 @@ class BinlogFixture(Fixture):
             "root",
             socket_option,
         ]
-        server = [MYSQL_BIN + "mysqld", "--no-defaults", "--user=root", "--datadir=%s/mysql" % self.directory, *options]
+        server = [find_mysql_program("mysqld"), "--no-defaults", "--user=root", "--datadir=%s/mysql" % self.directory]
+        server += options
         subprocess.run(server + ["--initialize-insecure"], stderr=subprocess.DEVNULL, check=True)
         start_process(server + ["--mysqlx=OFF", "--bind-address=127.0.0.1", "--port=%d" % MYSQL_PORT, socket_option])
         create_database = self.client + ["-e", "CREATE DATABASE freight"]
@@ -57,6 +67,10 @@ class BinlogFixture(Fixture):
         self.log_path = self.directory + "/changes.jsonl"
         open(self.log_path, "w").close()
         class_path, writer = DEBEZIUM_DIRECTORY + "/target/dependency/*", DEBEZIUM_DIRECTORY + "/DebeziumWriter.java"
+        assert glob.glob(class_path), (
+            "The Debezium connector is missing. Run"
+            " `scripts/mvn --file verification/benchmarks/debezium dependency:copy-dependencies`"
+        )
         connector = start_process(
             [JAVA_HOME + "/bin/java", "-Xmx512m", "-cp", class_path, writer, self.log_path], stdin=subprocess.PIPE
         )
