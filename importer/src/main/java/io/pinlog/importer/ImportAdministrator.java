@@ -10,6 +10,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FenceAttempt;
 import io.pinlog.api.v1.ImportAction;
 import io.pinlog.api.v1.ImportCommand;
+import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.ImportPhase;
 import io.pinlog.api.v1.ImportProgress;
@@ -42,6 +43,7 @@ public final class ImportAdministrator {
 
   private final ImportEnvironment environment;
   private final ImportRegistry registry;
+  private final ImportDefinition definition;
   private final ImportNamespace namespace;
   private final String name;
   private final BucketClient buckets;
@@ -54,7 +56,8 @@ public final class ImportAdministrator {
   public ImportAdministrator(ImportEnvironment environment, RequestExecutor executor, String name) {
     this.environment = environment;
     this.registry = new ImportRegistry(executor);
-    this.namespace = registry.getDefinition(name).getNamespace();
+    this.definition = registry.getDefinition(name);
+    this.namespace = definition.getNamespace();
     this.name = name;
     this.buckets = new BucketClient(environment, executor, namespace);
   }
@@ -89,7 +92,7 @@ public final class ImportAdministrator {
     ImportProgress progress = registry.getProgress(name);
     try (ChangeSource source = environment.createSource(namespace)) {
       return ImportStatus.create(
-          namespace,
+          definition,
           progress,
           nowMs,
           buckets.listBuckets(),

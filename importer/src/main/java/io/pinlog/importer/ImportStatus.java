@@ -1,11 +1,13 @@
 package io.pinlog.importer;
 
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BucketPhase;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.ImportPhase;
 import io.pinlog.api.v1.ImportProgress;
@@ -77,12 +79,13 @@ public record ImportStatus(
    * {@code nowMs} is when {@code progress} was read, because listing the buckets can take seconds.
    */
   static ImportStatus create(
-      ImportNamespace namespace,
+      ImportDefinition definition,
       ImportProgress progress,
       long nowMs,
       List<BucketState> buckets,
       String watermark,
       Supplier<Optional<Long>> retainedBytesReader) {
+    ImportNamespace namespace = definition.getNamespace();
     // The partitions learn of a resynchronization from the next importer.
     List<BucketState> current =
         buckets.stream()
@@ -157,6 +160,7 @@ public record ImportStatus(
         verification.getPercent(),
         verification.getVerifiedBucketCount() == namespace.getBucketCount()
             && !progress.hasFailure()
+            && !omitsGeneratedColumns(definition)
             // Only its marker can show that a change log has all of the source's rows.
             && (namespace.getChunkCount() > 0 || progress.getMarkerVerified()),
         verification.hasMappingFailure()
@@ -170,6 +174,13 @@ public record ImportStatus(
                 action ->
                     new Action(action.getAction(), action.getTimeMs(), action.getRequestedBy()))
             .toList());
+  }
+
+  /** An earlier import keeps its status, because its operator's script may wait for it. */
+  private static boolean omitsGeneratedColumns(ImportDefinition definition) {
+    return definition.getFeatureLevel() >= FeatureLevels.THIRD_LEVEL
+        && definition.getSource().getTablesList().stream()
+            .anyMatch(table -> table.getGeneratedColumnsCount() > 0);
   }
 
   /** Returns empty unless a cutover is in progress whose fence marker needs an ID. */

@@ -10,6 +10,7 @@ import java.sql.SQLException;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An import keeps the source's tables writable, and restores them when it ends. */
@@ -27,6 +28,20 @@ final class PostgresSetupTest extends PostgresTestBase {
     assertThat(readEvents("1").getLast().get("after"))
         .isEqualTo(
             parseJson("{\"id\": 1, \"note\": \"initial\", \"amount\": 50, \"region\": \"eu\"}"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, true", "3, false"})
+  void importThatOmitsAGeneratedColumnIsUnverifiedFromLevel3(
+      int featureLevel, boolean expectedVerified) throws Exception {
+    cluster.setFeatureLevel(featureLevel);
+    executeSql(ADD_GENERATED_COLUMN + "STORED");
+    startStreaming();
+
+    ImportStatus status = administrator.cutOverImport(_ -> {});
+
+    assertThat(status.verificationPercent()).isEqualTo(100);
+    assertThat(status.verified()).isEqualTo(expectedVerified);
   }
 
   /** The server executes a message only once it has arrived, so it holds no lock meanwhile. */

@@ -184,7 +184,7 @@ final class Preconditions {
         .forEach(
             name ->
                 warnings.add(
-                    "Table %s: generated column %s is not in the feed, so it is not imported"
+                    "Table %s: generated column %s is not in the feed, so it is not imported, and an import that starts at feature level 3 is reported as unverified"
                         .formatted(table.getName(), name)));
     checkIndex(table);
   }
