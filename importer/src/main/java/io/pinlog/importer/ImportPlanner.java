@@ -38,6 +38,8 @@ import io.pinlog.importer.state.BucketClient;
 import io.pinlog.importer.state.BucketPlacement;
 import io.pinlog.importer.state.ImportRegistry;
 import io.pinlog.importer.verify.AlteredColumns;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -98,7 +100,9 @@ public final class ImportPlanner {
 
   /**
    * Starts the next generation of an import that has a gap or was abandoned. The next importer
-   * retracts the rows of every bucket that is not live, and copies it again.
+   * retracts the rows of every bucket that is not live, and copies it again. For a completed
+   * import, it only closes the fences that the source has lost, and throws {@code CONFLICT} if
+   * there are none.
    */
   public void resynchronizeImport() {
     resynchronizeImport(/* continuesCutover= */ false);
@@ -112,7 +116,11 @@ public final class ImportPlanner {
   void resynchronizeImport(boolean continuesCutover) {
     ImportDefinition previous = registry.getDefinition(mapping.name());
     ImportNamespace previousNamespace = previous.getNamespace();
-    requireResynchronizable(previous, registry.getProgress(mapping.name()).getPhase());
+    ImportPhase phase = registry.getProgress(mapping.name()).getPhase();
+    if (phase == ImportPhase.IMPORT_PHASE_COMPLETED && closeLostFences(previousNamespace)) {
+      return;
+    }
+    requireResynchronizable(previous, phase);
     SourceSetup setup = createSetup(createSetup().clusterId(), previousNamespace.getBucketCount());
     ImportNamespace namespace =
         createNamespace(setup).toBuilder()
@@ -164,6 +172,26 @@ public final class ImportPlanner {
               VoidMarkers.withdrawMarkers(progress, source);
             }
           });
+    }
+  }
+
+  /** Returns whether any fence of the completed import was open. */
+  private boolean closeLostFences(ImportNamespace namespace) {
+    try (ChangeSource source = environment.createSource(mapping)) {
+      Optional<LostFences> lostFences =
+          LostFences.findFences(new BucketClient(environment, executor, namespace), source);
+      if (lostFences.isPresent()) {
+        lostFences.get().closeFences();
+        // Stores source.url, which may name the promoted server, for the verification.
+        getOrCreateImport();
+        lostFences.get().requireEqualRows(configuration);
+      }
+      return lostFences.isPresent();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw PinlogException.from(e);
     }
   }
 

@@ -23,6 +23,7 @@ import io.pinlog.importer.state.VerificationStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -76,6 +77,8 @@ public final class Importer {
   public void runImport(boolean stopsOnRefusal) throws IOException, InterruptedException {
     try (LivenessReporter liveness = new LivenessReporter(environment, ownership)) {
       runWithRetries(stopsOnRefusal, liveness);
+      closeLostFences();
+      awaitRestoredTables();
     }
   }
 
@@ -84,7 +87,6 @@ public final class Importer {
     while (true) {
       try {
         runWithEpochRenewals(stopsOnRefusal, liveness);
-        awaitRestoredTables();
         return;
       } catch (PinlogException e) {
         if (Thread.interrupted()) {
@@ -130,6 +132,26 @@ public final class Importer {
       LOG.warn(
           "Cannot check the source's fences; pinlog import resync restores them: {}",
           e.getMessage());
+    }
+  }
+
+  /** An unreachable source is no error, because it may have been decommissioned. */
+  private void closeLostFences() throws IOException, InterruptedException {
+    BucketClient buckets = new BucketClient(environment, executor, definition.getNamespace());
+    try (ChangeSource source = environment.createSource(configuration.mapping())) {
+      Optional<LostFences> lostFences;
+      try {
+        lostFences = LostFences.findFences(buckets, source);
+      } catch (PinlogException e) {
+        LOG.warn(
+            "The import is complete, but the source's fences cannot be checked; after a failover or a restore, pinlog import resync closes them: {}",
+            e.getMessage());
+        return;
+      }
+      if (lostFences.isPresent()) {
+        lostFences.get().closeFences();
+        lostFences.get().requireEqualRows(configuration);
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package io.pinlog.importer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import io.pinlog.api.Imports;
@@ -18,6 +19,7 @@ import java.sql.SQLException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -353,6 +355,42 @@ final class PostgresDurabilityTest extends PostgresTestBase {
     startImporter();
     assertThat(administrator.cutOverImport(_ -> {}).verified()).isTrue();
     assertThat(readField("" + liveClaim, "/tables/claims/0/note")).endsWith("unfenced");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void completedImportClosesTheFencesThatARestoreHasOpened(boolean usesResync) throws Exception {
+    ThrowingCallable restoreFences =
+        usesResync ? this::resynchronizeImport : () -> startImporter().awaitExit();
+    RunningImporter importer = startStreaming();
+    administrator.cutOverBuckets(4, _ -> {});
+    createSnapshot();
+    administrator.requestCutover(256);
+    importer.awaitExit();
+
+    restoreSnapshot();
+    createSnapshot();
+    assertThatCode(restoreFences).doesNotThrowAnyException();
+    assertThat(queryLong(CLOSED_FENCE_COUNT)).isEqualTo(256);
+    assertThat(queryLong("SELECT count(*) FROM pg_replication_slots")).isZero();
+    assertThat(queryLong("SELECT count(*) FROM pg_class WHERE relreplident = 'f'")).isZero();
+
+    restoreSnapshot();
+    createSnapshot();
+    int unfencedClaim = findClaim(bucket -> bucket >= 4);
+    executeSql(formatUpdate(unfencedClaim, "unfenced"));
+    assertFails(ErrorCode.IMPORT_GAP, PREFIX + unfencedClaim + ":", restoreFences);
+    assertThat(queryLong(CLOSED_FENCE_COUNT)).isEqualTo(256);
+
+    restoreSnapshot();
+    executeSql("COMMENT ON SCHEMA pinlog_test IS 'another cluster'");
+    assertFails(ErrorCode.CONFLICT, "is completed", this::resynchronizeImport);
+    startImporter().awaitExit();
+    assertThat(queryLong(CLOSED_FENCE_COUNT)).isEqualTo(4);
+
+    executeSql("DROP SCHEMA pinlog_test CASCADE");
+    assertFails(ErrorCode.CONFLICT, "is completed", this::resynchronizeImport);
+    startImporter().awaitExit();
   }
 
   /** Makes the partitions refuse the feed, and also the copy if {@code refusesCopy}. */

@@ -4,11 +4,12 @@ import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ChangeLogEnd;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** Stops legacy writes. A marker in the feed then follows the last write of each fenced bucket. */
 public sealed interface Fence {
   /**
-   * A fence that Pinlog closes and reopens, per bucket. Both methods throw {@code CONFLICT}, and
+   * A fence that Pinlog closes and reopens, per bucket. Both operations throw {@code CONFLICT}, and
    * change nothing, if it belongs to another import than that of {@code owner}.
    */
   non-sealed interface Automatic extends Fence {
@@ -20,6 +21,11 @@ public sealed interface Fence {
 
     /** Reopens the fences of attempts whose abort or rollback is committed. Safe to repeat. */
     void reopenBuckets(SourceOwner owner, List<BucketState> buckets);
+
+    /** Returns no bucket if the fence was removed, or belongs to another import. */
+    default Set<Integer> readOpenBuckets(SourceOwner owner) {
+      return Set.of();
+    }
 
     /** Throws {@code UNAVAILABLE} if a failover of the source could undo the fence's changes. */
     default void requireReplication() {}

@@ -7,6 +7,7 @@ import io.pinlog.importer.source.Fence;
 import io.pinlog.importer.source.SourceOwner;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -54,6 +55,22 @@ final class PostgresFence implements Fence.Automatic {
   @Override
   public void reopenBuckets(SourceOwner owner, List<BucketState> buckets) {
     callFunction(session, "reopen_fences", owner, buckets);
+  }
+
+  @Override
+  public Set<Integer> readOpenBuckets(SourceOwner owner) {
+    try (Database.Session reader = database.createSession()) {
+      if (reader.queryLong(
+              "SELECT count(*) FROM pg_namespace WHERE nspname = ? AND obj_description(oid, 'pg_namespace') = ?",
+              schema,
+              commentByOwner.apply(owner))
+          == 0) {
+        return Set.of();
+      }
+      return Set.copyOf(
+          reader.queryRows(
+              "SELECT bucket FROM " + schema + ".fence WHERE NOT closed", row -> row.getInt(1)));
+    }
   }
 
   @Override

@@ -1,0 +1,106 @@
+package io.pinlog.importer;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.importer.config.ImportConfiguration;
+import io.pinlog.importer.source.ChangeSource;
+import io.pinlog.importer.source.Fence;
+import io.pinlog.importer.source.SourceOwner;
+import io.pinlog.importer.state.BucketClient;
+import io.pinlog.importer.verify.ImportVerifier;
+import io.pinlog.importer.verify.VerificationReport;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The fences of a completed import that a failover or a restore of its source has opened. */
+final class LostFences {
+  private static final Logger LOG = LoggerFactory.getLogger(LostFences.class);
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+  private final BucketClient buckets;
+  private final ChangeSource source;
+  private final Fence.Automatic fence;
+  private final SourceOwner owner;
+  private final Set<Integer> openBuckets;
+
+  private LostFences(
+      BucketClient buckets,
+      ChangeSource source,
+      Fence.Automatic fence,
+      SourceOwner owner,
+      Set<Integer> openBuckets) {
+    this.buckets = buckets;
+    this.source = source;
+    this.fence = fence;
+    this.owner = owner;
+    this.openBuckets = openBuckets;
+  }
+
+  /** Returns empty if {@code source} has no open fence of the import, which must be completed. */
+  static Optional<LostFences> findFences(BucketClient buckets, ChangeSource source) {
+    if (!(source.getFence() instanceof Fence.Automatic fence)) {
+      return Optional.empty();
+    }
+    SourceOwner owner = buckets.readSourceOwner();
+    Set<Integer> openBuckets = fence.readOpenBuckets(owner);
+    return openBuckets.isEmpty()
+        ? Optional.empty()
+        : Optional.of(new LostFences(buckets, source, fence, owner, openBuckets));
+  }
+
+  /** Blocks until every fence is closed, and repeats the cleanup that the source has also lost. */
+  void closeFences() throws InterruptedException {
+    LOG.warn(
+        "The source has lost the fences of {} buckets. Closing them; pinlog import verify lists the streams that it has changed meanwhile",
+        openBuckets.size());
+    List<BucketState> pending =
+        buckets.listBuckets().stream()
+            .filter(state -> openBuckets.contains(state.getBucket()))
+            .toList();
+    while (!pending.isEmpty()) {
+      // One bucket per call, so that a long legacy transaction keeps only its own buckets open.
+      List<BucketState> timedOut = new ArrayList<>();
+      for (BucketState state : pending) {
+        if (!fence.closeBuckets(owner, List.of(state))) {
+          timedOut.add(state);
+        }
+      }
+      pending = timedOut;
+      if (!pending.isEmpty()) {
+        LOG.warn("Waiting for the legacy transactions that write {} buckets", pending.size());
+        buckets.getEnvironment().sleepFor(RETRY_DELAY);
+      }
+    }
+    source.removeFeed(owner);
+    if (!source.restoreTables(owner)) {
+      LOG.warn("The tables may still have REPLICA IDENTITY FULL; pinlog import start restores it");
+    }
+  }
+
+  /** Throws {@code IMPORT_GAP} if the verification is enabled, and finds a mismatch. */
+  void requireEqualRows(ImportConfiguration configuration)
+      throws IOException, InterruptedException {
+    if (!configuration.verification().enabled()) {
+      return;
+    }
+    String name = configuration.mapping().name();
+    VerificationReport report = ImportVerifier.verifyImport(buckets.getExecutor(), name, _ -> {});
+    if (report.mismatchCount() > 0) {
+      throw new PinlogException(
+          ErrorCode.IMPORT_GAP,
+          "Import %s: the source had lost the fences of %d buckets. They are closed again, but pinlog import verify finds %d mismatches, such as: %s"
+              .formatted(
+                  name,
+                  openBuckets.size(),
+                  report.mismatchCount(),
+                  report.mismatches().getFirst()));
+    }
+  }
+}
