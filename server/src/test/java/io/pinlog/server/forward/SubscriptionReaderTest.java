@@ -26,6 +26,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every page of an HTTP subscriber comes from a new subscription. */
@@ -105,16 +106,48 @@ class SubscriptionReaderTest {
     assertThat(page.getCheckpoint().getCursors(1).getLowIndex()).isEqualTo(2);
   }
 
+  /** Without the cap, the 32nd page waits 6 s, the 64th waits 12 s, and the count keeps growing. */
+  @ParameterizedTest
+  @CsvSource({"31, 0, 5000", "63, 5500, 5500"})
+  void extendedFillTimeoutIsCappedAndThenResetsTheLatePageCount(
+      int latePageCount, int waitMs, int expectedTimeoutMs) {
+    partitionCount = 2;
+    RequestExecutor executor =
+        request ->
+            request.getStoreQuery().getReadChanges().getCursor().getSlots().getStart() == 0
+                ? executeRequest(request)
+                : new CompletableFuture<>();
+    SubscribeRequest request =
+        SubscribeRequest.newBuilder()
+            .setCheckpoint(
+                readSinglePage().getCheckpoint().toBuilder().setLatePageCount(latePageCount))
+            .build();
+    long startNanos = System.nanoTime();
+
+    SubscriptionPage page = readSinglePage(executor, request, Duration.ofMillis(waitMs));
+
+    // Only a lower bound, which also holds on a slow machine.
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThanOrEqualTo(Duration.ofMillis(expectedTimeoutMs));
+    assertThat(page.getChangesList()).isNotEmpty();
+    assertThat(page.getCheckpoint().getLatePageCount()).isZero();
+  }
+
   private SubscriptionPage readSinglePage() {
     return readSinglePage(this::executeRequest, SubscribeRequest.getDefaultInstance());
   }
 
   private SubscriptionPage readSinglePage(RequestExecutor executor, SubscribeRequest request) {
+    return readSinglePage(executor, request, Duration.ZERO);
+  }
+
+  private SubscriptionPage readSinglePage(
+      RequestExecutor executor, SubscribeRequest request, Duration idleTimeout) {
     readPartitions.clear();
     MemoryBudget budget = new MemoryBudget(64 << 20);
     try (SubscriptionReader reader =
         new SubscriptionReader(executor, budget, new RequestBudgets(budget, budget), request)) {
-      return reader.readSinglePage(Duration.ZERO);
+      return reader.readSinglePage(idleTimeout);
     }
   }
 
