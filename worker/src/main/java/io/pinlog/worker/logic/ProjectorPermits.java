@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Semaphore;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -23,8 +24,6 @@ import java.util.function.Supplier;
 public final class ProjectorPermits {
   /** More calls than cores cannot compute at once, so the bound costs no throughput. */
   public static final int PERMIT_COUNT = Math.max(4, Runtime.getRuntime().availableProcessors());
-
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private sealed interface Scope {
     String describeCalls();
@@ -46,13 +45,26 @@ public final class ProjectorPermits {
 
   private record Conversion(Scope scope, Object key) {}
 
-  private final Map<Conversion, CountDownLatch> runningConversions = new ConcurrentHashMap<>();
+  private record RunningCall(CountDownLatch completion, long deadlineNanos) {}
+
+  private final Duration timeout;
+  private final LongSupplier nanoClock;
+  private final Map<Conversion, RunningCall> runningConversions = new ConcurrentHashMap<>();
 
   private final LoadingCache<Scope, Semaphore> permitsByScope =
       Caffeine.newBuilder()
           .weakValues()
           .executor(Runnable::run)
           .build(_ -> new Semaphore(PERMIT_COUNT));
+
+  public ProjectorPermits() {
+    this(Duration.ofSeconds(10), System::nanoTime);
+  }
+
+  ProjectorPermits(Duration timeout, LongSupplier nanoClock) {
+    this.timeout = timeout;
+    this.nanoClock = nanoClock;
+  }
 
   /** Runs {@code call} on the current thread, or fails with {@code UNAVAILABLE}. */
   public <T> T runWithPermit(ByteString release, Supplier<T> call) {
@@ -61,19 +73,28 @@ public final class ProjectorPermits {
 
   /**
    * Like {@link #runWithPermit}, for the conversion of a stored record. Calls with equal {@code
-   * conversionKey} run in turn, so that the retries of a stuck one take no more permits.
+   * conversionKey} run in turn, so that the retries of a stuck one take no more permits. The
+   * timeout counts from the start of the running call, so later retries fail at once: a waiting
+   * read holds a page permit, which all applications share.
    */
   public <T> T runConverter(
       String streamType, long generation, Object conversionKey, Supplier<T> call) {
     Conversion conversion = new Conversion(new Converters(streamType, generation), conversionKey);
     CountDownLatch completion = new CountDownLatch(1);
-    CountDownLatch running;
-    while ((running = runningConversions.putIfAbsent(conversion, completion)) != null) {
-      if (!Uninterruptibles.awaitUninterruptibly(running, TIMEOUT)) {
+    while (true) {
+      long nowNanos = nanoClock.getAsLong();
+      RunningCall running =
+          runningConversions.putIfAbsent(
+              conversion, new RunningCall(completion, nowNanos + timeout.toNanos()));
+      if (running == null) {
+        break;
+      }
+      Duration remainingTime = Duration.ofNanos(running.deadlineNanos() - nowNanos);
+      if (!Uninterruptibles.awaitUninterruptibly(running.completion(), remainingTime)) {
         throw new PinlogException(
             ErrorCode.UNAVAILABLE,
             "another converter call for this record has kept its thread for %d s; if it is stuck, deploy a fix"
-                .formatted(TIMEOUT.toSeconds()));
+                .formatted(timeout.toSeconds()));
       }
     }
     try {
@@ -86,11 +107,11 @@ public final class ProjectorPermits {
 
   private <T> T runInScope(Scope scope, Supplier<T> call) {
     Semaphore permits = permitsByScope.get(scope);
-    if (!permits.tryAcquire() && !Uninterruptibles.tryAcquireUninterruptibly(permits, TIMEOUT)) {
+    if (!permits.tryAcquire() && !Uninterruptibles.tryAcquireUninterruptibly(permits, timeout)) {
       throw new PinlogException(
           ErrorCode.UNAVAILABLE,
           "%d %s have kept their threads for %d s; if they are stuck, deploy a fix"
-              .formatted(PERMIT_COUNT, scope.describeCalls(), TIMEOUT.toSeconds()));
+              .formatted(PERMIT_COUNT, scope.describeCalls(), timeout.toSeconds()));
     }
     try {
       return call.get();

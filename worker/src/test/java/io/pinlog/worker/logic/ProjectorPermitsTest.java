@@ -1,15 +1,18 @@
 package io.pinlog.worker.logic;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class ProjectorPermitsTest {
   @Test
@@ -40,5 +43,28 @@ class ProjectorPermitsTest {
     for (Thread thread : threads) {
       thread.join();
     }
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void conversionFailsWithoutWaitingOnceTheRunningCallHasExceededTheTimeout() {
+    // A call that waits for this timeout hangs the test.
+    Duration timeout = Duration.ofDays(1);
+    AtomicLong nowNanos = new AtomicLong();
+    ProjectorPermits permits = new ProjectorPermits(timeout, nowNanos::get);
+
+    Throwable retryFailure =
+        permits.runConverter(
+            "claim",
+            1,
+            "record",
+            () -> {
+              nowNanos.addAndGet(timeout.toNanos());
+              return catchThrowable(() -> permits.runConverter("claim", 1, "record", () -> 1));
+            });
+
+    assertThat(retryFailure).hasMessageContaining("another converter call for this record");
+    assertThat(permits.runConverter("claim", 1, "record", () -> "converted"))
+        .isEqualTo("converted");
   }
 }
