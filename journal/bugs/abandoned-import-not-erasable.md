@@ -10,6 +10,6 @@ Found by a model tester of retention.
 
 **Cost.** A later `import resync` stops with `STREAM_DELETED` while the source still has that entity.
 
-**Rejected, or still open.** After a restore into more partitions than the import has buckets, only the partition with a bucket's first slot knows that it is abandoned.
+**A suspected gap that cannot occur.** Only the partition with a bucket's first slot knows that it is abandoned. By reading, such a bucket never spans two partitions: its fence stays `importing`, for which `BackupRestorer.checkImportBuckets` has refused that restore since 0.1.0 (`BackupRestorerTest`), and only a completed bucket can be split.
 
 **Test.** `ErasureTest.workflowOfAnAbandonedImportCanBeDeleted`

@@ -20,7 +20,7 @@ The manifests that 0.2.0 stored [must be recomputed](upgrade-keeps-stale-fingerp
 
 ## Refused signals
 
-A logic's fingerprint had the same gap for a class that only `SignalRefusal.findSignal` instantiates. Extending it would have refused unchanged logic of 0.2.0, so `refusal_fingerprint` covers such classes, and is set only if they add code. A coordinator of 0.2.0 may refuse to patch such a release. Against a manifest of 0.2.0 the change still goes unnoticed, but `--takeover` now moves the version.
+A logic's fingerprint had the same gap for a class that only `SignalRefusal.findSignal` instantiates. Extending it would have refused unchanged logic of 0.2.0, so `refusal_fingerprint` covers such classes, and is set only if they add code. A coordinator of 0.2.0 may refuse to patch such a release. A JAR that 0.2.0 deployed is analyzed again: on an upgraded node, such a change was refused without `--takeover`. Only against the manifest of a JAR that this build cannot analyze does it go unnoticed; `--takeover` then moves the version.
 
 ## Test
 

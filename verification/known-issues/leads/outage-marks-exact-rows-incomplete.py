@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A JDBC projection changes its type and is rolled back while its database is down. A policy then deletes workflows
 that the tables have applied, but the status says that the rows may be incomplete. The cluster is at feature level 2,
-so PREVIOUS_RELEASE must be 0.2.0.
+so PREVIOUS_INSTALLATION must be 0.2.0.
 
 CONTROL=1 omits the deploy and the rollback.
 """

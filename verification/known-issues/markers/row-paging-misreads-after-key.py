@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Pages through a projection's rows, and passes each page's `next` as `after`. A key with a plus sign and no slash is
-read as another key, so the same page returns for ever below feature level 3. Needs PREVIOUS_RELEASE.
+read as another key, so the same page returns for ever below feature level 3. Needs PREVIOUS_INSTALLATION.
 
 CONTROL=1 encodes every character."""
 import json, os, socket, sys

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """Below feature level 3, a projection skips an event that only the projector withdrawn by `rollback --park` reads.
-Needs PREVIOUS_RELEASE.
+Needs PREVIOUS_INSTALLATION.
 
 CONTROL=1 runs at feature level 3.
 """

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A client pages through a projection's rows with a form encoder that leaves "/" unencoded. The cluster was upgraded from
-PREVIOUS_RELEASE, and is not finalized. The server refuses the `next` that it has returned.
+PREVIOUS_INSTALLATION, and is not finalized. The server refuses the `next` that it has returned.
 
 CONTROL=1 also encodes the slash."""
 import os, sys

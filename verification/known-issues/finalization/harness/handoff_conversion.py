@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Retries handoffs and deletes streams while the handoffs of release 0.2.0 are converted, and then purges.
 
-Needs PREVIOUS_RELEASE set to an unpacked release 0.2.0.
+Needs PREVIOUS_INSTALLATION set to an unpacked release 0.2.0.
 MODE lists the concurrent actions, separated by commas: split, backup, purge, kill, pause.
 """
 import os, random, sys

@@ -107,11 +107,11 @@ def build_jar(installation, output_directory, name, source, resources=None):
 
 
 def get_previous_installation():
-    """Returns the unpacked release 0.1.0: the second argument, or PREVIOUS_INSTALLATION."""
+    """Returns the unpacked release 0.2.0: the second argument, or PREVIOUS_INSTALLATION."""
     path = sys.argv[2] if len(sys.argv) > 2 else os.environ.get("PREVIOUS_INSTALLATION")
     if not path or not os.path.exists(path + "/bin/pinlog"):
         raise RuntimeError(
-            "Expected the unpacked release 0.1.0 as the second argument or in PREVIOUS_INSTALLATION, found %r" % path
+            "Expected the unpacked release 0.2.0 as the second argument or in PREVIOUS_INSTALLATION, found %r" % path
         )
     return os.path.abspath(path)
 

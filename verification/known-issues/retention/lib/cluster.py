@@ -193,6 +193,13 @@ class Cluster:
         self.processes[index].wait(60)
         del self.processes[index]
 
+    def replace_build(self, index, product_directory):
+        """Restarts the node on another build, which later commands also use."""
+        self.kill_node(index)
+        self.launcher = product_directory + "/bin/pinlog"
+        self.start_node(index)
+        self.wait_until_healthy()
+
     def stop_cluster(self):
         for index in list(self.processes):
             self.kill_node(index)

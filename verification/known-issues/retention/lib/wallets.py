@@ -104,6 +104,26 @@ def start_bank():
     open(WORK_DIRECTORY + "/bank-is-up", "w").close()
 
 
+def build_handler_release(version, result):
+    source = create_source(VERSION=version).replace('"charged"', '"%s"' % result)
+    return build_jar("%s-%d" % (result, version), source)
+
+
+def open_ramped_wallets(cluster):
+    """Opens 16 wallets, and returns the IDs of those on version 2."""
+    stream_ids = ["wallet/%d" % index for index in range(16)]
+    return [key for key in stream_ids if cluster.send_signal(key, "Open", owner="owner")["logicVersion"] == 2]
+
+
+def collect_charge_results(cluster, stream_ids):
+    start_bank()
+    results = set()
+    for stream_id in stream_ids:
+        cluster.send_signal(stream_id, "Charge", close=False)
+        results.update(wait_until(lambda: cluster.query_workflow(stream_id)["state"].get("entries"), 60, "a result"))
+    return results
+
+
 def count_attempts():
     path = WORK_DIRECTORY + "/attempts"
     return len(open(path).readlines()) if os.path.exists(path) else 0

@@ -52,8 +52,8 @@ class Fixture:
 
     @staticmethod
     def start_below_third_level(product_directory):
-        """Upgrades a cluster of PREVIOUS_RELEASE without finalizing that."""
-        fixture = Fixture(os.environ["PREVIOUS_RELEASE"])
+        """Upgrades a cluster of PREVIOUS_INSTALLATION without finalizing that."""
+        fixture = Fixture(os.environ["PREVIOUS_INSTALLATION"])
         fixture.cluster.kill_node(0)
         fixture.product_directory, fixture.cluster.launcher = product_directory, product_directory + "/bin/pinlog"
         fixture.cluster.start_node(0)

@@ -127,11 +127,20 @@ public final class ClusterClient {
         ClusterMapUpdate.newBuilder().setRemoveNode(RemoveNode.newBuilder().setNodeId(nodeId)));
   }
 
-  /** Tells the other nodes to stop waiting for a node whose data is lost, then removes it. */
-  public CompletableFuture<ClusterMap> removeLostNode(long nodeId) {
+  /**
+   * Tells the other nodes to stop waiting for a node whose data is lost. Needs no quorum. The
+   * metadata leader then removes the node.
+   */
+  public CompletableFuture<ClusterMap> declareLostNode(long nodeId) {
     return execute(ClusterRequest.newBuilder().setDeclareLost(nodeId))
+        .thenApply(ClusterResponse::getClusterMap);
+  }
+
+  /** Declares a node lost, then removes it, which needs the metadata group. */
+  public CompletableFuture<ClusterMap> removeLostNode(long nodeId) {
+    return declareLostNode(nodeId)
         .thenCompose(
-            response ->
+            declared ->
                 updateMap(
                     ClusterMapUpdate.newBuilder()
                         .setRemoveNode(RemoveNode.newBuilder().setNodeId(nodeId).setLost(true))));

@@ -30,6 +30,7 @@ import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
 import io.pinlog.worker.task.TaskScanner;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,7 +59,7 @@ final class DeliveryExtension implements WorkerExtension {
     DeliveryResponse.Builder response = DeliveryResponse.newBuilder();
     switch (operation.getOperationCase()) {
       case LIST -> response.setList(listDeliveries(operation.getList()));
-      case FAIL -> response.setDelivery(failDelivery(operation.getFail()));
+      case FAIL -> response.setDelivery(failDelivery(operation.getFail(), null));
       case OPERATION_NOT_SET ->
           throw new PinlogException(
               ErrorCode.INVALID_ARGUMENT, "Expected a known delivery operation, found none");
@@ -82,7 +83,8 @@ final class DeliveryExtension implements WorkerExtension {
     return page.build();
   }
 
-  private Delivery failDelivery(FailDeliveryRequest request) {
+  /** The sender's record has {@code requestId}, or the task's own if that is null. */
+  Delivery failDelivery(FailDeliveryRequest request, @Nullable String requestId) {
     Deliveries.validateFailRequest(request);
     DeliveryId id = request.getId();
     OwnedPartition partition = partitions.getPartitionOfSlot(Slots.computeSlot(id.getSenderId()));
@@ -113,7 +115,13 @@ final class DeliveryExtension implements WorkerExtension {
         Deliveries.formatId(id),
         outcome.getReceiverId(),
         outcome.getFailure().getMessage());
-    recordRefusal(partition, task, outcome.getFailure());
+    recordRefusal(
+        partition,
+        task,
+        requestId != null && partition.getFeatureLevel() >= FeatureLevels.THIRD_LEVEL
+            ? requestId
+            : Tasks.createRequestId(task),
+        outcome.getFailure());
     return outcome;
   }
 
@@ -152,11 +160,18 @@ final class DeliveryExtension implements WorkerExtension {
     return Tasks.createTask(id.getSenderId(), id.getPosition(), index, record.getDecisions(index));
   }
 
-  private void recordRefusal(OwnedPartition partition, Task task, Failure failure) {
+  private void recordRefusal(
+      OwnedPartition partition, Task task, String requestId, Failure failure) {
     try {
       Futures.await(
           streams.finishTask(
-              partition, task, timeMs -> Inputs.createSignalSent(task, failure, timeMs)));
+              partition,
+              task,
+              requestId,
+              timeMs ->
+                  Inputs.createSignalSent(task, failure, timeMs).toBuilder()
+                      .setRequestId(requestId)
+                      .build()));
     } catch (PinlogException e) {
       // A parked sender gets the refusal from its first attempt after it resumes.
       if (e.getCode() != ErrorCode.STREAM_PARKED) {

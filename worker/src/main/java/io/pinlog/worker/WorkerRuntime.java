@@ -12,7 +12,6 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.WorkflowRequest;
-import io.pinlog.client.DeliveryClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.extension.WorkerContext;
@@ -134,7 +133,8 @@ public final class WorkerRuntime implements AutoCloseable {
             standbyStates,
             new StreamEvents(),
             config.memoryBytes());
-    extensions.add(new DeliveryExtension(partitions, streams, store));
+    DeliveryExtension deliveries = new DeliveryExtension(partitions, streams, store);
+    extensions.add(deliveries);
     context =
         new RuntimeContext(
             environment,
@@ -157,7 +157,7 @@ public final class WorkerRuntime implements AutoCloseable {
                 streams,
                 effects,
                 linkedStore,
-                new DeliveryClient(cluster.executor()),
+                deliveries::failDelivery,
                 partition ->
                     partitions
                         .findEntry(partition.getGroupId())

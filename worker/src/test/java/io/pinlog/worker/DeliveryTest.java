@@ -9,6 +9,7 @@ import io.pinlog.api.Deliveries;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
+import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.ErrorCode;
@@ -167,6 +168,30 @@ class DeliveryTest extends WorkerTestBase {
     assertThat(Futures.await(deliveries.failDelivery(second, "repeated"))).isEqualTo(refusal);
     assertThat(listDeliveries(true)).containsExactly(refusal);
     assertThat(listDeliveries(false)).hasSize(1);
+    assertThat(worker.getBalance(STREAM)).isEqualTo(2000);
+  }
+
+  @Test
+  void requestIdOfASignalsCancellationHasNoOtherUse() {
+    startPartition(FeatureLevels.THIRD_LEVEL, AccountReleases.REFUSAL_HANDLER);
+    sendTransfer("unknown/b", 2);
+    waitForPendingCause(ErrorCode.NOT_FOUND);
+    // The second signal has no attempts, because the first is pending.
+    List<String> taskIds =
+        listDeliveries(false).stream()
+            .map(delivery -> "signal:" + Deliveries.formatId(delivery.getId()))
+            .toList();
+    var request = CancelTaskRequest.newBuilder().setStreamId(STREAM).setRequestId("repair");
+
+    Futures.await(worker.client.cancelTask(request.setTaskId(taskIds.get(1)).build()));
+
+    Futures.await(worker.client.cancelTask(request.build()));
+    assertFailure(
+        worker.client.cancelTask(request.setTaskId(taskIds.get(0)).build()), ErrorCode.CONFLICT);
+    Delivery refusal = listDeliveries(true).getFirst();
+    assertThat(Futures.await(deliveries.failDelivery(refusal.getId(), ""))).isEqualTo(refusal);
+    assertThat(listDeliveries(false)).hasSize(1);
+    restartWorker();
     assertThat(worker.getBalance(STREAM)).isEqualTo(2000);
   }
 

@@ -35,12 +35,7 @@ public final class RemoveCommand extends NodeChangeCommand {
   protected void changeNodes(ClusterClient cluster, ClusterMap map, Set<Long> nodeIds) {
     if (lost) {
       checkConfirmed(ClusterMaps.describeNode(map, nodeIds.iterator().next()));
-      ClusterMap updated = map;
-      // One at a time, because each declaration is checked against the earlier ones.
-      for (long nodeId : nodeIds) {
-        updated = Futures.await(cluster.removeLostNode(nodeId));
-      }
-      waitForMoves(cluster, updated, nodeIds);
+      waitForMoves(cluster, removeLostNodes(cluster, map, nodeIds), nodeIds);
     } else {
       Set<Long> memberIds = new LinkedHashSet<>(nodeIds);
       map.getRemovedNodeIdsList().forEach(memberIds::remove);
@@ -52,6 +47,34 @@ public final class RemoveCommand extends NodeChangeCommand {
     }
     printResult(
         new RemovalJson(formatNodeIds(nodeIds), true), describeNodes(map, nodeIds, "is removed"));
+  }
+
+  /** Declares all nodes first, because the quorum for a removal may need every declaration. */
+  private static ClusterMap removeLostNodes(
+      ClusterClient cluster, ClusterMap map, Set<Long> nodeIds) {
+    Set<Long> declaredIds = new LinkedHashSet<>();
+    try {
+      // One at a time, because each declaration is checked against the earlier ones.
+      for (long nodeId : nodeIds) {
+        Futures.await(cluster.declareLostNode(nodeId));
+        declaredIds.add(nodeId);
+      }
+      ClusterMap updated = map;
+      for (long nodeId : nodeIds) {
+        updated = Futures.await(cluster.removeLostNode(nodeId));
+      }
+      return updated;
+    } catch (PinlogException e) {
+      if (declaredIds.isEmpty()) {
+        throw e;
+      }
+      String state =
+          "is permanently declared lost, and is removed once the metadata group has a quorum";
+      throw new PinlogException(
+          e.getCode(),
+          e.getFailure().getMessage() + "\n" + describeNodes(map, declaredIds, state),
+          e);
+    }
   }
 
   private void checkConfirmed(String description) {

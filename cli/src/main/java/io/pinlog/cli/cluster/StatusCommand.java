@@ -39,12 +39,16 @@ public final class StatusCommand extends ClientCommand {
           + formatNodes(status);
     }
     String health = status.getHealthy() ? "healthy" : "degraded";
-    return "Cluster %s is %s (map version %d, feature level %d).\n\n%s\n\n%s\n\n%s"
+    return "Cluster %s is %s (map version %d, feature level %d).%s\n\n%s\n\n%s\n\n%s"
         .formatted(
             status.getClusterId(),
             status.getAvailable() ? health : "partly or fully unavailable",
             status.getMapVersion(),
             status.getFeatureLevel(),
+            status.getMissingReplicaCount() == 0
+                ? ""
+                : "\nIt is under-replicated: its groups lack %d replicas until more nodes join."
+                    .formatted(status.getMissingReplicaCount()),
             formatNodes(status),
             DiskText.formatDisks(status),
             formatGroups(status));

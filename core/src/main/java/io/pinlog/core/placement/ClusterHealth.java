@@ -67,6 +67,12 @@ public final class ClusterHealth {
                                 && eligibleIds.contains(group.getLeaderNodeId()))
                 && !rebalancing)
         .setRebalancing(rebalancing)
+        .setMissingReplicaCount(
+            map.getGroupsList().stream()
+                .mapToInt(
+                    group ->
+                        Math.max(0, map.getReplicationFactor() - group.getReplicaNodeIdsCount()))
+                .sum())
         .addAllNodes(nodes)
         .addAllGroups(groups)
         .build();

@@ -3,9 +3,13 @@ package io.pinlog.server.cluster;
 import io.pinlog.api.ClusterMaps;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.ClusterMapUpdate;
+import io.pinlog.api.v1.NodeInfo;
+import io.pinlog.api.v1.RemoveNode;
 import io.pinlog.client.Futures;
 import io.pinlog.core.placement.ClusterObservation;
 import io.pinlog.core.placement.ClusterObserver;
+import io.pinlog.core.placement.MapUpdates;
 import io.pinlog.core.placement.PlacementPlanner;
 import io.pinlog.core.replica.ReplicaStatus;
 import io.pinlog.server.group.GroupRuntime;
@@ -60,6 +64,7 @@ final class PlacementController {
       observer = new ClusterObserver(nowMs);
       observedTerm = status.term();
     }
+    removeDeclaredNodes();
     ClusterMap map = membership.getMap();
     ClusterObservation observation = observer.observeCluster(map, gossip.collectReports(), nowMs);
     for (long nodeId : observation.failedNodeIds()) {
@@ -76,6 +81,19 @@ final class PlacementController {
     } else {
       Futures.await(
           committer.submitChange(latest -> observer.applyPlan(latest, observation, nowMs)));
+    }
+  }
+
+  /** A declaration needs no quorum, so its command may have ended before the map could change. */
+  private void removeDeclaredNodes() {
+    for (NodeInfo node : membership.getMap().getNodesList()) {
+      if (membership.isExcluded(node.getNodeId())) {
+        ClusterMapUpdate removal =
+            ClusterMapUpdate.newBuilder()
+                .setRemoveNode(RemoveNode.newBuilder().setNodeId(node.getNodeId()).setLost(true))
+                .build();
+        Futures.await(committer.submitChange(map -> MapUpdates.applyUpdate(map, removal)));
+      }
     }
   }
 }

@@ -1047,6 +1047,7 @@ components:
         healthy: {type: boolean}
         balanced: {type: boolean}
         rebalancing: {type: boolean}
+        missingReplicaCount: {type: integer}
         nodes: {type: array, items: {type: object}}
         groups: {type: array, items: {type: object}}
     PurgeRequest:

@@ -288,6 +288,22 @@ final class ClusterMembershipTest {
   }
 
   @Test
+  void declaredNodeIsRemovedWithoutAnotherRequest() throws IOException {
+    cluster.startCluster(3);
+    long lostId = cluster.nodes.getLast().node.getNodeId();
+    cluster.nodes.getLast().stop();
+
+    assertThat(cluster.getStatus().getMissingReplicaCount()).isZero();
+
+    callWithRetries(() -> cluster.nodes.getFirst().createClient().declareLostNode(lostId));
+
+    cluster.waitUntilHealthy(2);
+    ClusterStatus status = cluster.getStatus();
+    assertThat(status.getMissingReplicaCount()).isEqualTo(status.getGroupsCount());
+    cluster.assertKeysArePresent();
+  }
+
+  @Test
   void declarationThatLeavesNoMajorityIsRefused() throws IOException {
     cluster.startCluster(2);
     long nodeId = cluster.nodes.getLast().node.getNodeId();

@@ -6,7 +6,9 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FailDeliveryRequest;
 import io.pinlog.api.v1.FindRecordRequest;
 import io.pinlog.api.v1.FindRecordResponse;
 import io.pinlog.api.v1.GetWorkflowResponse;
@@ -14,7 +16,6 @@ import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RetryTaskRequest;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
-import io.pinlog.client.DeliveryClient;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
 import io.pinlog.engine.Inputs;
@@ -23,6 +24,7 @@ import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /** Lists, retries and cancels the pending tasks of one workflow for an operator. Does not block. */
@@ -32,19 +34,20 @@ public final class TaskRepair {
   private final StreamService streams;
   private final EffectRunner effects;
   private final StoreClient store;
-  private final DeliveryClient deliveries;
+  private final BiConsumer<FailDeliveryRequest, String> deliveryCanceller;
   private final Function<OwnedPartition, Optional<TaskScanner>> scannerFinder;
 
+  /** {@code deliveryCanceller} blocks, and refuses a delivery under a request ID. */
   public TaskRepair(
       StreamService streams,
       EffectRunner effects,
       StoreClient store,
-      DeliveryClient deliveries,
+      BiConsumer<FailDeliveryRequest, String> deliveryCanceller,
       Function<OwnedPartition, Optional<TaskScanner>> scannerFinder) {
     this.streams = streams;
     this.effects = effects;
     this.store = store;
-    this.deliveries = deliveries;
+    this.deliveryCanceller = deliveryCanceller;
     this.scannerFinder = scannerFinder;
   }
 
@@ -109,11 +112,12 @@ public final class TaskRepair {
   private void storeCancellation(OwnedPartition partition, CancelTaskRequest request) {
     String taskId = request.getTaskId();
     if (taskId.startsWith(Tasks.SIGNAL_ID_PREFIX)) {
-      Futures.await(
-          deliveries.failDelivery(
-              Deliveries.parseId(
-                  request.getStreamId(), taskId.substring(Tasks.SIGNAL_ID_PREFIX.length())),
-              request.getReason()));
+      DeliveryId id =
+          Deliveries.parseId(
+              request.getStreamId(), taskId.substring(Tasks.SIGNAL_ID_PREFIX.length()));
+      deliveryCanceller.accept(
+          FailDeliveryRequest.newBuilder().setId(id).setReason(request.getReason()).build(),
+          request.getRequestId());
     } else if (taskId.startsWith(Tasks.TIMER_ID_PREFIX) || !tryFailEffect(partition, request)) {
       deleteTask(partition, request);
     }

@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""The request ID of a signal's `cancel-task` is used again to cancel another signal, and then to cancel the workflow.
-Both requests succeed instead of getting CONFLICT.
+"""`cancel-task` succeeds for a signal that is already refused. Its request ID then cancels another signal, instead of
+getting CONFLICT.
 
-CONTROL=1 first cancels a timer instead.
+CONTROL=1 omits the earlier refusal.
 """
 import os, sys
 
@@ -31,11 +31,13 @@ def reproduce(product_directory, directory, base_port, is_control):
     deploy_checked(cluster, build_jar(product_directory, directory, "account", SOURCE))
     send_checked(cluster, "account/a", "pay", "Pay", cents=5)
 
-    def call_operation(name, **fields):
-        status, response = cluster.call_api("/v1/workflows/account/a/" + name, dict(fields, requestId="repair"))
+    def call_operation(name, request_id="repair", **fields):
+        status, response = cluster.call_api("/v1/workflows/account/a/" + name, dict(fields, requestId=request_id))
         return "OK" if status == 200 else response["code"]
 
-    code = call_operation("cancel-task", taskId="timer:reminder" if is_control else "signal:0:0")
+    if not is_control:
+        call_operation("cancel-task", "earlier", taskId="signal:0:0")
+    code = call_operation("cancel-task", taskId="signal:0:0")
     assert code == "OK", "Expected the first cancel-task to succeed, got %s" % code
     codes = [call_operation("cancel-task", taskId="signal:0:1"), call_operation("cancel")]
     return ["CONFLICT"] * 2, codes, codes == ["CONFLICT"] * 2
