@@ -287,6 +287,45 @@ over 25 faults and 482,574 requests. The waits were not traced.
 | P6, a write to an imported entity | 1 of 27,109 | 2,079 ms, after a power failure of all nodes |
 | P13, timers of other applications | 1 of 8 probes | 1,355 ms late, beside large states |
 
+## Traced runs before 0.3.0
+
+No run that reached its checks lost a write or gave a wrong answer. The causes are in four files: [saturated cores](bugs/waits-after-faults-on-saturated-cores.md),
+[cutovers](bugs/waits-in-takeovers-cutovers-and-cold-nodes.md), [70% load](bugs/failover-at-70-percent.md) and [large states](bugs/large-states-pause-other-applications.md). They also list the short experiments.
+
+These runs had 8 pinned cores of a 32-core AMD EPYC virtual machine. Other work saturated the remaining cores, and shared the disk.
+
+| Build | Command | Seed | Longest wait with a quorum | Other violations |
+|---|---|---|---|---|
+| 6dd0379c | `audit` | 20270108 | **3,195 ms** after `POWER_OFF`; 2,098 ms in `ROLLING_UPGRADE` | A timer 1,520 ms late. A cutover skipped its marker: **120 s** |
+| The same, traced | `audit --faults 14` | 20270108 | Stopped before its checks | A cutover timed out |
+| 5488814a with bf8bd0fb and 5fe5d64c | `audit` | 20270108 | **2,941 ms** in `ROLLING_UPGRADE`; 2,318 ms in `PARTITION_OUTBOUND`, 2,281 ms after `POWER_OFF`, 2,053 ms in `KILL_DURING_SPLIT`; 2,294 ms for an imported entity | A timer 1,614 ms late |
+| c4962935 | `bench faults` | 637249765 | **3,653 ms** after `POWER_OFF`; 1,259 ms otherwise | None |
+
+`scripts/bench failover` alternated with 0.2.0 on two 32-core machines with steady CPU time. Both loads ran side by side, on 8 cores each and one disk.
+On the second machine, two isolation benchmarks ran too. Each cell has the seed, the peak in steps/s, and the worst latency of the pause and of the kill in ms.
+
+| Machine | Build | 50% | 70% |
+|---|---|---|---|
+| 1 | 0.2.0 | 221159097; 73,007; 909; 434 | 1050306944; 75,312; 1,156; 469 |
+| | 6dd0379c | 700299704; 82,350; 1,077; 535 | 716245186; 80,613; 1,013; 794 |
+| | 0.2.0 | 680156194; 77,782; 948; 422 | 896070673; 72,319; 1,100; 536 |
+| | 6dd0379c | 291415424; 80,726; 844; 573 | 974164383; 79,588; 993; 1,538 |
+| | 0.2.0 | 233425716; 76,987; 791; 772 | 469178163; 74,657; 1,151; 602 |
+| | 6dd0379c | 128631262; 76,468; 880; 644 | 171289315; 77,241; 1,136; 672 |
+| 2 | 0.2.0 | 977095080; 77,429; 1,046; 646 | 156563533; 72,455; 1,047; 786 |
+| | c4962935 | 250349917; 61,835; 987; 362 | 12311955; 64,558; 1,116; 539 |
+| | 0.2.0 | 262907113; 67,061; 1,286; 886 | 188946628; 67,442; 1,299; 988 |
+| | c4962935 | 828567629; 66,052; 1,080; 611 | 913935218; 64,981; 1,148; 1,002 |
+| | 0.2.0 | 561975266; 68,331; 1,017; 1,679 | 702523266; 69,826; 1,750; **2,867** |
+| | c4962935 | 776640196; 77,217; 1,376; 741 | 293343226; 71,821; 947; 1,846 |
+
+Those isolation runs were `--faults LARGE_STATES,LARGE_REQUESTS,TIMER_BURST --seconds 15`. A faulty filter dropped their figures, so only the verdicts remain, without the kind of violation.
+
+| Build | Seeds on 8 cores | Seeds on 4 cores |
+|---|---|---|
+| 0.2.0 | **Failed:** 840008975, 305927114, 37086685 | **Failed:** 968477950, 266887556, 773746795 |
+| c4962935 | Passed: 728080087. **Failed:** 59886881, 19741748 | Passed: 484164220. **Failed:** 8047502, 179096505 |
+
 ## An unexplained failure of `StoredDataTest`
 
 It had one error in a full run at 07eb106c, whose log was lost. At 9487cbea it passed 30 of 30 runs alone, most on overloaded cores, and one full run.
