@@ -77,10 +77,18 @@ public final class EffectDefinition {
 
   /** Returns the classes that decoding a request may instantiate. */
   public List<Class<?>> listDecodedClasses() {
+    return listClasses(requestReader.listCodecs());
+  }
+
+  /** Returns the classes that a result may contain. */
+  public List<Class<?>> listResultClasses() {
+    return listClasses(resultCodecs);
+  }
+
+  private List<Class<?>> listClasses(List<PayloadCodec> payloadCodecs) {
     Set<Class<?>> classes = new LinkedHashSet<>();
-    requestReader
-        .listCodecs()
-        .forEach(codec -> codecs.collectClasses(codecs.resolveType(codec.type()), classes));
+    payloadCodecs.forEach(
+        codec -> codecs.collectClasses(codecs.resolveType(codec.type()), classes));
     return List.copyOf(classes);
   }
 

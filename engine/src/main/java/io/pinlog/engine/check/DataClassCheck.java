@@ -53,6 +53,10 @@ final class DataClassCheck {
     flows.forEach(this::addOutputClasses);
   }
 
+  Set<String> getClassNames() {
+    return dataClasses.keySet();
+  }
+
   /** Returns whether {@code instruction} stores a collection whose order the engine replaces. */
   boolean discardsOrder(
       ValueFlow valueFlow, ClassHierarchy.MethodBody method, AbstractInsnNode instruction) {

@@ -55,6 +55,7 @@ final class OutputScan {
   private final List<Site> sites = new ArrayList<>();
   private final Map<MethodBody, MethodFlow> flows = new HashMap<>();
   private final Set<OutputManifest> outputs = new LinkedHashSet<>();
+  private final Set<Class<?>> outputClasses = new HashSet<>();
 
   private OutputScan(ClassHierarchy hierarchy, Reachability reachability, List<Class<?>> roots) {
     this.hierarchy = hierarchy;
@@ -72,6 +73,17 @@ final class OutputScan {
     OutputScan scan = new OutputScan(hierarchy, reachability, roots);
     scan.sites.forEach(scan::scanInstruction);
     return List.copyOf(scan.outputs);
+  }
+
+  /** Returns the classes that the events of {@link #findOutputs} may contain. */
+  static Set<Class<?>> findOutputClasses(
+      ClassHierarchy hierarchy, Reachability reachability, List<Class<?>> roots) {
+    OutputScan scan = new OutputScan(hierarchy, reachability, roots);
+    scan.sites.forEach(scan::scanInstruction);
+    Set<Class<?>> classes = new HashSet<>();
+    scan.outputClasses.forEach(
+        type -> scan.codecs.collectClasses(scan.codecs.resolveType(type), classes));
+    return classes;
   }
 
   private void scanInstruction(Site site) {
@@ -235,7 +247,9 @@ final class OutputScan {
     try {
       Class<?> type =
           Class.forName(className.replace('/', '.'), false, roots.get(0).getClassLoader());
-      return Optional.of(codecs.getEventCodec(type).describeSchema());
+      EventSchema schema = codecs.getEventCodec(type).describeSchema();
+      outputClasses.add(type);
+      return Optional.of(schema);
     } catch (ClassNotFoundException | LinkageError | RuntimeException e) {
       // A step that passes a class without a codec fails, so no record has such an event.
       return Optional.empty();

@@ -21,15 +21,11 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URL;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.objectweb.asm.tree.ClassNode;
 
 /** The checks that need only one release. They read its bytecode and execute none of it. */
 public final class ReleaseChecks {
@@ -157,22 +153,9 @@ public final class ReleaseChecks {
 
   /** Throws {@code RELEASE_REFUSED} if a node of release 0.1.0 could not run {@code release}. */
   public static void checkFirstLevel(Release release) {
-    ClassHierarchy hierarchy = new ClassHierarchy(release.getArchive());
-    Set<ClassNode> classes = new HashSet<>();
-    new Reachability(hierarchy, listRootClasses(release))
-        .getPaths()
-        .forEach(path -> classes.add(path.method().owner()));
-    release.getArchive().listEntries().stream()
-        .filter(
-            file ->
-                file.endsWith(".class") && release.getArchive().containsEntryOutsideLibraries(file))
-        .flatMap(
-            file ->
-                Stream.ofNullable(hierarchy.findClass(file.substring(0, file.lastIndexOf('.')))))
-        .forEach(classes::add);
     refuseViolations(
         "needs feature level 2, so run `pinlog cluster finalize-upgrade` first",
-        FirstLevelScan.findViolations(hierarchy, classes));
+        FirstLevelScan.findViolations(release, listRootClasses(release)));
   }
 
   private static List<String> findViolations(Release release) {
