@@ -79,9 +79,14 @@ public final class Suppliers {
     return type != null && type.getRampPercent() > 0 && type.getRampVersion() == logicVersion;
   }
 
+  /** Returns the kind of {@code supplier}, which is {@code SUPPLIER_HANDLER} for every handler. */
+  public static SupplierKind getCodeKind(Supplier supplier) {
+    return isLimitedToVersion(supplier) ? SupplierKind.SUPPLIER_HANDLER : supplier.getKind();
+  }
+
   /** Returns whether {@code supplier} is a handler that serves only one logic version. */
   public static boolean isLimitedToVersion(Supplier supplier) {
-    return supplier.getKind() == SupplierKind.SUPPLIER_HANDLER && supplier.getSchemaVersion() != 0;
+    return supplier.getKind() == SupplierKind.SUPPLIER_VERSION_HANDLER;
   }
 
   /** Returns whether {@code supplier} is a handler that serves only the given logic version. */
@@ -189,7 +194,7 @@ public final class Suppliers {
   }
 
   private static Predicate<Supplier> matchName(SupplierKind kind, String name) {
-    return supplier -> supplier.getKind() == kind && supplier.getName().equals(name);
+    return supplier -> getCodeKind(supplier) == kind && supplier.getName().equals(name);
   }
 
   private static void addSuppliers(

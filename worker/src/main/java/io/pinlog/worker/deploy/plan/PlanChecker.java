@@ -208,7 +208,7 @@ public final class PlanChecker {
         current.getSuppliersList().stream()
             .filter(
                 other ->
-                    other.getKind() == supplier.getKind()
+                    Suppliers.getCodeKind(other) == Suppliers.getCodeKind(supplier)
                         && other.getName().equals(supplier.getName()))
             .forEach(replacements::add);
       }

@@ -177,7 +177,6 @@ final class PreferredHandlerPlanner {
             Stream.of(generation.getCurrentRelease()),
             generation.getSuppliersList().stream()
                 .filter(supplier -> supplier.getKind() == SupplierKind.SUPPLIER_HANDLER)
-                .filter(supplier -> !Suppliers.isLimitedToVersion(supplier))
                 .map(Supplier::getRelease))
         .filter(isRetained)
         .flatMap(release -> findCode(release, name).stream())
@@ -210,7 +209,7 @@ final class PreferredHandlerPlanner {
     }
     Supplier.Builder handler =
         Supplier.newBuilder()
-            .setKind(SupplierKind.SUPPLIER_HANDLER)
+            .setKind(SupplierKind.SUPPLIER_VERSION_HANDLER)
             .setStreamType(streamType)
             .setSchemaVersion(version)
             .setRelease(release);

@@ -2,6 +2,7 @@ package io.pinlog.worker.deploy.plan;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.Suppliers;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.GenerationRecord;
@@ -107,7 +108,7 @@ final class RevertedReleases {
     Deployment.Builder replaced = base.toBuilder().clearSuppliers();
     List<Supplier> revertedSuppliers = new ArrayList<>();
     for (Supplier supplier : base.getSuppliersList()) {
-      SupplierKind kind = supplier.getKind();
+      SupplierKind kind = Suppliers.getCodeKind(supplier);
       Reversal reversal = findReversal(base, supplier.getRelease()).orElse(null);
       ByteString original = findOriginalRelease(base, supplier.getRelease());
       if (!original.equals(supplier.getRelease()) && retainedReleases.contains(original)) {
@@ -123,7 +124,10 @@ final class RevertedReleases {
       replacements.addFirst(
           Supplier.newBuilder().setKind(kind).setRelease(earlier.getCurrentRelease()).build());
       replacements.stream()
-          .filter(other -> other.getKind() == kind && retainedReleases.contains(other.getRelease()))
+          .filter(
+              other ->
+                  Suppliers.getCodeKind(other) == kind
+                      && retainedReleases.contains(other.getRelease()))
           .forEach(replaced::addSuppliers);
       revertedSuppliers.add(supplier);
     }
@@ -146,7 +150,7 @@ final class RevertedReleases {
   }
 
   private static boolean isHandlerOrConverter(Supplier supplier) {
-    return supplier.getKind() == SupplierKind.SUPPLIER_HANDLER
+    return Suppliers.getCodeKind(supplier) == SupplierKind.SUPPLIER_HANDLER
         || supplier.getKind() == SupplierKind.SUPPLIER_CONVERTER;
   }
 
@@ -167,7 +171,7 @@ final class RevertedReleases {
       for (VersionAssignment assignment : type.getVersionsList()) {
         if (assignment.getLogicVersion() <= type.getStartVersion()) {
           base.addSuppliersBuilder()
-              .setKind(SupplierKind.SUPPLIER_HANDLER)
+              .setKind(SupplierKind.SUPPLIER_VERSION_HANDLER)
               .setStreamType(type.getStreamType())
               .setSchemaVersion(assignment.getLogicVersion());
         }

@@ -114,7 +114,8 @@ final class SupplierNotes {
               .formatted(
                   new SchemaKey(supplier.getName(), supplier.getSchemaVersion()),
                   supplier.getStreamType());
-      case SUPPLIER_HANDLER -> "the handler of effect " + supplier.getName();
+      case SUPPLIER_HANDLER, SUPPLIER_VERSION_HANDLER ->
+          "the handler of effect " + supplier.getName();
       case SUPPLIER_PROJECTOR -> "projection " + supplier.getName();
       case SUPPLIER_FALLBACK_PROJECTOR ->
           "projection " + supplier.getName() + " for its newer events";

@@ -234,6 +234,7 @@ final class SupplierPlanner {
                 SupplierKind.SUPPLIER_HANDLER, effect.getStreamType(), effect.getName(), release);
         if (version != null) {
           supplier
+              .setKind(SupplierKind.SUPPLIER_VERSION_HANDLER)
               .setStreamType(version.getStreamType())
               .setSchemaVersion(version.logic().getLogicVersion());
         }

@@ -11,6 +11,7 @@ import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.EventSchema;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.api.v1.SupplierKind;
 import io.pinlog.engine.check.HandlerReleases;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -90,6 +91,21 @@ class HandlerPlanningTest {
     assertHandlers("fix", "second", "successor");
     model.startRollback(0, false).completeJobs();
     assertHandlers("second", "second", "successor");
+  }
+
+  /** Release 0.2.0 runs every supplier of kind {@code SUPPLIER_HANDLER} for all versions. */
+  @Test
+  void previousBuildSeesNoHandlerThatIsLimitedToOneVersion() {
+    deployRelease(createRelease("second", 2, "logic", 1));
+    deployRelease(successor);
+    model.startTakeover(createRelease("fix", 1, "refactored", 1)).completeJobs();
+    rampRelease(createRelease("paused", 4, "logic", 1), 0);
+
+    assertHandlers("fix", "second", "successor", "paused");
+    assertThat(model.state.getDeployment().getSuppliersList())
+        .filteredOn(supplier -> supplier.getKind() == SupplierKind.SUPPLIER_HANDLER)
+        .map(supplier -> supplier.getRelease().toStringUtf8())
+        .containsExactly("second");
   }
 
   @Test
