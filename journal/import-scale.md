@@ -83,11 +83,20 @@ blocked the waves. That points to `FeedSender`, which allows only 128 KiB in fli
 host also stole over two of the importer's cores from about the time at which the lag began to grow, so this is not confirmed. 16 GB of retained WAL finally filled the source's disk.
 
 That limit [was removed](bugs/import-starved-feed.md). `verification/known-issues/connectors/harness/rolling_restart.py` then cut 5,000 rows over while three nodes restarted in turn,
-with a round trip of 10 ms. The nodes, the importer, PostgreSQL and the proxy shared three cores of a busy machine. Each size had one run.
+with a round trip of 10 ms. The nodes, the importer, PostgreSQL and the proxy shared three cores of a busy machine. Each row is one run.
 
 | Partitions | Attempted changes/s | Result |
 |---|---|---|
 | 64 | 2,000 | 66 s, a sampled lag of at most 518 ms, and a longest fence of 614 ms. Every workflow had its row's revision and change count |
-| 128 | 5,000 | Unfinished when the run was ended after 230 s, with 52 of 256 buckets live at the third restart. Its lag was not printed, and the cause was not examined |
+| 128 | 1,500 | 105 s, a sampled lag of at most 700 ms, and a longest fence of 1,208 ms. Every workflow matched its row |
+| 128 | 5,000 | Unfinished when the run was ended after 230 s, with 52 of 256 buckets live at the third restart |
+| 128 | 5,000 | 29 buckets live after 200 s |
+| 128 | 5,000 | 64 buckets live after 238 s |
+| 128 | 5,000, with `cutover.maxLagMs: 1000` | 82 buckets live after 279 s |
+
+In the last three runs, `/proc/stat` showed the cores 93 to 98% busy. The nodes used about 1.6 cores, PostgreSQL 0.45, the workers and commands 0.3, the importer 0.25, and the proxy and writer 0.15.
+The feed kept up, with a sampled lag of 0.2 to 1.4 s that did not grow, and buckets kept becoming live, about as slowly after the restarts as during them.
+So the cutover is slow on saturated cores, and does not stall. The guess that the lag limit of 200 ms held it back was wrong, or not the whole cause: raising it changed little.
+The status also showed interrupted mapping checks, which points to the 800 ms that a wave has for its activation. That was not confirmed, and this size was not run on more cores.
 
 1,024 partitions at 15,000 changes/s have not been run.
