@@ -320,9 +320,11 @@ public final class PlanChecker {
             .clearPreferredHandlers()
             .clearPatchedProjectors();
     result.getSuppliersBuilderList().forEach(Supplier.Builder::clearLogicVersions);
-    result
-        .getProjectionChangesBuilderList()
-        .forEach(change -> change.clearEarlierFallbacks().clearRetentionGeneration());
+    result.clearProjectionChanges();
+    deployment.getProjectionChangesList().stream()
+        .filter(change -> change.getGeneration() > 0)
+        .map(change -> change.toBuilder().clearEarlierFallbacks().clearRetentionGeneration())
+        .forEach(result::addProjectionChanges);
     return result.build();
   }
 

@@ -530,10 +530,13 @@ final class SupplierPlanner {
               .addAllEarlierStreamTypes(earlierTypes)
               .build();
     }
-    if (change.getGeneration() > 1) {
+    ProjectionChange.Builder result =
+        setRetentionGeneration(change.toBuilder().setName(projection.getName()), projection);
+    if (result.getGeneration() > 1
+        || (result.hasRetentionGeneration() && !projection.getJdbcSecret().isEmpty())) {
       earlierFallbacks.removeIf(fallback -> isBeingRetired(fallback.getRelease()));
       next.addProjectionChanges(
-          setRetentionGeneration(change.toBuilder(), projection)
+          result
               .clearEarlierFallbacks()
               .addAllEarlierFallbacks(new LinkedHashSet<>(earlierFallbacks)));
     }
