@@ -129,7 +129,8 @@ final class PreferredHandlerPlanner {
     for (GenerationRecord deploy : reverted.listDeploysAfter(takeover, generation)) {
       ByteString release = deploy.getRequest().getDeploy().getRelease();
       if (!release.equals(deploy.getDeployment().getCurrentRelease())) {
-        replacedHandlers.removeIf(handler -> handler.getRelease().equals(release));
+        replacedHandlers.removeIf(
+            handler -> handler.getRelease().equals(release) || isRampedBy(deploy, handler));
       } else if (isRetained.test(release)) {
         // The shared code omits the takeover, but the ramps are those that this deploy found.
         Deployment previous =
@@ -147,6 +148,13 @@ final class PreferredHandlerPlanner {
     handlers.removeAll(replacedHandlers);
     handlers.addAll(restoredHandlers);
     return handlers;
+  }
+
+  /** The version may stay on another release with the same logic, such as the JAR's patch. */
+  private static boolean isRampedBy(GenerationRecord deploy, Supplier handler) {
+    return DeployPlanner.isRamp(deploy.getRequest().getDeploy())
+        && Suppliers.rampsAboveZero(
+            deploy.getDeployment(), handler.getStreamType(), handler.getSchemaVersion());
   }
 
   /** Returns whether {@code release} replaces it by becoming current after {@code earlier}. */

@@ -2,6 +2,7 @@ package io.pinlog.worker.deploy.plan;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
@@ -28,6 +29,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares random sequences of every command with models of P12 and of the suppliers. */
 class RolloutPropertyTest {
@@ -35,6 +38,9 @@ class RolloutPropertyTest {
 
   /** Rolls back to a generation that had parked a version whose number was later reused. */
   private static final int REUSED_VERSION_SEED = 2164;
+
+  /** Reverts a takeover after a JAR has ramped a version that its patch serves. */
+  private static final int PATCHED_RAMP_SEED = 3677;
 
   private static final int COMMAND_COUNT = 16;
   private static final String EFFECT = "pay";
@@ -84,7 +90,9 @@ class RolloutPropertyTest {
   void commandsKeepWithdrawnReleasesOutAndRunTheLastDeployedHandler() {
     Map<String, Integer> commitCounts = new TreeMap<>();
     for (int seed :
-        IntStream.concat(IntStream.of(REUSED_VERSION_SEED), IntStream.range(0, SEED_COUNT))
+        IntStream.concat(
+                IntStream.of(REUSED_VERSION_SEED, PATCHED_RAMP_SEED),
+                IntStream.range(0, SEED_COUNT))
             .toArray()) {
       Simulation simulation = new Simulation(seed, commitCounts);
       try {
@@ -99,6 +107,19 @@ class RolloutPropertyTest {
         .containsOnlyKeys(
             "deploy", "ramp", "rollback", "to", "park", "finalize", "mismatch", "retire", "patch")
         .allSatisfy((_, count) -> assertThat(count).isGreaterThan(SEED_COUNT / 10));
+  }
+
+  /** Expected failures: see the reversal's handlers in docs/known-issues.md. */
+  @ParameterizedTest
+  @ValueSource(ints = {17_689, 19_478})
+  void knownIssueSelectsAnotherHandlerAfterAReversal(int seed) {
+    Simulation simulation = new Simulation(seed, new TreeMap<>());
+
+    assertThatThrownBy(
+            () ->
+                IntStream.rangeClosed(1, COMMAND_COUNT)
+                    .forEach(index -> simulation.runCommand("r" + index)))
+        .hasMessageContaining("the handler of");
   }
 
   @Test
