@@ -300,6 +300,7 @@ These runs had 8 pinned cores of a 32-core AMD EPYC virtual machine. Other work 
 | The same, traced | `audit --faults 14` | 20270108 | Stopped before its checks | A cutover timed out |
 | 5488814a with bf8bd0fb and 5fe5d64c | `audit` | 20270108 | **2,941 ms** in `ROLLING_UPGRADE`; 2,318 ms in `PARTITION_OUTBOUND`, 2,281 ms after `POWER_OFF`, 2,053 ms in `KILL_DURING_SPLIT`; 2,294 ms for an imported entity | A timer 1,614 ms late |
 | c4962935 | `bench faults` | 637249765 | **3,653 ms** after `POWER_OFF`; 1,259 ms otherwise | None |
+| c4962935 | `audit` | 1929061446 | **2,563 ms** in `WIPE_DISK`; 2,333 ms at `PARTITION_OUTBOUND`, 2,147 ms in `PAUSE_WORKER`. Not traced | A timer 1,389 ms late |
 
 `scripts/bench failover` alternated with 0.2.0 on two 32-core machines with steady CPU time. Both loads ran side by side, on 8 cores each and one disk.
 On the second machine, two isolation benchmarks ran too. Each cell has the seed, the peak in steps/s, and the worst latency of the pause and of the kill in ms.
@@ -325,6 +326,23 @@ Those isolation runs were `--faults LARGE_STATES,LARGE_REQUESTS,TIMER_BURST --se
 |---|---|---|
 | 0.2.0 | **Failed:** 840008975, 305927114, 37086685 | **Failed:** 968477950, 266887556, 773746795 |
 | c4962935 | Passed: 728080087. **Failed:** 59886881, 19741748 | Passed: 484164220. **Failed:** 8047502, 179096505 |
+
+A third such machine repeated them, with `LARGE_STATES` in a run of its own, so four ran side by side. Each pair is the worst step and timer in ms, against limits of 2,000 and 1,000.
+
+| Fault | Cores | Build | Three runs | Seeds |
+|---|---|---|---|---|
+| `LARGE_STATES` | 8 | 0.2.0 | 1,116, **1,042**; 1,752, **1,776**; 1,020, **1,039** | 545014649, 865666725, 634658765 |
+| | | c4962935 | 1,082, 796; 708, 760; 687, 829 | 962578045, 706919519, 601394221 |
+| | 4 | 0.2.0 | 1,524, **1,404**; 987, **1,206**; 1,321, **1,251** | 317517087, 316578497, 1055889997 |
+| | | c4962935 | 1,141, **1,200**; 1,093, **1,038**; 1,199, 935 | 995682381, 736921116, 530462431 |
+| `LARGE_REQUESTS` | 8 | 0.2.0 | 706, 272; 283, 102; 216, 52 | 675666444, 716066250, 375193191 |
+| | | c4962935 | 252, 198; 205, 124; 248, 99 | 967781493, 762328320, 904020462 |
+| | 4 | 0.2.0 | 1,014, 420; 593, 446; 766, 515 | 475082214, 2544290, 108755441 |
+| | | c4962935 | 695, 317; 660, 226; 642, 246 | 372268846, 150963745, 845594908 |
+| `TIMER_BURST` | 8 | 0.2.0 | 315, 339; 249, 170; 262, 234 | Those of `LARGE_REQUESTS` |
+| | | c4962935 | 213, 178; 267, 421; 296, 264 | |
+| | 4 | 0.2.0 | 665, 541; 453, 834; 689, 496 | |
+| | | c4962935 | 649, 800; 491, 441; 937, 658 | |
 
 ## An unexplained failure of `StoredDataTest`
 

@@ -23,7 +23,8 @@ That option is removed. Alternating runs of `isolation --faults LARGE_STATES --s
 | G1's default minimum (chosen) | 588, 700, 694 | 579, 936, 586 |
 | `-XX:MaxTenuringThreshold=15` instead | 788 | 1,277 |
 
-Applications still share the heap. Only a process for each would end that.
+At full size on a steady machine, [three of three runs](../fault-runs.md#traced-runs-before-030) then passed on 8 cores and one of three on 4; 0.2.0 passed none.
+**The audit still fails**: with five nodes on 8 cores, a timer was 1,389 ms late. Applications still share the heap. Only a process for each would end that.
 
 ## Cost
 
