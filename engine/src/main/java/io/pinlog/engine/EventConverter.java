@@ -312,12 +312,11 @@ public final class EventConverter {
       for (Direction direction : directions) {
         for (Release release : environment.listConverterReleases(payload)) {
           for (WorkflowDefinition supplier : release.listWorkflows(streamType)) {
-            Optional<List<Payload>> converted = runConverter(supplier, direction, payload);
-            Optional<List<Payload>> results = converted.flatMap(this::convertPayloads);
+            Optional<List<Payload>> results =
+                direction == Direction.DOWN
+                    ? searchFromDowncaster(supplier, payload)
+                    : searchFromUpcaster(supplier, payload);
             if (results.isPresent()) {
-              if (direction == Direction.DOWN) {
-                eventsByDowncast.put(new Downcast(payload, converted.orElseThrow()), results.get());
-              }
               visitedSchemas.remove(schema);
               return results;
             }
@@ -340,18 +339,33 @@ public final class EventConverter {
       return Optional.of(results);
     }
 
-    private Optional<List<Payload>> runConverter(
-        WorkflowDefinition supplier, Direction direction, Payload payload) {
-      if (direction == Direction.DOWN) {
-        Optional<Downcasters.Edge> edge = supplier.getDowncasters().findEdge(payload);
-        edge.ifPresent(found -> checkSourceClass(found.source().type()));
-        return edge.map(
-            found -> List.of(environment.runLogic(() -> found.convertPayload(payload))));
-      } else if (!supplier.needsUpcasting(payload)) {
+    private Optional<List<Payload>> searchFromDowncaster(
+        WorkflowDefinition supplier, Payload payload) {
+      Downcasters.Edge edge = supplier.getDowncasters().findEdge(payload).orElse(null);
+      if (edge == null) {
+        return Optional.empty();
+      }
+      checkSourceClass(edge.source().type());
+      List<Payload> converted = List.of(environment.runLogic(() -> edge.convertPayload(payload)));
+      Optional<List<Payload>> results = convertPayloads(converted);
+      results.ifPresent(events -> eventsByDowncast.put(new Downcast(payload, converted), events));
+      return results;
+    }
+
+    private Optional<List<Payload>> searchFromUpcaster(
+        WorkflowDefinition supplier, Payload payload) {
+      if (!supplier.needsUpcasting(payload)) {
         return Optional.empty();
       }
       checkSourceClass(supplier.getEventReader().getCodec(payload).type());
-      return Optional.of(environment.runLogic(() -> supplier.upcastPayload(payload)));
+      return searchFromChain(supplier, payload, /* allowsOtherSchemas= */ true)
+          .or(() -> searchFromChain(supplier, payload, /* allowsOtherSchemas= */ false));
+    }
+
+    private Optional<List<Payload>> searchFromChain(
+        WorkflowDefinition supplier, Payload payload, boolean allowsOtherSchemas) {
+      return convertPayloads(
+          new UpcasterChain(environment, allowsOtherSchemas).upcastPayload(supplier, payload));
     }
 
     private void checkSourceClass(Class<?> sourceClass) {

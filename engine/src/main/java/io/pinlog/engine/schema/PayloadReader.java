@@ -97,6 +97,11 @@ public final class PayloadReader {
     return findCodec(payload.getType(), payload.getSchemaVersion()) != null;
   }
 
+  /** Requires that {@code sourceClass} has an upcaster. */
+  public Converter getUpcaster(Class<?> sourceClass) {
+    return requireNonNull(upcastersBySource.get(sourceClass));
+  }
+
   public boolean needsUpcasting(Payload payload) {
     return upcastersBySource.containsKey(getCodec(payload).type());
   }
