@@ -80,6 +80,7 @@ public final class PlanChecker {
   private final SchemaCheck.Environment environment;
   private final Function<ByteString, ReleaseManifest> analyzer;
   private final Map<ByteString, ReleaseManifest> analyzedManifests = new HashMap<>();
+  private final RampConverters rampConverters;
   private final List<String> violations = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
 
@@ -94,6 +95,7 @@ public final class PlanChecker {
     this.request = request;
     this.featureLevel = featureLevel;
     current = state.getDeployment();
+    rampConverters = new RampConverters(state, environment::getManifest);
     // Counting streams needs every partition, for which a rollback must not wait.
     this.environment =
         new AssumedStreams(
@@ -158,11 +160,15 @@ public final class PlanChecker {
         SupplierNotes.describePreferences(
             current, next, handlers.listHandlers(current), handlers.listHandlers(next)));
     notes.addAll(warnings);
+    ApplicationState.Builder nextState = state.toBuilder();
+    if (featureLevel >= FeatureLevels.SECOND_LEVEL && !next.equals(current)) {
+      nextState.clearSchemas().addAllSchemas(registry.listSchemas());
+      if (featureLevel >= FeatureLevels.THIRD_LEVEL) {
+        nextState.clearRampBaselines().addAllRampBaselines(rampConverters.planBaselines(request));
+      }
+    }
     return new CheckedPlan(
-        featureLevel < FeatureLevels.SECOND_LEVEL || next.equals(current)
-            ? state
-            : state.toBuilder().clearSchemas().addAllSchemas(registry.listSchemas()).build(),
-        new Plan(next, plan.parentGeneration(), plan.changes(), notes));
+        nextState.build(), new Plan(next, plan.parentGeneration(), plan.changes(), notes));
   }
 
   /** Returns the generation that the request restores, or the current one. */
@@ -290,6 +296,7 @@ public final class PlanChecker {
                 cause,
                 preferredHandlers,
                 cause.hasDeploy() ? handlers.listHandlers(previous) : Set.of(),
+                rampConverters,
                 environment::getManifest)
             .toBuilder()
             .clearPreferredHandlers()

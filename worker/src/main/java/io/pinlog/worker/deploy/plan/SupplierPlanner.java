@@ -31,6 +31,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -95,10 +96,11 @@ final class SupplierPlanner {
       RolloutRequest request,
       Set<Supplier> preferredHandlers,
       Set<Supplier> earlierHandlers,
+      RampConverters rampConverters,
       Function<ByteString, ReleaseManifest> manifests) {
     SupplierPlanner planner = new SupplierPlanner(previous, base, planned, request, manifests);
     ReleaseManifest current = manifests.apply(planned.getCurrentRelease());
-    planner.assignConverters(current);
+    planner.assignConverters(current, rampConverters);
     planner.assignHandlers(current, preferredHandlers, earlierHandlers);
     current
         .getProjectionsList()
@@ -107,8 +109,9 @@ final class SupplierPlanner {
   }
 
   /** A converter outlives its logic version, because stored records and producers may need it. */
-  private void assignConverters(ReleaseManifest current) {
-    List<ByteString> releases = new ArrayList<>(listServingReleases(DeployedLogic::isRamping));
+  private void assignConverters(ReleaseManifest current, RampConverters rampConverters) {
+    List<ByteString> rampingReleases = listServingReleases(DeployedLogic::isRamping);
+    List<ByteString> releases = new ArrayList<>(rampingReleases);
     if (isRestoring()) {
       releases.addAll(listSuppliers(base, SupplierKind.SUPPLIER_CONVERTER));
     }
@@ -121,35 +124,61 @@ final class SupplierPlanner {
     }
     Set<ConverterGraph.Edge> suppliedEdges = new HashSet<>(ConverterGraph.listEdges(current));
     Set<Supplier> suppliers = new LinkedHashSet<>();
-    for (ReleaseManifest release : resolveCandidates(releases)) {
-      for (ConverterGraph.Edge edge : ConverterGraph.listEdges(release)) {
-        if (suppliedEdges.add(edge)) {
-          suppliers.add(
-              createSupplier(
-                      SupplierKind.SUPPLIER_CONVERTER,
-                      edge.streamType(),
-                      edge.source().name(),
-                      release)
-                  .setSchemaVersion(edge.source().version())
-                  .build());
-        }
-      }
+    BiConsumer<List<ByteString>, Predicate<ConverterGraph.Edge>> addSuppliers =
+        (candidates, filter) -> {
+          for (ReleaseManifest release : resolveCandidates(candidates)) {
+            for (ConverterGraph.Edge edge : ConverterGraph.listEdges(release)) {
+              if (filter.test(edge) && suppliedEdges.add(edge)) {
+                suppliers.add(
+                    createSupplier(
+                            SupplierKind.SUPPLIER_CONVERTER,
+                            edge.streamType(),
+                            edge.source().name(),
+                            release)
+                        .setSchemaVersion(edge.source().version())
+                        .build());
+              }
+            }
+          }
+        };
+    List<DeployedLogic> passedRamps = listPassedRamps();
+    if (!passedRamps.isEmpty()) {
+      addSuppliers.accept(rampingReleases, _ -> true);
+      addSuppliers.accept(
+          List.of(previous.getCurrentRelease()),
+          edge ->
+              passedRamps.stream()
+                  .filter(ramp -> hasConverter(ramp.assignment().getRelease(), edge))
+                  .anyMatch(ramp -> rampConverters.isSuperseded(ramp, edge)));
     }
+    addSuppliers.accept(releases, _ -> true);
     next.addAllSuppliers(suppliers);
+  }
+
+  /** Returns whether {@code release} converts from the source of {@code edge}. */
+  private boolean hasConverter(ByteString release, ConverterGraph.Edge edge) {
+    return ConverterGraph.listEdges(manifests.apply(release)).stream()
+        .anyMatch(
+            own ->
+                own.streamType().equals(edge.streamType()) && own.source().equals(edge.source()));
+  }
+
+  private List<DeployedLogic> listPassedRamps() {
+    return DeployedLogic.listVersions(previous, manifests).stream()
+        .filter(version -> request.hasDeploy() && version.isRamping())
+        .filter(version -> !isAboveStartVersion(planned, version.logic()))
+        .toList();
   }
 
   /**
    * Returns the releases whose converters {@code base} prefers, except ramping and withdrawn ones.
    * Version order alone would prefer a withdrawn release once the start version has passed it. A
-   * ramp that a deploy passes was never withdrawn, so its release comes first.
+   * ramp that a deploy passes was never withdrawn, so its release comes first, except where {@link
+   * RampConverters#isSuperseded} holds.
    */
   private List<ByteString> listEstablishedConverterReleases() {
     List<ByteString> passedRamps =
-        DeployedLogic.listVersions(previous, manifests).stream()
-            .filter(version -> request.hasDeploy() && version.isRamping())
-            .filter(version -> !isAboveStartVersion(planned, version.logic()))
-            .map(version -> version.assignment().getRelease())
-            .toList();
+        listPassedRamps().stream().map(version -> version.assignment().getRelease()).toList();
     List<ByteString> preferred = new ArrayList<>(passedRamps);
     preferred.add(base.getCurrentRelease());
     preferred.addAll(listSuppliers(base, SupplierKind.SUPPLIER_CONVERTER));

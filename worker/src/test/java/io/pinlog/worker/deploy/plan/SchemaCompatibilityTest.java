@@ -118,6 +118,29 @@ class SchemaCompatibilityTest {
     model.retireRelease("r1", (_, _) -> Optional.empty());
   }
 
+  @ParameterizedTest
+  @CsvSource({"1, 2, 50, hotfix", "2, 1, 50, ramp", "2, 3, 50, hotfix", "2, 1, 0, hotfix"})
+  void passedRampSuppliesAConverterUnlessItIsPausedOrLacksAHotfix(
+      int rampCode, int hotfixCode, int percent, String expectedRelease) {
+    model.featureLevel = FeatureLevels.THIRD_LEVEL;
+    deployRelease(compileConverter("first", 1, 1));
+    ReleaseManifest.Builder ramped = compileConverter("ramp", 2, rampCode);
+    model.startDeploy(ramped, DeployOptions.newBuilder().setRampPercent(10)).completeJobs();
+    model
+        .startDeploy(
+            compileConverter("hotfix", 1, hotfixCode), DeployOptions.newBuilder().setTakeover(true))
+        .completeJobs();
+    model.startFinalization().completeJobs();
+    model.retireRelease("first", (_, _) -> Optional.empty());
+    model.startDeploy(ramped, DeployOptions.newBuilder().setRampPercent(percent)).completeJobs();
+
+    deployRelease(compileRelease(3, PAID_V2, "", ""));
+
+    assertThat(model.state.getDeployment().getSuppliersList())
+        .map(supplier -> supplier.getSchemaVersion() + "=" + supplier.getRelease().toStringUtf8())
+        .containsExactlyInAnyOrder("1=" + expectedRelease, percent == 0 ? "2=hotfix" : "2=ramp");
+  }
+
   @Test
   void deployThatPassesARampKeepsItsConverter() {
     deployRelease(compileRelease(1, PAID_V2, "", UPCASTER));
@@ -526,6 +549,17 @@ class SchemaCompatibilityTest {
   private String finishRollout() {
     model.completeJobs();
     return String.join("\n", model.finishedRollouts.getLast().getNotesList());
+  }
+
+  /** The code of the downcaster depends only on {@code logicVersion}. */
+  private static ReleaseManifest.Builder compileConverter(
+      String name, int logicVersion, int upcasterCode) {
+    String converters =
+        UPCASTER.replace("(1)", "(" + upcasterCode + ")")
+            + DOWNCASTER.replace("(1)", "(" + logicVersion + ")");
+    return compileRelease(
+            logicVersion, PAID_V2, "Objects.requireNonNull(\"" + name + "\");", converters)
+        .setRelease(ByteString.copyFromUtf8(name));
   }
 
   private static ReleaseManifest.Builder compileRelease(

@@ -41,6 +41,7 @@ final class SupplierSimulation {
   private final Map<String, Integer> checkCounts;
   private final ApplicationModel application = new ApplicationModel();
   private final Map<Long, Set<ByteString>> patchedReleasesByGeneration = new HashMap<>();
+  private final Map<String, String> codeInUseAtDeploy = new HashMap<>();
   private final Set<ByteString> revertedReleases = new HashSet<>();
 
   SupplierSimulation(int seed, Map<String, Integer> checkCounts) {
@@ -133,7 +134,10 @@ final class SupplierSimulation {
         Deployments.findAssignment(before, TYPE, before.getStreamTypes(0).getRampVersion());
     if (ramp != null
         && ramp.getLogicVersion() <= after.getStreamTypes(0).getStartVersion()
-        && getLogic(ramp.getRelease()).getUpcastersCount() > 0) {
+        && getLogic(ramp.getRelease()).getUpcastersCount() > 0
+        && before.getStreamTypes(0).getRampPercent() > 0
+        && getConverterCode(supplier)
+            .equals(codeInUseAtDeploy.get(getUnpatchedName(ramp.getRelease())))) {
       supplier = ramp.getRelease();
     }
     ByteString successor = findConverterRelease(after).orElseThrow();
@@ -157,9 +161,16 @@ final class SupplierSimulation {
     int startVersion = application.getStreamType().getStartVersion();
     int version = Math.max(1, startVersion + random.nextInt(-1, 4));
     int percent = version > startVersion && random.nextInt(3) == 0 ? 50 : 100;
+    findConverterRelease(getDeployment())
+        .ifPresent(supplier -> codeInUseAtDeploy.put(name, getConverterCode(supplier)));
+    boolean isPaused = percent < 100 && version % 3 == 0;
     application.startDeploy(
         createRelease(name, version),
-        DeployOptions.newBuilder().setTakeover(true).setRampPercent(percent));
+        DeployOptions.newBuilder().setTakeover(true).setRampPercent(isPaused ? 0 : percent));
+  }
+
+  private static String getUnpatchedName(ByteString release) {
+    return release.toStringUtf8().replaceFirst("\\+.*", "");
   }
 
   /** Patches every referenced release, as the command line does. */
