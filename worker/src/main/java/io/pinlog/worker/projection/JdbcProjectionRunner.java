@@ -3,6 +3,7 @@ package io.pinlog.worker.projection;
 import static io.pinlog.client.Futures.await;
 
 import com.google.common.base.Suppliers;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RetentionPolicies;
@@ -174,11 +175,27 @@ final class JdbcProjectionRunner extends ProjectionRunner {
       configureBuilds(requestId);
       long startTimeMs = getNewestBuild().getStartTimeMs();
       if (startTimeMs > rebuildTimeMs.get()) {
-        reportedWatermark.writeRebuildTimeMs(startTimeMs);
+        storeRebuildTime(startTimeMs);
         rebuildTimeMs.accumulateAndGet(startTimeMs, Math::max);
       }
     } finally {
       rebuildLock.unlock();
+    }
+  }
+
+  /** Release 0.2.0 gives a build no start time, so its later builds would seem to precede this. */
+  private void storeRebuildTime(long startTimeMs) {
+    if (await(store.getPartitionState(ownership.groupId())).getFeatureLevel()
+        < FeatureLevels.THIRD_LEVEL) {
+      return;
+    }
+    try {
+      reportedWatermark.writeRebuildTimeMs(manifest, startTimeMs);
+    } catch (PinlogException e) {
+      // The build has started, and needs no space on the nodes.
+      if (e.getCode() != ErrorCode.DISK_FULL) {
+        throw e;
+      }
     }
   }
 
@@ -211,7 +228,7 @@ final class JdbcProjectionRunner extends ProjectionRunner {
       return;
     }
     reportedBuildId = 0;
-    rebuildTimeMs.accumulateAndGet(reportedWatermark.readRebuildTimeMs(), Math::max);
+    rebuildTimeMs.accumulateAndGet(reportedWatermark.readRebuildTimeMs(manifest), Math::max);
     try {
       catalog.acquireOwnership(clusterId.get(), this::matchesHistory);
     } catch (PinlogException e) {

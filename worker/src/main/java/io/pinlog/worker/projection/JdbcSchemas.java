@@ -47,6 +47,8 @@ final class JdbcSchemas {
       if (names.isEmpty()) {
         return;
       }
+      // ALTER TABLE fails while the check of a deferred constraint is pending.
+      session.executeSql("SET CONSTRAINTS ALL IMMEDIATE");
       session.executeSql("ALTER TABLE " + names.getFirst() + " SET LOGGED");
     }
   }

@@ -130,19 +130,30 @@ final class ReportedWatermark {
    * Returns the {@code start_time_ms} of the last requested build, or 0. The new half of a split
    * needs none, because all partitions share each build.
    */
-  long readRebuildTimeMs() {
-    return readValue(store, ownership.groupId(), createRebuildKey())
+  long readRebuildTimeMs(ProjectionManifest tables) {
+    return readValue(store, ownership.groupId(), createRebuildKey(tables))
         .map(value -> Longs.fromByteArray(value.toByteArray()))
         .orElse(0L);
   }
 
-  void writeRebuildTimeMs(long startTimeMs) {
+  void writeRebuildTimeMs(ProjectionManifest tables, long startTimeMs) {
     writeEntries(
-        createRebuildKey().setValue(ByteString.copyFrom(Longs.toByteArray(startTimeMs))).build());
+        createRebuildKey(tables)
+            .setValue(ByteString.copyFrom(Longs.toByteArray(startTimeMs)))
+            .build());
   }
 
-  private KeyValue.Builder createRebuildKey() {
-    return createKey(ownership.slots().getStart(), name + "/rebuild");
+  /** A request does not concern the tables of another version or database. */
+  private KeyValue.Builder createRebuildKey(ProjectionManifest tables) {
+    return createKey(
+        ownership.slots().getStart(),
+        String.join(
+            "/",
+            name,
+            "rebuild",
+            tables.getStreamType(),
+            Integer.toString(tables.getVersion()),
+            tables.getJdbcSecret()));
   }
 
   private void writeEntries(KeyValue... entries) {

@@ -201,7 +201,9 @@ final class RowProjectionRunner extends ProjectionRunner {
       // A full disk refuses this write. It would admit the checkpoint, but never the build's rows.
       tables.registerName();
       ProjectionCheckpoint.Builder next = checkpoint.toBuilder().setRebuildRequestId(requestId);
-      next.getLiveBuilder().setNeedsRebuild(true);
+      if (matchesManifest(next.getLive())) {
+        next.getLiveBuilder().setNeedsRebuild(true);
+      }
       replacePendingBuild(next);
     }
   }

@@ -884,6 +884,26 @@ class ProjectionExactnessTest {
     assertThat(readTotal()).isEqualTo(100);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rollbackEndsTheRebuildOfTheWithdrawnVersion(boolean isKeyed) throws IOException {
+    name = "ended" + isKeyed;
+    deployRelease(formatScalingRelease(isKeyed, 1, "-1"));
+    sendPayment("a", 100);
+    assertThat(readTotal()).isEqualTo(-100);
+    // A rebuild of version 1 would now change the total.
+    deployRelease(formatScalingRelease(isKeyed, 1, "1"));
+    deployFailingProjector(isKeyed, 2);
+    long generation =
+        waitForStatus(status -> status.getError().contains("missing2")).getGeneration();
+    await(projections.startRebuild(name));
+
+    await(deploys.rollBackApplication(name));
+
+    waitForStatus(status -> status.getGeneration() > generation && !status.getRebuilding());
+    assertThat(readTotal()).isEqualTo(-100);
+  }
+
   @Test
   void rebuildThatTheDatabaseLostStartsAgain() throws IOException {
     name = "lostrebuild";
@@ -968,7 +988,9 @@ class ProjectionExactnessTest {
                 """
                 "CREATE UNLOGGED TABLE payments (amount bigint, payer int)");
                 sql.addStatement("CREATE UNLOGGED TABLE payers (id serial PRIMARY KEY, parent int REFERENCES payers)");
-                sql.addStatement("ALTER TABLE payments ADD FOREIGN KEY (payer) REFERENCES payers"
+                sql.addStatement("ALTER TABLE payments ADD FOREIGN KEY (payer) REFERENCES payers INITIALLY DEFERRED");
+                sql.addStatement("INSERT INTO payers VALUES (1)");
+                sql.addStatement("INSERT INTO payments VALUES (0, 1)"
                 """));
     sendPayment("a", 100);
 

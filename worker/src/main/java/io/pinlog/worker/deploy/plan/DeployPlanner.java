@@ -149,12 +149,14 @@ public final class DeployPlanner {
       }
       ReleaseManifest servingRelease = manifests.apply(editor.getAssignment(key).getRelease());
       LogicManifest serving = DeploymentEditor.getLogic(key, servingRelease);
-      if (changesLogic(serving, logic, options, isDeployed)) {
+      boolean isRampTakeover =
+          rampPercent < FULL_RAMP_PERCENT
+              && key.logicVersion() == getLatestVersions(release).getOrDefault(key.streamType(), 0)
+              && isNewerThanCurrentRelease(editor, key, manifests)
+              && !haveSameHandlersAndProjectors(release, servingRelease);
+      if (changesLogic(serving, logic, options, isDeployed && !isRampTakeover)) {
         takeovers.put(key, release);
-      } else if (rampPercent < FULL_RAMP_PERCENT
-          && key.logicVersion() == getLatestVersions(release).getOrDefault(key.streamType(), 0)
-          && isNewerThanCurrentRelease(editor, key, manifests)
-          && !haveSameHandlersAndProjectors(release, servingRelease)) {
+      } else if (isRampTakeover) {
         // A ramping JAR does not become current, so its code runs only if it serves the version.
         rampTakeovers.put(key, release);
         editor.addNote(

@@ -57,6 +57,23 @@ class RefusalFingerprintTest {
     assertThat(plan.notes()).anyMatch(note -> note.contains("--takeover"));
   }
 
+  @Test
+  void rampOfADeployedReleaseReplacesNoRefusalCodeWithoutATakeover() {
+    ReleaseManifest.Builder ramping = compileRelease(3, 2);
+    ramping.getLogicBuilder(0).setLogicVersion(2);
+    ramping.addLogic(ramping.getLogic(0).toBuilder().setLogicVersion(3));
+    ramping.addEffectsBuilder().setName("pay").setStreamType(ramping.getLogic(0).getStreamType());
+    ReleaseManifest.Builder fixed = compileRelease(4, 2);
+    fixed.getLogicBuilder(0).setLogicVersion(3);
+    DeployOptions ramp = DeployOptions.newBuilder().setRampPercent(10).build();
+    model.startDeploy(compileRelease(2, 2)).completeJobs();
+    model.startDeploy(ramping, ramp.toBuilder()).completeJobs();
+    model.startDeploy(fixed, ramp.toBuilder().setTakeover(true)).completeJobs();
+
+    assertThatThrownBy(() -> model.startDeploy(ramping, ramp.toBuilder()))
+        .hasMessageContainingAll("version 3", "--takeover");
+  }
+
   private void assertTakeover(ReleaseManifest.Builder release) {
     model.startTakeover(release).completeJobs();
     assertThat(model.getStreamType().getVersions(0).getRelease()).isEqualTo(release.getRelease());
