@@ -91,7 +91,7 @@ public final class Deliveries {
     return Tasks.createIdempotencyKey(id.getSenderId(), createOutcomeRequestId(id));
   }
 
-  /** Returns the request ID under which the sender stores the outcome. */
+  /** Returns the request ID under which the sender stores the outcome, except in cancel-task. */
   public static String createOutcomeRequestId(DeliveryId id) {
     return Tasks.createRequestId(
         Tasks.createTask(

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.ErrorCode;
@@ -79,12 +80,15 @@ final class LateRefusals {
     if (outcome.hasRecord()) {
       return outcome.getRecord().getLogIndex() <= cutIndex;
     }
-    // A reset records the refusals of the signals that it cancels, and starts a segment.
-    return await(store.loadHead(id.getSenderId())).getHead().getPinPosition() > id.getPosition()
-        && store
-            .scanRecords(id.getSenderId(), id.getPosition())
-            .takeWhile(record -> record.getLogIndex() <= cutIndex)
-            .anyMatch(record -> Deliveries.listCancelledIds(id.getSenderId(), record).contains(id));
+    // A reset and cancel-task record a refusal under the operator's request ID.
+    String taskId = Tasks.SIGNAL_ID_PREFIX + Deliveries.formatId(id);
+    return store
+        .scanRecords(id.getSenderId(), id.getPosition())
+        .takeWhile(record -> record.getLogIndex() <= cutIndex)
+        .anyMatch(
+            record ->
+                record.getTaskId().equals(taskId)
+                    || Deliveries.listCancelledIds(id.getSenderId(), record).contains(id));
   }
 
   private static boolean isRefusal(TableEntry entry) {

@@ -50,7 +50,24 @@ class LateRefusalsTest {
     StreamRecord.Builder reset =
         StreamRecord.newBuilder().setKind(RecordKind.RESET).setPosition(3).setLogIndex(10);
     reset.addDecisionsBuilder().setKind(DecisionKind.CANCEL_TASK).setName("signal:2:0");
-    StreamHead head = StreamHead.newBuilder().setPinPosition(3).setNextPosition(4).build();
+    assertRecordsSecondRefusal(reset, 3);
+  }
+
+  @Test
+  void selectsARefusalThatHasTheRequestIdOfAnOperator() {
+    assertRecordsSecondRefusal(
+        StreamRecord.newBuilder()
+            .setKind(RecordKind.SIGNAL_SENT)
+            .setPosition(3)
+            .setLogIndex(10)
+            .setTaskId("signal:2:0")
+            .setRequestId("cancel-1"),
+        0);
+  }
+
+  private static void assertRecordsSecondRefusal(StreamRecord.Builder record, long pinPosition) {
+    StreamHead head =
+        StreamHead.newBuilder().setPinPosition(pinPosition).setNextPosition(4).build();
     LateRefusals refusals =
         new LateRefusals(
             request -> {
@@ -62,7 +79,7 @@ class LateRefusalsTest {
                 ReadStreamResponse.Builder page = response.getReadStreamBuilder().setHead(head);
                 LongStream.range(query.getReadStream().getFromPosition(), 3)
                     .forEach(position -> page.addRecordsBuilder().setPosition(position));
-                page.addRecords(reset);
+                page.addRecords(record);
               }
               return CompletableFuture.completedFuture(
                   Response.newBuilder().setStore(response).build());
