@@ -8,6 +8,6 @@ Found by a model tester of suppliers and markers.
 
 **Fix.** The release of a ramp that a deploy passes precedes the last current release, as if the ramp had completed first.
 
-**Cost.** By reading: that also holds at 0%, and against a hotfix that the ramping JAR lacks. A ramp that another ramp replaced still counts as withdrawn.
+**Cost.** It caused `passed-ramp-revives-faulty-converter.md`. A ramp that another ramp replaced still counts as withdrawn.
 
 **Test.** `SchemaCompatibilityTest.deployThatPassesARampKeepsItsConverter`. `SupplierSimulation.checkConverter` expected the faulty order, and now expects the passed ramp's code.

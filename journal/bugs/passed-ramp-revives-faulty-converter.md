@@ -8,16 +8,21 @@ A deploy without an upcaster stored 50 cents instead of 500.
 
 ## Cause
 
-By reading: `SupplierPlanner` ranks every passed ramp first.
+`SupplierPlanner` ranked every passed ramp first. Ranking it last was `deploy-drops-ramped-converter-fix.md`.
 
 ## Fix
 
-Not fixed, and no change was tried.
+A three-way comparison for each converter, in `RampConverters`. The last current release precedes a passed ramp that is at 0%, or
+whose baseline differs from the code in use. The baseline is the code that was in use when the release first ramped. From level 3,
+`ApplicationState.ramp_baselines` stores it, because a retirement deletes the manifest that had it.
 
 ## Cost
 
-None.
+Two fingerprints for each converter of a retained release that has ramped. By reading: a ramp that began below level 3 has no
+baseline, and wins unless it is paused. A changed nested library counts only if the ramp changed neither the converter nor a library.
+An upcaster and a downcaster from one schema share a supplier. A ramp that already supplies a converter keeps it, even at 0%.
 
 ## Test
 
-`verification/known-issues/ramps/passed-ramp-revives-faulty-converter.py`, which is expected to fail.
+`SchemaCompatibilityTest.passedRampSuppliesAConverterUnlessItIsPausedOrLacksAHotfix`. `SupplierSimulation.checkConverter` expected
+every passed ramp's code. It now records the code in use at each deploy, and the simulation also has ramps at 0%.

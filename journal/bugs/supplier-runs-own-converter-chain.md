@@ -6,6 +6,8 @@ Found by a model tester of suppliers and markers.
 
 **Cause.** `EventConverter` upcasts to the supplier's latest schema, and a retirement compares only the first upcaster.
 
-**Fix.** Open, and not attempted. Upcasting one schema at a time is not enough: the search would stop at the first schema that the receiver reads, whose own upcaster may be the faulty one. The chain has to continue to the same schema, with the preferred release for each step.
+**Fix.** `UpcasterChain` continues to the supplier's latest schema, with the preferred release for each step. Stopping at the first schema that the receiver reads would run the receiver's own upcaster, which may be the faulty one. A preferred step with another target runs if its result leads to a readable schema. A retirement's comparison of single steps now matches what runs. Replay does not use the class.
 
-**Test.** `suppliers/supplier-runs-own-converter-chain.py`, expected to fail
+**Cost.** An intermediate event is encoded and decoded where the release changes; not measured. One that cannot be encoded, as with a null field, still takes the next step in its own release, because the preferred upcaster could never receive it.
+
+**Test.** `UpcasterChainTest`

@@ -72,12 +72,6 @@ def compute_release_hash(jar_path):
         return hashlib.sha256(file.read()).hexdigest()
 
 
-def pay_five_dollars(cluster, stream_id):
-    """Returns the stream's total in cents."""
-    cluster.send_signal(stream_id, "Pay", dollars=5)
-    return cluster.query_workflow(stream_id)["state"]["cents"]
-
-
 def start_cluster_with_postgres():
     postgres = Postgres(WORK_DIRECTORY + "/postgres", BASE_PORT + 5)
     cluster = Cluster(1)
