@@ -1,4 +1,4 @@
-"""Releases of an account application, with a keyed and a JDBC projection or with an upcaster."""
+"""Releases of an account application, with a keyed and a JDBC projection."""
 import hashlib, os, sys
 
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../../backups/lib"))
@@ -39,19 +39,6 @@ class Report implements JdbcProjector<Revenue> {
     sql.addStatement("INSERT INTO entries VALUES (?)", %(amount)s);
   }
 }"""
-UPCASTING_SOURCE = """
-import io.pinlog.sdk.*; import java.time.*; import java.util.*;
-@Schema(version = 2) record Pay(long cents) {}
-record Total(long cents) {}
-%s
-@Workflow(type = "account", version = %d, startsOn = Pay.class)
-class AccountLogic implements Logic<Total, Pay> {
-  public Total createInitialState() { return new Total(0); }
-  public Total applyEvent(Total total, Pay pay, Context context) { %s return new Total(total.cents() + pay.cents()); }
-  %s
-}"""
-OLD_EVENT = '@Schema(name = "Pay", version = 1) record PayV1(long dollars) {}'
-UPCASTER = "@Upcaster static Pay convertPay(PayV1 pay) { return new Pay(pay.dollars() * %d); }"
 
 
 def build_projecting_release(name, version, has_fee=False, jdbc_version=1, factor=1):
@@ -61,10 +48,6 @@ def build_projecting_release(name, version, has_fee=False, jdbc_version=1, facto
     return build_nested_release(
         name, source + PROJECTORS_SOURCE % {"version": jdbc_version, "amount": amount}, LIBRARY % 1
     )
-
-
-def build_upcasting_release(name, version, members="", statements=""):
-    return build_jar(name, UPCASTING_SOURCE % (OLD_EVENT if members else "", version, statements, members))
 
 
 def compute_release_hash(jar_path):
