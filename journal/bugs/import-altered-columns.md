@@ -16,7 +16,7 @@ A resynchronization records the buckets that are live, and the columns that were
 
 ## Cost
 
-A write that bypassed the fence and changed only such a column goes unnoticed. DDL that rewrites values without changing a column's name or type, other than [renaming an enum value](import-renamed-enum-value.md), still stops the import, because the rows do differ.
+A write that bypassed the fence and changed only such a column goes unnoticed. DDL that rewrites values without changing a column's name or type, such as renaming an enum value, still stops the import, because the rows do differ.
 
 ## Test
 

@@ -6,9 +6,8 @@ Found by a model, while it fixed [a related bug](import-altered-columns.md).
 
 **Cause.** The column kept its name and type, so the live buckets were compared with it.
 
-**Fix.** A definition has a hash of each enum label that a column can hold. A column that has lost one counts as altered. An added value exempts nothing.
+**Fix.** Not fixed. The import stops visibly, and loses nothing.
 
-**Cost.** Four bytes per column and label. An import that an earlier release started has no labels until its next resynchronization.
-Other DDL that rewrites values and keeps the column's type, such as `ALTER COLUMN ... TYPE ... USING`, still stops the import, as do two exchanged labels.
+**What failed.** 9840204a stored a hash of each label, and no longer compared a column that had lost one. A model tester of that fix promoted a standby that lacked an added value. The whole column was exempt, so 17 of 40 stale workflows were reported as verified. It also missed a value that was added during the import, and then renamed. A wrong answer is worse than this bug, so the change was reverted. A fix has to translate the renamed label, and still compare the column.
 
-**Test.** `CutoverVerificationTest#liveBucketsAreComparedWithoutAColumnWhoseEnumValueWasRenamed`.
+**Test.** `verification/known-issues/proofs/added-enum-value-gives-false-gap.py`, which is expected to fail.

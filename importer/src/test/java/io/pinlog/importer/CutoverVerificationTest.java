@@ -206,31 +206,6 @@ class CutoverVerificationTest extends PostgresTestBase {
   }
 
   @Test
-  void liveBucketsAreComparedWithoutAColumnWhoseEnumValueWasRenamed() throws Exception {
-    executeSql(
-        """
-        CREATE TYPE status AS ENUM ('open'); CREATE TYPE priority AS ENUM ('low');
-        ALTER TABLE claims ADD status status, ADD history status[], ADD priority priority;
-        UPDATE claims SET status = 'open', history = '{open}', priority = 'low'
-        """);
-    RunningImporter importer = startStreaming();
-    administrator.cutOverBuckets(64, _ -> {});
-    alterAndResynchronize(
-        importer,
-        "ALTER TYPE status RENAME VALUE 'open' TO 'new'; ALTER TYPE priority ADD VALUE 'high'");
-
-    startImporter();
-    assertThat(administrator.cutOverImport(_ -> {}).verified()).isTrue();
-    assertVerified();
-
-    // An added value exempts no column.
-    executeSql(
-        "UPDATE pinlog_test.fence SET closed = false; UPDATE claims SET priority = 'high' WHERE id = "
-            + findClaim(bucket -> bucket < 64));
-    assertThat(verifyImport().mismatches()).hasSize(1);
-  }
-
-  @Test
   void rolledBackBucketWithOutdatedColumnsIsCopiedAgain() throws Exception {
     RunningImporter importer = startStreaming();
     administrator.cutOverBuckets(64, _ -> {});

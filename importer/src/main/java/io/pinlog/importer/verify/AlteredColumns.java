@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Sets;
 import io.pinlog.api.Imports;
 import io.pinlog.api.v1.BucketState;
-import io.pinlog.api.v1.EnumLabels;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.SourceColumn;
@@ -53,17 +52,6 @@ public final class AlteredColumns {
                   Set.copyOf(previousTable.getColumnsList()), Set.copyOf(table.getColumnsList()))) {
             names.add(column.getName());
           }
-          previousTable
-              .getEnumLabelsMap()
-              .forEach(
-                  (column, labels) -> {
-                    EnumLabels nextLabels =
-                        table.getEnumLabelsOrDefault(column, EnumLabels.getDefaultInstance());
-                    if (!Set.copyOf(nextLabels.getHashesList())
-                        .containsAll(labels.getHashesList())) {
-                      names.add(column);
-                    }
-                  });
           table.addAllAlteredColumns(names);
         }
       }

@@ -153,7 +153,6 @@ final class Preconditions {
             .setName(mapped.name())
             .setSqlName(sqlName)
             .addAllColumns(Catalog.listColumns(session, sqlName))
-            .putAllEnumLabels(ValueFormats.readEnumLabels(session, sqlName))
             .addAllRelationOids(Catalog.listLeafOids(session, sqlName));
     builder.addAllGeneratedColumns(listColumnNames(builder.build(), "attgenerated <> ''"));
     mapped

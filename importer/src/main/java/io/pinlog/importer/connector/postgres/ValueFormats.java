@@ -1,15 +1,12 @@
 package io.pinlog.importer.connector.postgres;
 
 import io.pinlog.api.PinlogException;
-import io.pinlog.api.v1.EnumLabels;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.MoneyFormat;
 import io.pinlog.api.v1.SourceDescription;
 import io.pinlog.api.v1.SourceTable;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Ensures that the text of a value means the same in the copy, the feed and the application. */
@@ -20,13 +17,6 @@ final class ValueFormats {
 
   private static final String COLUMN_TYPES_SQL =
       "WITH column_types AS " + SqlTemplates.renderColumnTypes(Catalog.TABLE_TREE_SQL);
-
-  private static final String ENUM_LABELS_SQL =
-      COLUMN_TYPES_SQL
-          + """
-          SELECT DISTINCT column_name, ('x' || left(encode(sha256(convert_to(enumlabel, 'UTF8')), 'hex'), 8))::bit(32)::int
-          FROM column_types JOIN pg_enum ON enumtypid = type_oid ORDER BY 1, 2
-          """;
 
   private static final String OBJECT_NAME_ERRORS_SQL =
       COLUMN_TYPES_SQL
@@ -83,19 +73,6 @@ final class ValueFormats {
                     .setScale(row.getInt(2))
                     .build())
         .getFirst();
-  }
-
-  /** Omits the values' OIDs, which differ in a database that was restored from a dump. */
-  static Map<String, EnumLabels> readEnumLabels(Database.Session session, String sqlName) {
-    return session
-        .queryRows(ENUM_LABELS_SQL, row -> Map.entry(row.getString(1), row.getInt(2)), sqlName)
-        .stream()
-        .collect(
-            Collectors.groupingBy(
-                Map.Entry::getKey,
-                Collectors.collectingAndThen(
-                    Collectors.mapping(Map.Entry::getValue, Collectors.toList()),
-                    hashes -> EnumLabels.newBuilder().addAllHashes(hashes).build())));
   }
 
   /** Returns the import's own settings for each session that reads rows. */
