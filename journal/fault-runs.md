@@ -301,6 +301,9 @@ These runs had 8 pinned cores of a 32-core AMD EPYC virtual machine. Other work 
 | 5488814a with bf8bd0fb and 5fe5d64c | `audit` | 20270108 | **2,941 ms** in `ROLLING_UPGRADE`; 2,318 ms in `PARTITION_OUTBOUND`, 2,281 ms after `POWER_OFF`, 2,053 ms in `KILL_DURING_SPLIT`; 2,294 ms for an imported entity | A timer 1,614 ms late |
 | c4962935 | `bench faults` | 637249765 | **3,653 ms** after `POWER_OFF`; 1,259 ms otherwise | None |
 | c4962935 | `audit` | 1929061446 | **2,563 ms** in `WIPE_DISK`; 2,333 ms at `PARTITION_OUTBOUND`, 2,147 ms in `PAUSE_WORKER`. Not traced | A timer 1,389 ms late |
+| c4962935 | `bench faults` | 712859851 | **2,899 ms** after `POWER_OFF`, as `KILL_DURING_SPLIT` began; 1,697 ms otherwise | None |
+
+The two runs of `bench faults` also reported a `maxUnwritableMs` of 17,781 and 19,580 ms for their cutovers under faults. They count no violation for it, and it was not traced.
 
 `scripts/bench failover` alternated with 0.2.0 on two 32-core machines with steady CPU time. Both loads ran side by side, on 8 cores each and one disk.
 On the second machine, two isolation benchmarks ran too. Each cell has the seed, the peak in steps/s, and the worst latency of the pause and of the kill in ms.
