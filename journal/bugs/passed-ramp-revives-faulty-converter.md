@@ -13,7 +13,8 @@ A deploy without an upcaster stored 50 cents instead of 500.
 ## Fix
 
 A three-way comparison for each converter, in `RampConverters`. The last current release precedes a passed ramp that is at 0%, or
-whose baseline differs from the code in use. The baseline is the code that was in use when the release first ramped. From level 3,
+whose baseline differs from the code in use. The baseline is the code that was in use when its ramp began. The first fix kept that of an
+earlier ramp, so a model tester saw a rollback count as a hotfix (`rollbackBeforeASecondRampIsNoHotfixOfAConverter`). From level 3,
 `ApplicationState.ramp_baselines` stores it, because a retirement deletes the manifest that had it.
 
 ## Cost

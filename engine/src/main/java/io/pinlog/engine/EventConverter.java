@@ -72,8 +72,7 @@ public final class EventConverter {
     if (!input.hasPayload() || isReadable.test(input.getPayload())) {
       return input;
     }
-    return convertPayload(
-            input.getPayload(), isReadable, input.getKind() == RecordKind.SIGNAL ? input : null)
+    return convertPayload(input.getPayload(), isReadable, input)
         .filter(results -> results.size() == 1)
         .map(results -> input.toBuilder().setDeliveredPayload(results.get(0)).build())
         .orElse(input);
@@ -83,7 +82,7 @@ public final class EventConverter {
   public List<Payload> upcastPayload(Payload payload, WorkflowDefinition target) {
     List<Payload> events = new ArrayList<>();
     for (Payload event :
-        new PathSearch(target::canReadPayload, /* newSignal= */ null, List.of(Direction.UP))
+        new PathSearch(target::canReadPayload, /* newInput= */ null, List.of(Direction.UP))
             .convertPayload(payload)
             .orElse(List.of(payload))) {
       events.addAll(
@@ -111,7 +110,7 @@ public final class EventConverter {
     Payload original = record.getPayload();
     return new PathSearch(
             event -> !event.equals(original) && names.contains(event.getType()),
-            /* newSignal= */ null,
+            /* newInput= */ null,
             List.of(Direction.UP))
         .convertPayload(original)
         .filter(events -> listNames(events).equals(names))
@@ -190,7 +189,7 @@ public final class EventConverter {
     PinlogException refusal = null;
     for (List<Direction> directions : SEARCH_ORDER) {
       PathSearch search =
-          new PathSearch(projector::canReadPayload, /* newSignal= */ null, directions);
+          new PathSearch(projector::canReadPayload, /* newInput= */ null, directions);
       Optional<List<Payload>> events = search.convertPayload(payload);
       if (events.isPresent()) {
         try {
@@ -266,11 +265,11 @@ public final class EventConverter {
   }
 
   private Optional<List<Payload>> convertPayload(
-      Payload payload, Predicate<Payload> isReadable, @Nullable StreamRecord newSignal) {
+      Payload payload, Predicate<Payload> isReadable, @Nullable StreamRecord newInput) {
     return SEARCH_ORDER.stream()
         .flatMap(
             directions ->
-                new PathSearch(isReadable, newSignal, directions).convertPayload(payload).stream())
+                new PathSearch(isReadable, newInput, directions).convertPayload(payload).stream())
         .findFirst();
   }
 
@@ -282,7 +281,7 @@ public final class EventConverter {
   /** A depth-first search, in which each conversion may come from another release. */
   private final class PathSearch {
     private final Predicate<Payload> isReadable;
-    private final @Nullable StreamRecord newSignal;
+    private final @Nullable StreamRecord newInput;
     private final List<Direction> directions;
 
     /** The schemas on the current path, as payloads without data. Converters form cycles. */
@@ -293,10 +292,10 @@ public final class EventConverter {
 
     PathSearch(
         Predicate<Payload> isReadable,
-        @Nullable StreamRecord newSignal,
+        @Nullable StreamRecord newInput,
         List<Direction> directions) {
       this.isReadable = isReadable;
-      this.newSignal = newSignal;
+      this.newInput = newInput;
       this.directions = directions;
     }
 
@@ -358,19 +357,23 @@ public final class EventConverter {
         return Optional.empty();
       }
       checkSourceClass(supplier.getEventReader().getCodec(payload).type());
-      return searchFromChain(supplier, payload, /* allowsOtherSchemas= */ true)
-          .or(() -> searchFromChain(supplier, payload, /* allowsOtherSchemas= */ false));
+      // A preferred step with another target must add no downcast, and no batch to an input.
+      PathSearch upcasts = new PathSearch(isReadable, newInput, List.of(Direction.UP));
+      upcasts.visitedSchemas.addAll(visitedSchemas);
+      return upcasts
+          .convertPayloads(runChain(supplier, payload, /* allowsOtherSchemas= */ true))
+          .filter(results -> newInput == null || results.size() == 1)
+          .or(() -> convertPayloads(runChain(supplier, payload, /* allowsOtherSchemas= */ false)));
     }
 
-    private Optional<List<Payload>> searchFromChain(
+    private List<Payload> runChain(
         WorkflowDefinition supplier, Payload payload, boolean allowsOtherSchemas) {
-      return convertPayloads(
-          new UpcasterChain(environment, allowsOtherSchemas).upcastPayload(supplier, payload));
+      return new UpcasterChain(environment, allowsOtherSchemas).upcastPayload(supplier, payload);
     }
 
     private void checkSourceClass(Class<?> sourceClass) {
-      if (newSignal != null) {
-        WorkflowDefinition.checkSignalClass(sourceClass, newSignal);
+      if (newInput != null && newInput.getKind() == RecordKind.SIGNAL) {
+        WorkflowDefinition.checkSignalClass(sourceClass, newInput);
       }
     }
   }

@@ -50,6 +50,22 @@ class UpcasterChainTest {
   }
 
   @Test
+  void preferredStepWithAnotherTargetAddsNeitherADowncastNorABatch() {
+    String downcaster = "@Downcaster static Pay3 downcast(Pay4 pay) { return new Pay3(\"lost\"); }";
+    String splitter =
+        "@Upcaster static java.util.List<Pay4> upcast(Pay2 pay) { return java.util.List.of(new Pay4(\"x\"), new Pay4(\"y\")); }";
+    try (Release lossy = loadRelease(4, formatUpcaster(2, 4, "B") + downcaster);
+        Release splitting = loadRelease(4, splitter);
+        Release supplier = loadRelease(3, FIRST_UPCASTER + formatUpcaster(2, 3, "b"))) {
+      assertThat(
+              List.of(
+                  convertSignal(Set.of(3), lossy, supplier),
+                  convertSignal(Set.of(3, 4), splitting, supplier)))
+          .containsOnly(createPayload(3, "ab"));
+    }
+  }
+
+  @Test
   void upcastersOfDifferentReleasesDoNotFormACycle() {
     try (Release current = loadRelease(1, formatUpcaster(2, 1, "B"));
         Release supplier = loadRelease(3, FIRST_UPCASTER + formatUpcaster(2, 3, "b"))) {

@@ -38,10 +38,17 @@ final class RampConverters {
     deployment = state.getDeployment();
   }
 
-  /** Returns the baselines after {@code request}. A release keeps that of its first ramp. */
+  /** Returns the baselines after {@code request}. A release keeps its own while it ramps. */
   List<RampBaseline> planBaselines(RolloutRequest request) {
     Map<ByteString, List<ConverterCode>> baselines = loadBaselines();
     if (DeployPlanner.isRamp(request.getDeploy())) {
+      if (DeployedLogic.listVersions(deployment, manifests).stream()
+          .filter(DeployedLogic::isRamping)
+          .noneMatch(
+              version ->
+                  version.assignment().getRelease().equals(request.getDeploy().getRelease()))) {
+        baselines.remove(request.getDeploy().getRelease());
+      }
       baselines.computeIfAbsent(
           request.getDeploy().getRelease(),
           release ->

@@ -142,6 +142,23 @@ class SchemaCompatibilityTest {
   }
 
   @Test
+  void rollbackBeforeASecondRampIsNoHotfixOfAConverter() {
+    model.featureLevel = FeatureLevels.THIRD_LEVEL;
+    deployRelease(compileConverter("first", 1, 1));
+    deployRelease(compileConverter("withdrawn", 2, 2));
+    ReleaseManifest.Builder ramped = compileConverter("ramp", 3, 3);
+    model.startDeploy(ramped, DeployOptions.newBuilder().setRampPercent(50)).completeJobs();
+    model.startRollback(1, false).completeJobs();
+    model.startDeploy(ramped, DeployOptions.newBuilder().setRampPercent(50)).completeJobs();
+
+    deployRelease(compileRelease(4, PAID_V2, "", ""));
+
+    assertThat(model.state.getDeployment().getSuppliersList())
+        .map(supplier -> supplier.getRelease().toStringUtf8())
+        .containsOnly("ramp");
+  }
+
+  @Test
   void deployThatPassesARampKeepsItsConverter() {
     deployRelease(compileRelease(1, PAID_V2, "", UPCASTER));
     ReleaseManifest.Builder ramped = compileRelease(2, PAID_V2, "", UPCASTER.replace("(1)", "(2)"));
