@@ -114,12 +114,14 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A power failure lost an archive's JAR](bugs/archived-release-not-synced.md)
 - [A backup by the command of 0.1.0 lost workflows and tombstones](bugs/backup-by-old-command.md)
 - [A newer backup failed halfway in an older cluster](bugs/backup-newer-than-cluster.md)
+- [A backup omitted the refusal of a concurrent `cancel-task`](bugs/backup-omits-cancelled-signal-refusal.md)
 - [A backup succeeded on a damaged chain](bugs/backup-on-damaged-chain.md)
 - [A failed backup truncated the JAR of an earlier one](bugs/backup-truncates-earlier-jar.md)
 - [A slow backup had neither a stream nor its tombstone](bugs/backup-without-stream-and-tombstone.md)
 - [`cancel-task` refused its own retry, and an unserved version](bugs/cancel-task-false-refusals.md)
 - [`cancel-task` refused a retry that overlapped its first attempt](bugs/cancel-task-refuses-overlapping-retry.md)
 - [The request ID of an effect's cancellation was applied again](bugs/cancel-task-request-id-applies-twice.md)
+- [A cancelled rebuild reported success](bugs/cancelled-rebuild-reported-success.md)
 - [A burst of stream type declarations made replicas diverge](bugs/catalog-overflow-diverges-replicas.md)
 - [A burst of stream type declarations stopped every replica](bugs/catalog-writes-stop-replicas.md)
 - [`/v1/changes` refused its own cursor](bugs/changes-cursor-exceeds-request-line.md)
@@ -129,12 +131,14 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [One node's clock deleted workflows early and delayed timers](bugs/clock-of-one-node.md)
 - [One wrong clock stopped steps during an upgrade](bugs/clock-tie-stops-steps.md)
 - [A wrong clock without a majority stored close times and due times](bugs/clock-without-majority.md)
+- [The command refused valid text with U+FFFD](bugs/command-refuses-replacement-character.md)
 - [A completed workflow that no release replays never ran its effect](bugs/completed-workflow-holds-effect.md)
 - [Two concurrent `cluster remove --lost` took a majority](bugs/concurrent-lost-declarations.md)
 - [Concurrent downloads exhausted a restarted worker](bugs/concurrent-release-downloads.md)
 - [Idle connections stopped every node](bugs/connections-exhaust-descriptors.md)
 - [The console showed wrong states and remedies](bugs/console-wrong-states-and-remedies.md)
 - [A copy of a local cluster ran on the original directory](bugs/copied-local-cluster.md)
+- [The first of two lost nodes was declared, but not removed](bugs/declared-node-is-not-removed.md)
 - [A delayed attempt still executed after the refusal of its retry](bugs/delayed-attempt-outlives-refusal.md)
 - [A deleted stream's ID stayed in its handoffs](bugs/deleted-id-in-handoffs.md)
 - [A worker served the kept state of a deleted workflow](bugs/deleted-state-served-in-parts.md)
@@ -147,22 +151,30 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A deploy brought back a faulty effect handler](bugs/deploy-reverts-handler-fix.md)
 - [Deterministic logic stored histories that did not replay](bugs/deterministic-logic-does-not-replay.md)
 - [A divergent replica serves until the daily scrub](bugs/divergent-replica-serves.md)
+- [The documented lag query hid a stopped partition](bugs/documented-lag-query-hid-partition.md)
 - [The check of dropped fields missed defaults and stopped a correct projection](bugs/dropped-field-check-by-name.md)
+- [The check of dropped fields has no exact rule](bugs/dropped-field-check-has-no-exact-rule.md)
 - [A dropped null stops a correct projection](bugs/dropped-null-stops-projection.md)
 - [An effect ran on the handler of another stream type](bugs/effect-runs-on-handler-of-other-type.md)
 - [An empty filter selected every workflow](bugs/empty-filter-selects-every-workflow.md)
 - [Commands exited with 0 after a failed write of their output](bugs/exit-0-after-failed-output.md)
+- [One failed handoff made a worker repeat those of all applications](bugs/failed-handoff-repeats-all-handoffs.md)
+- [A failover at 70% of the peak load waits for over 2 s](bugs/failover-at-70-percent.md)
+- [A failover into a rebuild omitted a deleted stream without an error](bugs/failover-into-rebuild-omitted-deleted-stream.md)
 - [A failover waited for the releases of older logic versions](bugs/failover-loads-older-releases.md)
+- [A fallback projector skipped the events that only another one read](bugs/fallback-projector-reads-part-of-a-record.md)
 - [Exports, keys and deletions did not survive a power failure](bugs/files-never-synced.md)
 - [The first write after the finalization waited for the conversion of all handoffs](bugs/finalization-converts-all-handoffs.md)
 - [A fix in a method of a handler's request was ignored](bugs/fingerprint-omits-decoded-classes.md)
 - [A signal that was applied at feature level 1 was also refunded](bugs/first-level-signal-refused-after-deletion.md)
 - [New code did at level 1 what 0.1.0 cannot handle](bugs/first-level-unchecked-requests.md)
+- [The test of the fleet's schedule failed on a busy machine](bugs/fleet-test-depends-on-time-limit.md)
 - [A former S3 archive prevented setting a directory archive](bugs/former-s3-archive-needed-variables.md)
 - [One full disk blocked drains, joins and deploys](bugs/full-disk-keeps-leading.md)
 - [A full disk stored a rebuild that it could not finish](bugs/full-disk-stored-rebuild.md)
 - [A restart of all nodes skips the replay check](bugs/full-restart-skips-replay-check.md)
 - [A group whose members had all lost their data started empty](bugs/group-without-logs-starts-empty.md)
+- [A hotfix missed a ramp whose library was only rebuilt](bugs/hotfix-missed-ramp-with-rebuilt-library.md)
 - [A hotfix misses an unchanged handler of a ramp](bugs/hotfix-misses-unchanged-ramped-handler.md)
 - [`DELETE` with `{"dryRun": true}` deleted](bugs/http-delete-ignores-body.md)
 - [An ID selected another workflow](bugs/id-selects-another-workflow.md)
@@ -172,17 +184,19 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A case-insensitive key split an entity over two streams](bugs/import-case-insensitive-key.md)
 - [A change log's case-insensitive key split an entity](bugs/import-change-log-key-spellings.md)
 - [A chunk exhausted the importer's heap](bugs/import-chunk-exhausts-heap.md)
-- [A completed import voids the marker of another log](bugs/import-completed-import-voids-marker.md)
+- [A completed import voids the marker of another log (necessary)](bugs/import-completed-import-voids-marker.md)
+- [Nothing closed the fences that a completed import's source had lost](bugs/import-completed-lost-fences.md)
 - [A marker in flight made the buckets live after a rollback](bugs/import-delayed-marker.md)
 - [A missing update of a `DOUBLE(M,D)` did not stop the cutover](bugs/import-double-without-checksum.md)
 - [A failover undid a successful `import rollback`](bugs/import-failover-undoes-rollback.md)
 - [Harmless events were reported as gaps](bugs/import-false-gaps.md)
 - [`abort --abandon` removed another cluster's fence](bugs/import-foreign-fence.md)
+- [An import from PostgreSQL omits generated columns (open)](bugs/import-generated-columns.md)
 - [A missing update of a small double was verified, and one of a `real` stopped nothing](bugs/import-inexact-float-checksums.md)
 - [One log entry published an entity of any size](bugs/import-large-entity.md)
 - [A quarantined first row parked nothing](bugs/import-late-insert.md)
 - [Three more ways to cut over at an old marker](bugs/import-late-marker.md)
-- [A linked change log hides an aborted import](bugs/import-linked-log-accepts-void-marker.md)
+- [A linked change log hid an aborted import](bugs/import-linked-log-accepts-void-marker.md)
 - [A cutover went live at a marker that arrived after the last abort](bugs/import-marker-after-last-abort.md)
 - [Distinct case-sensitive keys refused a marker](bugs/import-marker-case-sensitive-keys.md)
 - [The marker's SQL released the operator's table lock](bugs/import-marker-commits-transaction.md)
@@ -211,6 +225,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A quarantined stream that did not replay could not be closed](bugs/import-quarantine-without-replay.md)
 - [An import could be pinned to a retired version](bugs/import-races-retirement.md)
 - [Redelivered lines without a position are stored twice (open)](bugs/import-redelivery-without-position.md)
+- [A resynchronization after a renamed enum value reported a false gap](bugs/import-renamed-enum-value.md)
 - [An unfinished attempt could reopen another cluster's fence](bugs/import-reopens-foreign-fence.md)
 - [Writes to a restored source were lost, and the import was verified](bugs/import-restored-source.md)
 - [An older importer resumed a newer import](bugs/import-resumed-by-older-importer.md)
@@ -219,9 +234,11 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A stalled `import start` blocked the legacy tables](bugs/import-stalled-installation-locks-tables.md)
 - [A cutover during a standby's outage blocked both systems](bugs/import-standby-outage.md)
 - [A cutover starved its own feed](bugs/import-starved-feed.md)
+- [A text value stopped the import of a MySQL change log](bugs/import-text-with-overflowing-exponent.md)
 - [A cutover was `verified` although columns were not compared](bugs/import-unchecked-columns.md)
 - [A cutover was `verified` under an unchecked release](bugs/import-unchecked-release.md)
 - [Three harmful sources passed the preconditions](bugs/import-unchecked-sources.md)
+- [A cutover went live although its marker could not reveal a missing update](bugs/import-unverifiable-marker.md)
 - [A rollback voided a later marker, and a resynchronization revived a void one](bugs/import-void-markers.md)
 - [An importer that reached a standby stopped, and reopened no fence](bugs/importer-stops-before-promotion.md)
 - [The in-flight limit counted finished requests](bugs/in-flight-limit-counts-finished-requests.md)
@@ -247,6 +264,8 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [Queries of a recursive view took gigabytes of native memory](bugs/large-stacks-exhaust-memory.md)
 - [One large state refused a rollback and every takeover](bugs/large-state-blocks-rollback.md)
 - [A large state could not be reset](bugs/large-state-cannot-be-reset.md)
+- [One application delays another on few cores](bugs/large-states-pause-other-applications.md)
+- [A library's class prevented the return to 0.1.0](bugs/library-data-type-prevented-return.md)
 - [A node's locale changed replicated state](bugs/locale-diverges-metadata.md)
 - [The log grew without limit while one group had no quorum](bugs/log-grows-without-quorum.md)
 - [An oversized output refused a valid signal](bugs/logic-failure-refuses-delivery.md)
@@ -277,7 +296,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A node of 0.1.0 skipped the checks of migrations and takeovers](bugs/old-node-skips-checks.md)
 - [An older supplier replaced a stream's fixed handler](bugs/older-supplier-replaces-fixed-handler.md)
 - [One refusal made a backlog commit one signal per append](bugs/one-append-per-signal.md)
-- [Exact rows are reported as possibly incomplete](bugs/outage-marks-exact-rows-incomplete.md)
+- [Exact rows were reported as possibly incomplete](bugs/outage-marks-exact-rows-incomplete.md)
 - [An oversized state did not revert a takeover](bugs/oversized-state-keeps-takeover.md)
 - [After `rollback --park`, an event of a later projector was skipped](bugs/parked-rollback-skips-event-of-later-projector.md)
 - [After `rollback --park`, a projection skipped records](bugs/parked-rollback-skips-events.md)
@@ -293,8 +312,10 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [`--ramp 0` moved a version's workflows to an older handler](bugs/paused-ramp-runs-older-handler.md)
 - [A peer's restart made a node use its wrong clock](bugs/peer-restart-selects-wrong-clock.md)
 - [`Map<Period, V>` failed each step](bugs/period-key-fails-steps.md)
+- [An unrelated periodic timer refused a reset, and `--exact` dropped it](bugs/periodic-timer-refuses-reset.md)
 - [A plus sign in a filter was read as a space](bugs/plus-in-filter.md)
 - [A purge by a client of 0.2.0 skipped the preparation](bugs/previous-client-skips-purge-preparation.md)
+- [A worker of 0.2.0 ran a paused ramp's handler for an older version](bugs/previous-release-ran-limited-handler.md)
 - [A JDBC projection trusted its memory after its database went back in time](bugs/projection-database-goes-back-in-time.md)
 - [Projection pages were bounded by count, not bytes](bugs/projection-pages-unbounded-in-bytes.md)
 - [A change of type mixed two builds, and a move to PostgreSQL went live empty](bugs/projection-type-or-storage-change.md)
@@ -310,9 +331,12 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A ramping JAR's fix of a shared handler did not run for a type that the ramp added](bugs/ramp-ignores-fix-of-shared-handler.md)
 - [A handler's fix never ran for a stream type that a ramp had added](bugs/ramp-ignores-handler-fix-of-added-type.md)
 - [A handler's fix that was deployed during a ramp never ran](bugs/ramp-ignores-handler-fix.md)
+- [A ramping JAR took over its version beside a node of 0.1.0](bugs/ramp-takeover-skipped-node-check.md)
+- [A ramp undid a fix of refusal code without `--takeover`](bugs/ramp-undoes-refusal-fix.md)
 - [A read-only backup could be neither verified nor restored](bugs/read-only-backup.md)
 - [A projection rebuild failed while a leadership moved](bugs/rebuild-failed-during-leadership-transfer.md)
 - [A rebuild after deletions changed totals silently](bugs/rebuild-omits-deleted-streams.md)
+- [A finished or withdrawn rebuild was repeated](bugs/rebuild-repeats-for-other-tables.md)
 - [A keyed rebuild stalled while clients appended](bugs/rebuild-stalls-under-appends.md)
 - [A refused build blocked deletions and purges](bugs/refused-build-blocks-erasure.md)
 - [A deletion that was finally refused deleted the workflow later](bugs/refused-deletion-executes-later.md)
@@ -321,6 +345,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A partly refused import rollback did not wait for the standbys](bugs/refused-import-rollback-skips-standby.md)
 - [A delayed attempt was stored after its retry had been rejected](bugs/rejected-signal-is-stored-later.md)
 - [`cluster remove` of a dead node waited for a JAR that no node had](bugs/removal-waited-for-lost-jar.md)
+- [After an upgrade, the JAR that was already ramping was refused](bugs/renewed-manifest-refused-ramping-release.md)
 - [A reopened workflow never got the refusal of its signal](bugs/reopened-workflow-loses-refusal.md)
 - [A repair discarded the result of a finished effect without notice](bugs/repair-discards-kept-result.md)
 - [A repair under a used request ID reported success](bugs/repair-request-id-reuse.md)
@@ -343,7 +368,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A reset fired timers out of due order](bugs/reset-reorders-timers.md)
 - [A reset repeated an effect that moved to another step](bugs/reset-repeats-moved-effect.md)
 - [The summary of a reset was incomplete](bugs/reset-summary-is-incomplete.md)
-- [A restart forgets a refused schema](bugs/restart-forgets-refused-schema.md)
+- [After a restart, `projection wait` confirmed a record that the tables lacked](bugs/restart-forgets-refused-schema.md)
 - [A cutover hung after a restore, and a divided bucket blocked deletions](bugs/restore-from-cutover.md)
 - [A JDBC projection refused its own tables after an upgrade](bugs/restore-id-at-first-level.md)
 - [A restore into more partitions lost `ImportCompleted`](bugs/restore-loses-import-completion.md)
@@ -364,6 +389,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [`release retire` replaced a fixed fallback projector with its faulty predecessor](bugs/retirement-revives-faulty-projector.md)
 - [A JDBC projection that returned lacked the streams deleted meanwhile](bugs/returning-tables-omit-deleted-streams.md)
 - [A fix under a withdrawn version number kept the faulty rows](bugs/reused-projection-version-keeps-withdrawn-rows.md)
+- [A reversal dropped the handler of a patched ramp](bugs/reversal-drops-handler-of-patched-ramp.md)
 - [A reversal gave every new stream to a release that had a ramp](bugs/reversal-ends-ramp.md)
 - [A reversal put a withdrawn release back in service](bugs/reversal-resumes-withdrawn-release.md)
 - [A reversal started streams on a version that was rolled back](bugs/reversal-starts-rolled-back-version.md)
@@ -371,6 +397,8 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A node without revocations served revoked tokens](bugs/revoked-token-without-revocations.md)
 - [A rollback to keyed rows returned partial totals](bugs/rollback-across-storage-change.md)
 - [Aborting a retirement undid a deploy](bugs/rollback-during-retirement.md)
+- [A rollback hid that JDBC tables were incomplete](bugs/rollback-hides-incomplete-tables.md)
+- [A rollback kept the takeover of a reused version number](bugs/rollback-keeps-takeover-of-reused-version.md)
 - [`rollback --to` kept the withdrawn release as a shadow](bugs/rollback-keeps-withdrawn-shadow.md)
 - [`rollback --to` kept the faulty takeover that it withdrew](bugs/rollback-kept-withdrawn-takeover.md)
 - [A rollback named a retired release as a supplier](bugs/rollback-names-retired-supplier.md)
@@ -383,6 +411,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A deletion left versions in an S3 archive](bugs/s3-deletion-stops-at-delete-markers.md)
 - [The scan accepted every `==` in `equals` and between a comparator's parameters](bugs/scan-accepts-identity-comparisons.md)
 - [The scan accepted a stored text if it was logged, and `==` on records with an enum](bugs/scan-accepts-logged-text.md)
+- [The scan accepted a `return` in `finally`](bugs/scan-accepts-return-in-finally.md)
 - [The scan missed two documented cases](bugs/scan-misses-accessors-and-reductions.md)
 - [The scan missed identities behind `toList` and sealed types](bugs/scan-misses-collected-and-sealed-values.md)
 - [The scan missed the default `toString` of elements and components](bugs/scan-misses-printed-elements.md)
@@ -394,6 +423,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A second database user could not run a projection](bugs/second-database-user.md)
 - [A second patch skipped the releases that the first had patched](bugs/second-patch-skips-releases.md)
 - [A second ramp made a projection skip emitted events](bugs/second-ramp-skips-emitted-events.md)
+- [The request ID of a signal's cancellation was applied again](bugs/signal-cancellation-ignores-request-id.md)
 - [A hung database hid the watermarks, and slow statements never committed](bugs/slow-projection-database.md)
 - [The Java client took a slow transfer for silence](bugs/slow-transfer-counts-as-silence.md)
 - [A split during a refused change of version discarded the live rows](bugs/split-during-refused-version-change.md)
@@ -413,6 +443,8 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [Stuck converters took a thread for each partition](bugs/stuck-converters-take-all-threads.md)
 - [Stuck logic restarted all workers at once](bugs/stuck-logic-restarts-all-workers.md)
 - [Stuck projectors stopped every application](bugs/stuck-projectors-take-all-threads.md)
+- [Reads of one stuck record blocked the upcast reads of other applications](bugs/stuck-record-blocks-other-applications.md)
+- [Reads of one stuck record stopped the upcast reads of its stream type](bugs/stuck-record-takes-all-converter-threads.md)
 - [A supplied upcaster refuses batches](bugs/supplied-upcaster-refuses-batches.md)
 - [A supplier runs its whole chain of upcasters, including one that the current release has fixed](bugs/supplier-runs-own-converter-chain.md)
 - [A map key with an unpaired surrogate made a state read as null](bugs/surrogate-map-key.md)
@@ -426,6 +458,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A deleted sender's ID stayed in a refusal that nothing could delete](bugs/undeletable-refusals.md)
 - [A host name with an underscore hung the client](bugs/underscore-host-hangs-client.md)
 - [Undoing a reset dropped effects and signals](bugs/undone-reset-drops-tasks.md)
+- [An unlogged table lost its rows without an error](bugs/unlogged-table-lost-rows.md)
 - [One unreadable sector kept a node from starting](bugs/unreadable-sector-stops-node.md)
 - [An unrelated dropped field stopped a projection](bugs/unrelated-dropped-field-stops-projection.md)
 - [An unrelated hotfix undid a ramp's fix of a handler](bugs/unrelated-hotfix-undid-ramped-handler.md)
@@ -436,6 +469,8 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [An archived copy outlived its deletion](bugs/upload-outlived-deletion.md)
 - [A version without a handler of its own got that of another stream type](bugs/version-without-handler-gets-other-type.md)
 - [`projection wait` confirmed a record that a refused schema lacked](bugs/wait-confirms-record-of-refused-schema.md)
+- [The audit and the fault benchmark wait for over 2 s](bugs/waits-after-faults-on-saturated-cores.md)
+- [Slowed takeovers, cutovers and cold nodes wait for over 2 s](bugs/waits-in-takeovers-cutovers-and-cold-nodes.md)
 - [Text files from Windows failed without a cause](bugs/windows-text-files.md)
 - [A faulty upcaster ran again after it was rolled back or fixed](bugs/withdrawn-converter-supplies-again.md)
 - [An attempt made a withdrawn refusal final](bugs/withdrawn-refusal-became-final.md)
