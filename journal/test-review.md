@@ -169,3 +169,18 @@ No seed, seed count, limit or fault duration changed, and no test was deleted or
 
 Among the new tests, `ClusterReaderTest` took a poll that timed out for a trimmed deletion. It now also requires the subscription to be caught up.
 `ErasureTest` failed in one of seven runs on two cores, because it deleted a stream before its worker's handoff. It now waits for that.
+
+## Later changes
+
+A model that had not written the change read each of these.
+
+| Test | Verdict |
+|---|---|
+| `FleetScriptTest` | Looser only on time, which benchmarks check |
+| `ResetPlannerTest` | Weaker, because its timers always conflicted. A case without state was added |
+| `RecordConverterTest`, `SubscriptionReaderTest`, `FenceMarkerTest` | Stricter |
+| `MappingVerificationTest`, `ResetPeriodicTimerTest` | As strict |
+| `DelayedMarkerTest` | Stricter on safety. A bare marker deliberately no longer survives another import's abort |
+| `DebeziumLogTest` | Stricter in two cases. It asserts `verified` only on logs without the columns that lack checksums |
+| The audit's marker | No check is weaker, but no marker without an ID is exercised |
+| `SupplierSimulation.checkConverter` | As strict. Its oracle mirrors the planner, and skips rollbacks and ramps that already supply |
