@@ -456,6 +456,18 @@ class PinlogClientTest {
     }
   }
 
+  @Test
+  void connectTimeoutDoesNotExpireBeforeEverySeedWasTried() throws InterruptedException {
+    nodes.get(1).stopNode();
+    nodes.get(2).stopNode();
+    String seeds =
+        String.join(",", nodes.get(2).address, nodes.get(1).address, nodes.get(0).address);
+    try (PinlogClient other =
+        PinlogClient.newBuilder(seeds).setConnectTimeout(Duration.ZERO).build()) {
+      assertAnsweredBy(0, List.of(other.execute(createRequest(0))));
+    }
+  }
+
   /** Node 0 will reject the signal. Returns once another node has received the retry. */
   private CompletableFuture<Response> sendSignalToPausedLeader(
       CompletableFuture<Response> retryResponse) {

@@ -67,6 +67,7 @@ public final class Router {
   private final long connectTimeoutNanos;
   final ClientEnvironment environment;
   private final Map<String, NodeConnection> connections = new ConcurrentHashMap<>();
+  private final List<String> seedAddresses;
   private final RoutingTable table;
   private final Queue<Retry> retries =
       new PriorityQueue<>(Comparator.comparingLong(Retry::dueNanos));
@@ -90,6 +91,7 @@ public final class Router {
     this.loops = loops;
     this.loop = loops.next();
     this.connectTimeoutNanos = connectTimeout.toNanos();
+    this.seedAddresses = seedAddresses;
     this.table = new RoutingTable(seedAddresses);
   }
 
@@ -412,10 +414,16 @@ public final class Router {
         || (call.usesConnectTimeout
             && nowNanos - call.startNanos >= connectTimeoutNanos
             && !anyNodeReached
-            && connections.values().stream().allMatch(NodeConnection::isDisconnected))) {
+            && hasEveryConnectionFailed())) {
       call.failWithTimeout(detail, nowNanos);
     }
     return call.future.isDone();
+  }
+
+  /** Connections are created on first use, so a seed without one has not been tried. */
+  private boolean hasEveryConnectionFailed() {
+    return connections.keySet().containsAll(seedAddresses)
+        && connections.values().stream().allMatch(NodeConnection::isDisconnected);
   }
 
   private static List<Call> drainCalls(Collection<Call> calls) {
