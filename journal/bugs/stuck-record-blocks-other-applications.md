@@ -8,6 +8,6 @@ Found by a model tester of stuck code.
 
 **Fix.** The timeout counts from the start of the running call. After those 10 s, every read of the record fails at once.
 
-**Cost and limits.** One clock read for each call. Other reads can still wait during those first 10 s. The stuck call itself keeps its page permit, so eight of them, for different records or generations, still stop the worker's upcast reads. Permits for each stream type were not tried, because they would not bound the pages in memory.
+**Cost and limits.** One clock read for each call. Other reads can still wait during those first 10 s. The stuck call itself [kept its page permit](stuck-converters-keep-page-permits.md).
 
 **Test.** `ProjectorPermitsTest.conversionFailsWithoutWaitingOnceTheRunningCallHasExceededTheTimeout`, which failed before the fix.

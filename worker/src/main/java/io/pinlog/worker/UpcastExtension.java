@@ -29,7 +29,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 
 /**
@@ -43,10 +42,15 @@ final class UpcastExtension implements WorkerExtension {
   private static final int MAX_CONCURRENT_PAGE_COUNT = 8;
 
   private final WorkerContext context;
-  private final Semaphore pagePermits = new Semaphore(MAX_CONCURRENT_PAGE_COUNT, true);
+  private final PagePermits pagePermits;
 
   UpcastExtension(WorkerContext context) {
+    this(context, new PagePermits(MAX_CONCURRENT_PAGE_COUNT, System::nanoTime));
+  }
+
+  UpcastExtension(WorkerContext context, PagePermits pagePermits) {
     this.context = context;
+    this.pagePermits = pagePermits;
   }
 
   @Override
@@ -56,23 +60,21 @@ final class UpcastExtension implements WorkerExtension {
 
   @Override
   public Response handleRequest(Request request) {
-    pagePermits.acquireUninterruptibly();
-    try {
+    try (PagePermits.Permit permit = pagePermits.acquirePermit()) {
       StoreQuery query = request.getUpcastQuery();
       return readPage(
           request,
           query.hasReadStream()
               ? query.getReadStream().getMaxRecordCount()
-              : query.getReadChanges().getMaxRecordCount());
-    } finally {
-      pagePermits.release();
+              : query.getReadChanges().getMaxRecordCount(),
+          permit);
     }
   }
 
   @Override
   public void close() {}
 
-  private Response readPage(Request request, int maxRecordCount) {
+  private Response readPage(Request request, int maxRecordCount, PagePermits.Permit permit) {
     StoreResponse page =
         await(context.getExecutor().execute(createStoreRequest(request, maxRecordCount)))
             .getStore();
@@ -84,10 +86,10 @@ final class UpcastExtension implements WorkerExtension {
               .setRecord(record)
               .build());
     }
-    List<UpcastEvents> results = upcastChanges(changes);
+    List<UpcastEvents> results = upcastChanges(changes, permit);
     if (results.size() < changes.size()) {
       // Only the store can create the cursor of a shorter page.
-      return readPage(request, results.size());
+      return readPage(request, results.size(), permit);
     }
     StoreResponse.Builder response = page.toBuilder();
     for (int index = 0; index < results.size(); index++) {
@@ -125,14 +127,14 @@ final class UpcastExtension implements WorkerExtension {
   }
 
   /** Returns the results of the longest prefix that fits in a response. */
-  private List<UpcastEvents> upcastChanges(List<StreamChange> changes) {
+  private List<UpcastEvents> upcastChanges(List<StreamChange> changes, PagePermits.Permit permit) {
     Map<String, Function<StreamChange, List<Payload>>> upcastersByType = new HashMap<>();
     List<UpcastEvents> results = new ArrayList<>();
     long byteCount = 0;
     for (StreamChange change : changes) {
       try {
-        UpcastEvents result =
-            UpcastEvents.newBuilder().addAllEvents(upcastChange(change, upcastersByType)).build();
+        List<Payload> events = permit.runConversion(() -> upcastChange(change, upcastersByType));
+        UpcastEvents result = UpcastEvents.newBuilder().addAllEvents(events).build();
         byteCount += result.getSerializedSize();
         if (byteCount > MAX_UPCAST_BYTES && results.isEmpty()) {
           throw new PinlogException(

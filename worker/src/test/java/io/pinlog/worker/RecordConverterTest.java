@@ -4,10 +4,12 @@ import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.worker.extension.RecordConverter;
@@ -15,6 +17,7 @@ import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.logic.ProjectorPermits;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -127,6 +130,45 @@ class RecordConverterTest extends WorkerTestBase {
       thread.join();
     }
     assertThat(conversion.apply(1)).hasSize(2);
+  }
+
+  @Test
+  void stuckConversionsDoNotKeepThePagePermits() throws Exception {
+    deployConverter(RELEASE);
+    worker.sendSignal("account/stuck", "Batch", "{'amounts':[1]}");
+    worker.sendDeposit(STREAM, 1);
+    deployConverter(STUCK_RELEASE);
+    AtomicLong nowNanos = new AtomicLong();
+    UpcastExtension extension =
+        new UpcastExtension(worker.runtime.getContext(), new PagePermits(1, nowNanos::get));
+    FutureTask<Response> stuckRead = createUpcastRead(extension, "account/stuck");
+    FutureTask<Response> otherRead = createUpcastRead(extension, STREAM);
+
+    synchronized (MONITOR) {
+      Thread stuckThread = Thread.ofPlatform().start(stuckRead);
+      waitUntil(
+          () ->
+              Stream.of(stuckThread.getStackTrace())
+                  .anyMatch(frame -> frame.getMethodName().equals("splitBatch")));
+      Thread otherThread = Thread.ofPlatform().start(otherRead);
+      waitUntil(() -> otherThread.getState() == Thread.State.TIMED_WAITING);
+      assertThat(otherRead).isNotDone();
+      nowNanos.addAndGet(PagePermits.STALL_TIMEOUT.toNanos());
+      waitUntil(otherRead::isDone);
+      assertThat(stuckRead).isNotDone();
+    }
+    assertThat(otherRead.get().getStore().getReadStream().getUpcastList()).hasSize(1);
+    waitUntil(stuckRead::isDone);
+  }
+
+  private static FutureTask<Response> createUpcastRead(UpcastExtension extension, String streamId) {
+    Request.Builder request = Request.newBuilder().setSlot(Slots.computeSlot(streamId));
+    request
+        .getUpcastQueryBuilder()
+        .getReadStreamBuilder()
+        .setStreamId(streamId)
+        .setMaxRecordCount(10);
+    return new FutureTask<>(() -> extension.handleRequest(request.build()));
   }
 
   private static Thread startConversion(IntFunction<List<Payload>> conversion, int amount) {
