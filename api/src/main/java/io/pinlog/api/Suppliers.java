@@ -177,6 +177,16 @@ public final class Suppliers {
         && left.getRowShape().equals(right.getRowShape());
   }
 
+  /** Omits the changes of removed projections, which a coordinator of release 0.2.0 copies. */
+  public static List<ProjectionChange> listProjectionChanges(Deployment deployment) {
+    return deployment.getProjectionChangesList().stream()
+        .filter(
+            change ->
+                deployment.getProjectionsList().stream()
+                    .anyMatch(projection -> projection.getName().equals(change.getName())))
+        .toList();
+  }
+
   /** Returns the last change of a projection, which has generation 0 if none is recorded. */
   public static ProjectionChange getProjectionChange(Deployment deployment, String projectionName) {
     return deployment.getProjectionChangesList().stream()

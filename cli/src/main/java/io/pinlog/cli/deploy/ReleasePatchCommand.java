@@ -125,7 +125,7 @@ final class ReleasePatchCommand extends ProgressCommand {
   /** Returns the releases that maintain the live rows of projections with a pending build. */
   private static List<ByteString> listLiveProjectors(PinlogClient client, Deployment deployment) {
     List<ByteString> releases = new ArrayList<>();
-    for (ProjectionChange change : deployment.getProjectionChangesList()) {
+    for (ProjectionChange change : Suppliers.listProjectionChanges(deployment)) {
       for (ProjectionResponse status :
           await(new ProjectionClient(client).getStatus(change.getName())).getPartitionsList()) {
         if (!status.getLiveRelease().isEmpty()) {
