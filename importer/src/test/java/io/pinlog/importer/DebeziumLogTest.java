@@ -43,6 +43,9 @@ final class DebeziumLogTest extends ChangeLogTestBase {
   void completeLogIsImported(String server) throws Exception {
     Files.write(logFile, exemptColumnsWithoutChecksums(readLog(server, 1)));
     completeImport();
+    // The log still has the exempted columns, which the marker no longer covers.
+    assertThat(readProgress().getMarkerVerified()).isFalse();
+    assertThat(administrator.getStatus().verified()).isFalse();
     assertThat(readField("1", "/after/amount"))
         .filteredOn(amount -> !amount.isEmpty())
         .containsExactly("100", "150", "100", "150");
@@ -180,6 +183,7 @@ final class DebeziumLogTest extends ChangeLogTestBase {
     Files.write(logFile, lines);
     completeImport();
     assertThat(readProgress().getMarkerVerified()).isTrue();
+    assertThat(administrator.getStatus().verified()).isTrue();
   }
 
   /** Returns the lines up to and including the {@code markerCount}-th marker. */

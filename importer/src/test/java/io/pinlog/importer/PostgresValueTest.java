@@ -376,6 +376,30 @@ final class PostgresValueTest extends PostgresTestBase {
     assertSqlState("42P01", () -> computeMarker("[{name: '\"visits\"', streamKey: id}]"));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "'id int, net int, gross int GENERATED ALWAYS AS (net * 2) STORED', false",
+    "'id int, net int, gross int', true"
+  })
+  void changeLogIsVerifiedOnlyWithoutAGeneratedColumn(String columns, boolean expectsVerified)
+      throws Exception {
+    executeSql("CREATE TABLE visits (" + columns + "); INSERT INTO visits VALUES (1, 10)");
+    Files.writeString(
+        directory.resolve("log"),
+        """
+        {"op":"r","after":{"id":1,"net":10},"source":{"table":"visits","lsn":1}}
+        %s
+        """
+            .formatted(computeMarker("[{name: visits, streamKey: id}]"))
+            .replace("cutover's ID", ""));
+    Files.writeString(
+        directory.resolve("import.yaml"), Files.readString(directory.resolve("log.yaml")));
+    startImporter();
+    administrator.cutOverImport(_ -> {});
+    assertThat(new ImportRegistry(cluster).getProgress("log").getMarkerVerified())
+        .isEqualTo(expectsVerified);
+  }
+
   private JsonNode computeMarker(String tables) throws Exception {
     return computeMarker(openSession("SELECT"), generateMarkerSql(tables));
   }

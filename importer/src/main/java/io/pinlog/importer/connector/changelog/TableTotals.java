@@ -187,6 +187,13 @@ final class TableTotals {
                 "table %s has changes without a log position, which may be redeliveries"
                     .formatted(table.name()));
       }
+      if (!expected.path("generatedColumns").isEmpty()) {
+        comparison
+            .unchecked()
+            .add(
+                "table %s has the generated columns %s, which the log may lack"
+                    .formatted(table.name(), expected.path("generatedColumns")));
+      }
       List<String> columns = new ArrayList<>();
       Set<String> uncheckedColumns = listColumnsWithValues(table.name(), expected);
       expected
