@@ -101,8 +101,8 @@ public final class ImportPlanner {
   /**
    * Starts the next generation of an import that has a gap or was abandoned. The next importer
    * retracts the rows of every bucket that is not live, and copies it again. For a completed
-   * import, it only closes the fences that the source has lost, and throws {@code CONFLICT} if
-   * there are none.
+   * import, it only restores the fences and the cleanup that the source has lost, and throws {@code
+   * CONFLICT} if it has lost neither.
    */
   public void resynchronizeImport() {
     resynchronizeImport(/* continuesCutover= */ false);
@@ -175,7 +175,7 @@ public final class ImportPlanner {
     }
   }
 
-  /** Returns whether any fence of the completed import was open. */
+  /** Returns whether the source had lost a fence or the cleanup of the completed import. */
   private boolean closeLostFences(ImportNamespace namespace) {
     try (ChangeSource source = environment.createSource(mapping)) {
       Optional<LostFences> lostFences =
@@ -314,7 +314,16 @@ public final class ImportPlanner {
     }
     requireSameStreams(storedMapping);
     try (ChangeSource source = environment.createSource(mapping)) {
-      source.requireIntactSource(stored, registry.getProgress(mapping.name()));
+      ImportProgress progress = registry.getProgress(mapping.name());
+      // A restored dump has other object IDs, but its fence identifies it and must be closed.
+      boolean isIdentifiedByFence =
+          progress.getPhase() == ImportPhase.IMPORT_PHASE_COMPLETED
+              && source.getFence() instanceof Fence.Automatic fence
+              && fence.isInstalled(
+                  new BucketClient(environment, executor, stored.getNamespace()).readSourceOwner());
+      if (!isIdentifiedByFence) {
+        source.requireIntactSource(stored, progress);
+      }
     }
     return stored.toBuilder()
         .setNamespace(

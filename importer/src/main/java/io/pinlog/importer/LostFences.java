@@ -19,7 +19,7 @@ import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The fences of a completed import that a failover or a restore of its source has opened. */
+/** The fences and the cleanup of a completed import that a failover or a restore has undone. */
 final class LostFences {
   private static final Logger LOG = LoggerFactory.getLogger(LostFences.class);
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
@@ -43,23 +43,27 @@ final class LostFences {
     this.openBuckets = openBuckets;
   }
 
-  /** Returns empty if {@code source} has no open fence of the import, which must be completed. */
+  /**
+   * Returns empty if {@code source} has neither an open fence nor the feed of the completed import.
+   */
   static Optional<LostFences> findFences(BucketClient buckets, ChangeSource source) {
     if (!(source.getFence() instanceof Fence.Automatic fence)) {
       return Optional.empty();
     }
     SourceOwner owner = buckets.readSourceOwner();
     Set<Integer> openBuckets = fence.readOpenBuckets(owner);
-    return openBuckets.isEmpty()
+    return openBuckets.isEmpty() && !source.hasFeed(owner)
         ? Optional.empty()
         : Optional.of(new LostFences(buckets, source, fence, owner, openBuckets));
   }
 
   /** Blocks until every fence is closed, and repeats the cleanup that the source has also lost. */
   void closeFences() throws InterruptedException {
-    LOG.warn(
-        "The source has lost the fences of {} buckets. Closing them; pinlog import verify lists the streams that it has changed meanwhile",
-        openBuckets.size());
+    if (!openBuckets.isEmpty()) {
+      LOG.warn(
+          "The source has lost the fences of {} buckets. Closing them; pinlog import verify lists the streams that it has changed meanwhile",
+          openBuckets.size());
+    }
     List<BucketState> pending =
         buckets.listBuckets().stream()
             .filter(state -> openBuckets.contains(state.getBucket()))
@@ -84,10 +88,12 @@ final class LostFences {
     }
   }
 
-  /** Throws {@code IMPORT_GAP} if the verification is enabled, and finds a mismatch. */
+  /**
+   * Throws {@code IMPORT_GAP} if a fence was open, and the enabled verification finds a mismatch.
+   */
   void requireEqualRows(ImportConfiguration configuration)
       throws IOException, InterruptedException {
-    if (!configuration.verification().enabled()) {
+    if (openBuckets.isEmpty() || !configuration.verification().enabled()) {
       return;
     }
     String name = configuration.mapping().name();

@@ -1,5 +1,6 @@
 package io.pinlog.importer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
@@ -12,10 +13,16 @@ import io.pinlog.importer.connector.ChangeSources;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.state.ImportRegistry;
 import io.pinlog.local.cluster.Processes;
+import io.pinlog.local.postgres.LocalPostgres;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.sql.Connection;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -360,8 +367,7 @@ final class PostgresDurabilityTest extends PostgresTestBase {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void completedImportClosesTheFencesThatARestoreHasOpened(boolean usesResync) throws Exception {
-    ThrowingCallable restoreFences =
-        usesResync ? this::resynchronizeImport : () -> startImporter().awaitExit();
+    ThrowingCallable restoreFences = () -> repairSource(usesResync);
     RunningImporter importer = startStreaming();
     administrator.cutOverBuckets(4, _ -> {});
     createSnapshot();
@@ -391,6 +397,82 @@ final class PostgresDurabilityTest extends PostgresTestBase {
     executeSql("DROP SCHEMA pinlog_test CASCADE");
     assertFails(ErrorCode.CONFLICT, "is completed", this::resynchronizeImport);
     startImporter().awaitExit();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void completedImportFencesAndComparesADumpOnAnotherServer(boolean usesResync) throws Exception {
+    executeSql("CREATE TYPE status AS ENUM ('open'); ALTER TABLE claims ADD status status");
+    // The other server's transaction IDs stay below that of the imported update.
+    executeSql("BEGIN; SELECT pg_current_xact_id(); COMMIT;".repeat(1000));
+    RunningImporter importer = startStreaming();
+    executeSql(formatUpdate(1, "imported"));
+    String dumpFile = directory.resolve("dump").toString();
+    runClientProgram(server, "pg_dump", "--format=custom", "--file=" + dumpFile);
+    administrator.requestCutover(256);
+    importer.awaitExit();
+
+    LocalPostgres original = server;
+    try (LocalPostgres restored = LocalPostgres.start(Map.of("fsync", "off"));
+        Connection connection = restored.openConnection()) {
+      server = restored;
+      executeSql(connection, "CREATE DATABASE legacy");
+      editConfiguration(original.getJdbcUrl("legacy"), restored.getJdbcUrl("legacy"));
+      assertFails(ErrorCode.IMPORT_GAP, "was replaced", this::startImporter);
+
+      runClientProgram(restored, "pg_restore", dumpFile);
+      executeSql(formatUpdate(2, "unfenced"));
+      assertFails(ErrorCode.IMPORT_GAP, "finds 1 mismatches", () -> repairSource(usesResync));
+      assertThat(queryLong(CLOSED_FENCE_COUNT)).isEqualTo(256);
+      assertThat(verifyImport().mismatches()).singleElement().asString().contains(PREFIX + "2:");
+    } finally {
+      server = original;
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void completedImportRepeatsALostCleanupAlthoughNoFenceIsOpen(boolean usesResync)
+      throws Exception {
+    RunningImporter importer = startStreaming();
+    createSnapshot();
+    administrator.requestCutover(256);
+    importer.awaitExit();
+    restoreSnapshot();
+    executeSql("UPDATE pinlog_test.fence SET closed = true");
+
+    repairSource(usesResync);
+    assertThat(queryLong("SELECT count(*) FROM pg_publication")).isZero();
+    assertThat(queryLong("SELECT count(*) FROM pg_event_trigger")).isZero();
+    assertThat(queryLong("SELECT count(*) FROM pg_replication_slots")).isZero();
+    assertThat(queryLong("SELECT count(*) FROM pg_class WHERE relreplident = 'f'")).isZero();
+    assertFails(ErrorCode.CONFLICT, "is completed", this::resynchronizeImport);
+  }
+
+  private void repairSource(boolean usesResync) throws IOException {
+    if (usesResync) {
+      resynchronizeImport();
+    } else {
+      startImporter().awaitExit();
+    }
+  }
+
+  private static void runClientProgram(LocalPostgres target, String program, String... arguments)
+      throws Exception {
+    List<String> command = new ArrayList<>();
+    try (Connection connection = target.openConnection();
+        Statement statement = connection.createStatement();
+        ResultSet result =
+            statement.executeQuery("SELECT setting FROM pg_config WHERE name = 'BINDIR'")) {
+      result.next();
+      command.add(result.getString(1) + "/" + program);
+    }
+    command.add("--username=" + LocalPostgres.USER);
+    command.add("--dbname=" + target.getJdbcUrl("legacy").substring("jdbc:".length()));
+    command.addAll(List.of(arguments));
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    String output = new String(process.getInputStream().readAllBytes(), UTF_8);
+    assertThat(process.waitFor()).as(output).isZero();
   }
 
   /** Makes the partitions refuse the feed, and also the copy if {@code refusesCopy}. */

@@ -71,6 +71,19 @@ public interface ChangeSource extends AutoCloseable {
    */
   default void requireOwner(SourceOwner owner) {}
 
+  /** Returns whether the source has objects of {@code owner} that {@link #removeFeed} removes. */
+  default boolean hasFeed(SourceOwner owner) {
+    return false;
+  }
+
+  /**
+   * Returns {@code description} with the current object IDs of its tables, which the restore of a
+   * dump changes. Only for a completed import, because a feed depends on the original ones.
+   */
+  default SourceDescription resolveTables(SourceDescription description) {
+    return description;
+  }
+
   /** Stops retaining changes. The fence stays closed. Safe to repeat. */
   void removeFeed(SourceOwner owner);
 

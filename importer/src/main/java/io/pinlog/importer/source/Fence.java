@@ -22,6 +22,11 @@ public sealed interface Fence {
     /** Reopens the fences of attempts whose abort or rollback is committed. Safe to repeat. */
     void reopenBuckets(SourceOwner owner, List<BucketState> buckets);
 
+    /** Returns false if the fence was removed, or belongs to another import. */
+    default boolean isInstalled(SourceOwner owner) {
+      return false;
+    }
+
     /** Returns no bucket if the fence was removed, or belongs to another import. */
     default Set<Integer> readOpenBuckets(SourceOwner owner) {
       return Set.of();

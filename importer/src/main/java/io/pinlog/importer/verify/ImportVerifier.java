@@ -11,6 +11,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FeedRecord;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.api.v1.ImportPhase;
 import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.RecordKind;
@@ -120,11 +121,19 @@ public final class ImportVerifier {
     }
     try (ChangeSource source = buckets.getEnvironment().createSource(namespace);
         FingerprintFiles files = new FingerprintFiles(namespace.getStreamPrefix(), slots)) {
-      source.requireIntactSource(definition, registry.getProgress(namespace.getImportName()));
+      ImportProgress progress = registry.getProgress(namespace.getImportName());
+      boolean isCompleted = progress.getPhase() == ImportPhase.IMPORT_PHASE_COMPLETED;
+      ImportDefinition resolved =
+          isCompleted
+              ? definition.toBuilder()
+                  .setSource(source.resolveTables(definition.getSource()))
+                  .build()
+              : definition;
+      source.requireIntactSource(resolved, progress);
       SourceComparison comparison =
           source instanceof ChangeLogSource log
               ? new LogComparison(log, definition)
-              : new RowComparison(source, definition);
+              : new RowComparison(source, resolved, isCompleted);
       progressListener.accept("Reading the source");
       awaitCheckpoint(source, comparison.collectFingerprints(files), importerTimeout);
       for (int range = 0; range < FingerprintFiles.RANGE_COUNT; range++) {

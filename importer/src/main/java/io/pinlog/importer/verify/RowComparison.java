@@ -17,11 +17,16 @@ final class RowComparison implements SourceComparison {
   private final ChangeSource source;
   private final ChunkReader reader;
   private final int chunkCount;
+
+  /** Every change precedes the snapshots then, and a restored source has other transaction IDs. */
+  private final boolean isImportCompleted;
+
   private final AlteredColumns alteredColumns;
   private final List<TransactionSnapshot> snapshots = new ArrayList<>();
 
   /** The connection closes with {@code source}. */
-  RowComparison(ChangeSource source, ImportDefinition definition) {
+  RowComparison(ChangeSource source, ImportDefinition definition, boolean isImportCompleted) {
+    this.isImportCompleted = isImportCompleted;
     this.source = source;
     this.alteredColumns = new AlteredColumns(definition);
     this.reader = source.openChunkReader(definition);
@@ -57,7 +62,8 @@ final class RowComparison implements SourceComparison {
       @Override
       public void addRecord(StreamRecord record, JsonNode event) {
         // A baseline has no transaction ID, and every snapshot contains ID 0.
-        if (Imports.containsTransaction(snapshot, event.path("transactionId").asLong())) {
+        if (isImportCompleted
+            || Imports.containsTransaction(snapshot, event.path("transactionId").asLong())) {
           rows.applyEvent(record.getPayload().getType(), alteredColumns.omitFromEvent(key, event));
         }
       }

@@ -46,6 +46,9 @@ final class Catalog {
       FROM pg_publication p JOIN pg_publication_rel r ON prpubid = p.oid WHERE pubname = ?
       """;
 
+  /** FirstNormalObjectId in transam.h. Lower OIDs identify built-in objects. */
+  private static final int FIRST_USER_OID = 16384;
+
   private Catalog() {}
 
   static String readPublicationVersion(Database.Session session, String publicationName) {
@@ -74,6 +77,37 @@ final class Catalog {
                     .build(),
             (Object) getRelationOids(List.of(table)))
         .getFirst();
+  }
+
+  /**
+   * Returns {@code table} with the OIDs and versions of the relation that has its name now, or
+   * unchanged if that is absent or has other columns.
+   */
+  static SourceTable resolveTable(Database.Session session, SourceTable table) {
+    List<SourceColumn> columns = listColumns(session, table.getSqlName());
+    List<Integer> leafOids = listLeafOids(session, table.getSqlName());
+    if (leafOids.isEmpty()
+        || !clearUserTypeOids(columns).equals(clearUserTypeOids(table.getColumnsList()))) {
+      return table;
+    }
+    return readTableVersions(
+        session,
+        table.toBuilder()
+            .clearColumns()
+            .addAllColumns(columns)
+            .clearRelationOids()
+            .addAllRelationOids(leafOids)
+            .build());
+  }
+
+  private static List<SourceColumn> clearUserTypeOids(List<SourceColumn> columns) {
+    return columns.stream()
+        .map(
+            column ->
+                Integer.toUnsignedLong(column.getTypeOid()) < FIRST_USER_OID
+                    ? column
+                    : column.toBuilder().clearTypeOid().build())
+        .toList();
   }
 
   static long[] getRelationOids(List<SourceTable> tables) {

@@ -58,15 +58,22 @@ final class PostgresFence implements Fence.Automatic {
   }
 
   @Override
-  public Set<Integer> readOpenBuckets(SourceOwner owner) {
+  public boolean isInstalled(SourceOwner owner) {
     try (Database.Session reader = database.createSession()) {
-      if (reader.queryLong(
+      return reader.queryLong(
               "SELECT count(*) FROM pg_namespace WHERE nspname = ? AND obj_description(oid, 'pg_namespace') = ?",
               schema,
               commentByOwner.apply(owner))
-          == 0) {
-        return Set.of();
-      }
+          > 0;
+    }
+  }
+
+  @Override
+  public Set<Integer> readOpenBuckets(SourceOwner owner) {
+    if (!isInstalled(owner)) {
+      return Set.of();
+    }
+    try (Database.Session reader = database.createSession()) {
       return Set.copyOf(
           reader.queryRows(
               "SELECT bucket FROM " + schema + ".fence WHERE NOT closed", row -> row.getInt(1)));

@@ -189,6 +189,22 @@ public final class PostgresSource implements ChangeSource {
   }
 
   @Override
+  public boolean hasFeed(SourceOwner owner) {
+    return fence.isInstalled(owner) && hasPublication();
+  }
+
+  @Override
+  public SourceDescription resolveTables(SourceDescription description) {
+    return description.toBuilder()
+        .clearTables()
+        .addAllTables(
+            description.getTablesList().stream()
+                .map(table -> Catalog.resolveTable(session, table))
+                .toList())
+        .build();
+  }
+
+  @Override
   public void removeFeed(SourceOwner owner) {
     session.executeScript(
         wrapInOwnerCheck(
@@ -280,9 +296,12 @@ public final class PostgresSource implements ChangeSource {
           "Schema %s belongs to another import: expected the comment \"%s\", found \"%s\". Choose another import name"
               .formatted(objectName, describeOwner(setup.getOwner()), owners.getFirst()));
     }
-    return !owners.isEmpty()
-        && session.queryLong("SELECT count(*) FROM pg_publication WHERE pubname = ?", objectName)
-            > 0;
+    return !owners.isEmpty() && hasPublication();
+  }
+
+  private boolean hasPublication() {
+    return session.queryLong("SELECT count(*) FROM pg_publication WHERE pubname = ?", objectName)
+        > 0;
   }
 
   private String describeOwner(SourceOwner owner) {
