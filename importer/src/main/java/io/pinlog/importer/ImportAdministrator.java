@@ -14,6 +14,7 @@ import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.ImportPhase;
 import io.pinlog.api.v1.ImportProgress;
+import io.pinlog.importer.config.ConfigurationParser;
 import io.pinlog.importer.cutover.AttemptResolver;
 import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.environment.ParallelTasks;
@@ -122,6 +123,12 @@ public final class ImportAdministrator {
           POLL_INTERVAL.multipliedBy(
               BucketPlacement.computeScaleFactor(namespace.getBucketCount())));
     }
+  }
+
+  /** Returns a warning if this import reads a change log, and will skip a bare fence marker. */
+  public Optional<String> findBareMarkerWarning() {
+    return SharedLogs.findBareMarkerWarning(
+        registry, ConfigurationParser.parseMapping(namespace.getConfiguration()));
   }
 
   /** Cuts every bucket over, at any lag, and waits for the import to complete. */

@@ -94,7 +94,9 @@ public final class ImportPlanner {
     try (ChangeSource source = environment.createSource(mapping)) {
       CheckReport report = source.checkPreconditions(setup);
       errors.addAll(report.errors());
-      return new CheckReport(errors, report.warnings(), report.sql());
+      List<String> warnings = new ArrayList<>(report.warnings());
+      SharedLogs.findBareMarkerWarning(registry, mapping).ifPresent(warnings::add);
+      return new CheckReport(errors, warnings, report.sql());
     }
   }
 

@@ -179,6 +179,9 @@ public final class Importer {
     if (progress.getPhase() == ImportPhase.IMPORT_PHASE_COMPLETED) {
       return;
     }
+    // An abort, a rollback and a retry each start a session, and so repeat the warning.
+    SharedLogs.findBareMarkerWarning(new ImportRegistry(executor), configuration.mapping())
+        .ifPresent(LOG::warn);
     // The previous session may have a marker in flight, which this one can void.
     if (progress.getImporterEpoch() == sessionEpoch
         && configuration.mapping().source() instanceof ImportMapping.ChangeLog) {

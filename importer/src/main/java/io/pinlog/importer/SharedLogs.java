@@ -43,6 +43,22 @@ final class SharedLogs {
     return findVoidingImport(registry, namespace.getImportName(), tables).isPresent();
   }
 
+  /**
+   * Returns a warning if the import will skip a marker with neither an ID nor tables. A program
+   * stops the legacy writers as soon as a cutover asks, so its operator needs this earlier.
+   */
+  static Optional<String> findBareMarkerWarning(ImportRegistry registry, ImportMapping mapping) {
+    if (!(mapping.source() instanceof ImportMapping.ChangeLog)) {
+      return Optional.empty();
+    }
+    // No import has an empty name, so the import's own cutovers count too.
+    return findVoidingImport(registry, /* importName= */ "", List.of())
+        .map(
+            name ->
+                "A cutover will skip the marker {\"pinlog\":\"fence\"}, which may be a void one of import %s. Before the legacy writers stop, make sure that a program that appends it, as on source.fenceRequestPath, adds the cutoverId that pinlog import status --json has during the cutover, and appends it again if that changes. It may run pinlog import marker-sql at the request instead"
+                    .formatted(name));
+  }
+
   /** Returns the {@code former_log_configurations} of the generation {@code next}. */
   static List<String> listFormerConfigurations(ImportDefinition previous, ImportNamespace next) {
     return streamConfigurations(previous)

@@ -298,6 +298,31 @@ final class DelayedMarkerTest extends ChangeLogTestBase {
   }
 
   @Test
+  void checkWarnsThatABareMarkerWillBeSkipped() throws Exception {
+    appendText(INSERT);
+    ImportAdministrator other = createOtherImport("other.jsonl", "orders");
+    assertThat(checkImport().warnings()).isEmpty();
+
+    other.abandonImport();
+    assertThat(checkImport().warnings())
+        .singleElement()
+        .asString()
+        .contains("cutoverId", "import other");
+  }
+
+  @Test
+  void checkWarnsOfBareMarkersAfterTheImportsOwnAbort() throws Exception {
+    awaitMarkerRequest();
+    assertThat(checkImport().warnings()).isEmpty();
+
+    administrator.abortCutover();
+    assertThat(checkImport().warnings())
+        .singleElement()
+        .asString()
+        .contains("cutoverId", "import test");
+  }
+
+  @Test
   void concurrentCutoverOfTheSameLogVoidsNoMarker() throws Exception {
     createOtherImport("changes.jsonl", "claims").requestCutover(256);
     assertMarkerNeedsNoId(MARKER);
