@@ -18,6 +18,9 @@ A resynchronization records the buckets that are live, and the columns that were
 
 A write that bypassed the fence and changed only such a column goes unnoticed. DDL that rewrites values without changing a column's name or type, such as renaming an enum value, still stops the import, because the rows do differ.
 
+No comparison can exempt `ALTER COLUMN ... USING` with the same type. PostgreSQL keeps no record of the expression, so a rewrite that changes a value leaves the same rows and catalog
+as one that keeps it after a write that bypassed the fence. Exempting a whole column [hid such writes](import-renamed-enum-value.md).
+
 ## Test
 
 `CutoverVerificationTest#liveBucketsAreComparedWithoutTheColumnsThatDdlChanged` and `#rolledBackBucketWithOutdatedColumnsIsCopiedAgain`.

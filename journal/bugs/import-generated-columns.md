@@ -9,7 +9,9 @@ Found by a model tester of connectors.
 **Partial fix.** An import that starts or is resynchronized at feature level 3 is not reported as verified if it omits such a column. Its other columns are still compared, and it cuts over.
 An earlier import keeps its status, because a script may be waiting for `verified`.
 
-**Why the omission stays.** Importing the column was not tried. The value is an immutable function of the row's imported columns, which are verified, so a workflow can compute it.
-Importing it before version 18 would need the source to evaluate the expression for each row image.
+**What failed.** Before version 18, the source would have to compute the column for each row image. A prototype in SQL evaluated `pg_get_expr` over `jsonb_populate_record` on PostgreSQL 15, and gave the stored value, 20.
+After `CREATE OR REPLACE` of the function in the expression, it gave 30, while the row still had 20 and `pg_attrdef` was unchanged. So the stored value does not follow from the image, and this would import wrong values.
+
+**Why the omission stays.** Importing the column from version 18 only was not tried. A workflow can compute it from the imported columns, which are verified.
 
 **Test.** `PostgresSetupTest#importThatOmitsAGeneratedColumnIsUnverifiedFromLevel3`, and the case `connectors/generated-column-is-omitted.py`.

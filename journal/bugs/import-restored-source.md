@@ -16,4 +16,7 @@ streams have, because the rows cannot tell the two cases apart.
 
 **Rejected.** Comparing only if a fence row was found open misses a disabled trigger.
 
+**Why an append prevents the recovery.** The workflow has then decided, and may have run effects, without the legacy write, and the legacy program has written without the workflow's event.
+Inserting the write earlier would change the replay of a recorded decision, and appending it would let both systems write one stream. The write stays in the source, and `import verify` names its stream.
+
 **Test.** `PostgresDurabilityTest.writeThatALostFenceAdmittedStopsTheImport`.
