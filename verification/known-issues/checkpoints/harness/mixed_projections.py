@@ -25,7 +25,7 @@ def reproduce():
         projectors = "".join(format_projector(text, attributes) for text in (KEYED_PROJECTOR, JDBC_PROJECTOR))
         jars.append(build_jar("r%d" % index, ORDER_SOURCE + projectors + "class Marker%d {}" % index, builds[0]))
     cluster.run_checked("deploy", jars[0])
-    acknowledged_ids, violations = [], []
+    acknowledged_ids, violations, split_group_ids = [], [], [1, 2, 3, 4] * 3
 
     def send_payments(stop_event):
         last_total = 0
@@ -66,7 +66,8 @@ def reproduce():
         thread.start()
         choices = [("projection", "rebuild", name) for name in NAMES]
         choices += [("deploy", RANDOM.choice(jars)), ("rollback", "order")]
-        choices.append(("cluster", "split", RANDOM.choice(list_partitions(cluster, "totals"))["groupId"]))
+        if split_group_ids:
+            choices.append(("cluster", "split", split_group_ids.pop()))
         processes = [cluster.start_command(*arguments) for arguments in RANDOM.sample(choices, 3)]
         time.sleep(RANDOM.uniform(1, 4))
         if RANDOM.random() < 0.3:
