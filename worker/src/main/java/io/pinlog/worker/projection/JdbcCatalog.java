@@ -18,6 +18,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -267,10 +268,23 @@ final class JdbcCatalog {
    * so for its own. A new, nonempty {@code rebuildRequestId} always starts a build.
    *
    * @param withdrawnBuildIds builds that do not count, even if they have the deployed version
+   * @param planner may wait for a handler process to start, so it runs outside any transaction, and
+   *     only if a build is needed
    */
-  void configureBuilds(String rebuildRequestId, long[] withdrawnBuildIds, BuildPlan plan) {
-    runFenced(
+  void configureBuilds(
+      String rebuildRequestId, long[] withdrawnBuildIds, Supplier<BuildPlan> planner) {
+    if (!tryConfigureBuilds(rebuildRequestId, withdrawnBuildIds, Optional.empty())) {
+      tryConfigureBuilds(rebuildRequestId, withdrawnBuildIds, Optional.of(planner.get()));
+    }
+  }
+
+  /** Returns false, and changes nothing, if a build is needed and {@code plan} is empty. */
+  private boolean tryConfigureBuilds(
+      String rebuildRequestId, long[] withdrawnBuildIds, Optional<BuildPlan> plan) {
+    return session.callInTransaction(
         () -> {
+          lockAndCheckOwnership();
+          session.executeSql("SAVEPOINT configure_builds");
           long generation = ownership.deployment().getGeneration();
           boolean rebuild =
               !rebuildRequestId.isEmpty()
@@ -289,7 +303,7 @@ final class JdbcCatalog {
             if (rebuild) {
               throw new SQLException("projection " + name + " is past generation " + generation);
             }
-            return;
+            return true;
           }
           schema.executeSql(
               """
@@ -315,8 +329,13 @@ final class JdbcCatalog {
                       manifest.getStreamType(),
                       withdrawnBuildIds)
                   .isEmpty()) {
-            createBuild(plan);
+            if (plan.isEmpty()) {
+              session.executeSql("ROLLBACK TO configure_builds");
+              return false;
+            }
+            createBuild(plan.get());
           }
+          return true;
         });
   }
 
@@ -444,19 +463,23 @@ final class JdbcCatalog {
   private void runFenced(JdbcSession.Action action) {
     session.runInTransaction(
         () -> {
-          // Two statements, so that the epoch comes from a snapshot taken after the lock wait.
-          boolean isOwnCluster = lockProjection().equals(clusterId);
-          List<Long> epochs =
-              schema.queryLongs(
-                  "SELECT epoch FROM pinlog_projections.owners WHERE name = ? AND group_id = ?",
-                  name,
-                  ownership.groupId());
-          if (!isOwnCluster || epochs.isEmpty()) {
-            throw createReplacedError();
-          }
-          ProjectionRunner.checkEpoch(name, ownership, epochs.getFirst());
+          lockAndCheckOwnership();
           action.run();
         });
+  }
+
+  private void lockAndCheckOwnership() throws SQLException {
+    // Two statements, so that the epoch comes from a snapshot taken after the lock wait.
+    boolean isOwnCluster = lockProjection().equals(clusterId);
+    List<Long> epochs =
+        schema.queryLongs(
+            "SELECT epoch FROM pinlog_projections.owners WHERE name = ? AND group_id = ?",
+            name,
+            ownership.groupId());
+    if (!isOwnCluster || epochs.isEmpty()) {
+      throw createReplacedError();
+    }
+    ProjectionRunner.checkEpoch(name, ownership, epochs.getFirst());
   }
 
   private String quoteLiveSchema() {

@@ -443,7 +443,7 @@ final class JdbcProjectionRunner extends ProjectionRunner {
             .filter(build -> isWithdrawn(build) || precedesRebuild(build))
             .mapToLong(ProjectionBuild::getBuildId)
             .toArray(),
-        planBuild());
+        this::planBuild);
     refreshBuilds();
   }
 
