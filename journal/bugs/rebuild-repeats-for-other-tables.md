@@ -20,4 +20,4 @@ The earlier bug remains for a JDBC rebuild below level 3 or on a full disk. Unlo
 
 ## Test
 
-`ProjectionExactnessTest.rollbackEndsTheRebuildOfTheWithdrawnVersion` and `unloggedTablesBecomeLogged`. The other database, the second upgrade and the full disk were checked only with the finder's scripts.
+`ProjectionExactnessTest.rollbackEndsTheRebuildOfTheWithdrawnVersion` and `unloggedTablesBecomeLogged`. `JdbcRestartTest.rebuildIsNotRepeatedInAnotherDatabase`, `rebuildIsNotRepeatedAfterASecondUpgrade` and `rebuildSucceedsOnAFullDisk` each failed with the fix reverted. The second runs at level 2, and clears the build's start time instead of running 0.2.0.

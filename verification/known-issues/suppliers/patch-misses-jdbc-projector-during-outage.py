@@ -1,7 +1,8 @@
 #!/usr/bin/env python3
 """`release patch` succeeds, but misses the projector of the live JDBC tables if the owner has not read its checkpoint.
 
-Version 2 of the projection waits because of a deletion. The node restarts while the database is down.
+Version 2 of the projection cannot create its tables. The node is upgraded while the database is down.
+Needs the unpacked release 0.2.0 in PREVIOUS_RELEASE.
 CONTROL=1 keeps the database running.
 """
 import os, sys
@@ -19,18 +20,18 @@ def pay_and_read_total(cluster, postgres):
 
 
 def reproduce():
-    cluster, postgres = start_cluster_with_postgres()
+    cluster, postgres = start_cluster_with_postgres(os.environ["PREVIOUS_RELEASE"])
     cluster.run_checked("deploy", build_projecting_release("first", 1, factor=3))
     # This release changes only the projectors, so it serves no logic version.
     cluster.run_checked("deploy", build_projecting_release("live", 1))
-    cluster.send_signal("account/deleted", "Pay", amount=0)
     totals = [pay_and_read_total(cluster, postgres)]
-    wait_until(lambda: cluster.delete_workflow("account/deleted")[0] == 200, 30, "a deletion")
+    postgres.execute_sql("ALTER TABLE pinlog_projections.builds ADD CHECK (version = 1)")
     cluster.run_checked("deploy", build_projecting_release("pending", 1, jdbc_version=2))
     totals.append(pay_and_read_total(cluster, postgres))
     if not IS_CONTROL:
         postgres.crash_server()
     restart_on_build(cluster, PRODUCT_DIRECTORY)
+    cluster.run_checked("cluster", "finalize-upgrade")
     arguments = list_patch_arguments("account", build_library("fixed", LIBRARY % 2))
     exit_code, output = cluster.run_command(*arguments)
     log_message(output)

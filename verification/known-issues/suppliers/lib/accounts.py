@@ -55,9 +55,9 @@ def compute_release_hash(jar_path):
         return hashlib.sha256(file.read()).hexdigest()
 
 
-def start_cluster_with_postgres():
+def start_cluster_with_postgres(product_directory=PRODUCT_DIRECTORY):
     postgres = Postgres(WORK_DIRECTORY + "/postgres", BASE_PORT + 5)
-    cluster = Cluster(1)
+    cluster = Cluster(1, product_directory=product_directory)
     url = "jdbc:postgresql://127.0.0.1:%d/postgres?user=postgres" % postgres.port
     cluster.environment["PINLOG_SECRET_REPORTS"] = url
     return cluster.start_cluster(1), postgres

@@ -339,6 +339,22 @@ final class JdbcCatalog {
         });
   }
 
+  /** Marks {@code build} if the database may have reset its unlogged tables since its last page. */
+  void detectUnloggedReset(ProjectionBuild.Builder build) {
+    long resetTimeMs = session.getStatisticsResetTimeMs();
+    if (build.getStatisticsResetTimeMs() != 0 && build.getStatisticsResetTimeMs() != resetTimeMs) {
+      runFenced(
+          () -> {
+            boolean isLive = listBuildIds("live").contains(build.getBuildId());
+            if (JdbcSchemas.hasUnloggedTables(
+                session, isLive ? quoteLiveSchema() : schema.getBuildSchema(build.getBuildId()))) {
+              build.setHasLostUnloggedRows(true);
+            }
+          });
+    }
+    build.setStatisticsResetTimeMs(resetTimeMs);
+  }
+
   /** Executes {@code statements} and replaces the checkpoint, if it is still {@code expected}. */
   void commitPage(ProjectionBuild expected, ProjectionBuild next, List<SqlStatement> statements) {
     runFenced(

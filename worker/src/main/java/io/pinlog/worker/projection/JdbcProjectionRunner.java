@@ -15,6 +15,7 @@ import io.pinlog.api.v1.ProjectionCheckpoint;
 import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.ProjectionRequest;
 import io.pinlog.api.v1.ProjectionResponse;
+import io.pinlog.api.v1.ReportedTables;
 import io.pinlog.api.v1.SubscriptionCursor;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.StoreClient;
@@ -115,10 +116,9 @@ final class JdbcProjectionRunner extends ProjectionRunner {
       throw new PinlogException(ErrorCode.UNAVAILABLE, loadingMessage);
     }
     checkOwnership();
-    ProjectionManifest reportedTables =
-        reported
-            .map(ReportedWatermark.Report::build)
-            .orElse(ProjectionManifest.getDefaultInstance());
+    ReportedTables report =
+        reported.map(ReportedWatermark.Report::tables).orElse(ReportedTables.getDefaultInstance());
+    ProjectionManifest reportedTables = report.getBuild();
     boolean hasKnownTables = reportedTables.getJdbcSecret().equals(manifest.getJdbcSecret());
     ProjectionBuild live = current.getLive();
     if (!current.hasLive()) {
@@ -152,19 +152,37 @@ final class JdbcProjectionRunner extends ProjectionRunner {
         response.setPendingStreamType(manifest.getStreamType());
       }
     }
-    if (catalog.isLiveSchemaRefused()
-        || (!current.hasLive()
-            && reported.filter(ReportedWatermark.Report::isReplaced).isPresent())) {
+    if (catalog.isLiveSchemaRefused() || (!current.hasLive() && report.getIsReplaced())) {
       // The watermark is that of other tables, so it confirms no record.
       response.setPendingStreamType(manifest.getStreamType());
+    }
+    // A patch needs this release even if the pending build is unknown, or could not be created.
+    ProjectionBuild lastKnown = current.hasLive() ? live : convertToBuild(report);
+    if (!matchesManifest(lastKnown)) {
+      response.setLiveRelease(lastKnown.getRelease());
     }
     if (isLoading) {
       response.setError(
           loadingMessage + ": database " + manifest.getJdbcSecret() + " does not answer");
     }
+    // During a rebuild, an error means that the rebuild has stalled.
+    if (live.getHasLostUnloggedRows() && !current.hasPending() && response.getError().isEmpty()) {
+      response.setError(
+          "The rows of projection %1$s may be incomplete: schema %2$s had UNLOGGED tables or sequences when database %3$s crashed, failed over or reset its statistics. Run `pinlog projection rebuild %1$s`"
+              .formatted(manifest.getName(), catalog.getLiveSchema(), manifest.getJdbcSecret()));
+    }
     return response
         .setRebuilding(current.hasPending() || needsReplacement(current.getLive()))
         .setSqlSchema(catalog.getLiveSchema())
+        .build();
+  }
+
+  private static ProjectionBuild convertToBuild(ReportedTables tables) {
+    return ProjectionBuild.newBuilder()
+        .setVersion(tables.getBuild().getVersion())
+        .setStreamType(tables.getBuild().getStreamType())
+        .setRelease(tables.getRelease())
+        .setGeneration(tables.getGeneration())
         .build();
   }
 
@@ -347,11 +365,15 @@ final class JdbcProjectionRunner extends ProjectionRunner {
         reportedWatermark.writeReport(
             new ReportedWatermark.Report(
                 reportedIndex,
-                manifest.toBuilder()
-                    .setVersion(live.getVersion())
-                    .setStreamType(live.getStreamType())
-                    .build(),
-                catalog.isLiveSchemaRefused()));
+                ReportedTables.newBuilder()
+                    .setBuild(
+                        manifest.toBuilder()
+                            .setVersion(live.getVersion())
+                            .setStreamType(live.getStreamType()))
+                    .setRelease(live.getRelease())
+                    .setGeneration(live.getGeneration())
+                    .setIsReplaced(catalog.isLiveSchemaRefused())
+                    .build()));
         reportedBuildId = page.isLast() ? live.getBuildId() : 0;
       }
       reportedBuild = builds.hasLive() ? live : null;
@@ -368,6 +390,7 @@ final class JdbcProjectionRunner extends ProjectionRunner {
   private Page applyPage(
       ProjectionBuild stored, Optional<ProjectionBuild> pending, int pageRecordCount) {
     ProjectionBuild.Builder next = adoptRelease(stored).toBuilder();
+    catalog.detectUnloggedReset(next);
     Page page = readPage(next, pending, pageRecordCount);
     if (mayHaveBeenRemoved(stored)
         && page.changes().stream().anyMatch(ProjectionRunner::isDeletion)) {

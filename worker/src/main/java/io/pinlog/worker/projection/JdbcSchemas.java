@@ -40,6 +40,10 @@ final class JdbcSchemas {
 
   private JdbcSchemas() {}
 
+  static boolean hasUnloggedTables(JdbcSession session, String schema) throws SQLException {
+    return !session.queryRows(row -> row.getString(1), NEXT_UNLOGGED_SQL, schema).isEmpty();
+  }
+
   /** A crash resets unlogged tables and sequences, but not the checkpoint that describes them. */
   static void setTablesLogged(JdbcSession session, String schema) throws SQLException {
     while (true) {

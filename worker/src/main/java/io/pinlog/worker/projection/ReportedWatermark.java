@@ -27,11 +27,8 @@ import java.util.Optional;
 final class ReportedWatermark {
   private static final String TABLE = "projection-watermarks";
 
-  /**
-   * {@code build} names the tables that have reached the watermark, and is empty if they are
-   * unknown. If {@code isReplaced}, the live tables may lack records up to the watermark.
-   */
-  record Report(long watermark, ProjectionManifest build, boolean isReplaced) {}
+  /** {@code tables} is empty if release 0.2.0 or earlier wrote the report. */
+  record Report(long watermark, ReportedTables tables) {}
 
   private final StoreClient store;
   private final WorkerContext context;
@@ -93,8 +90,7 @@ final class ReportedWatermark {
   private static Report parseReport(ByteString value) {
     try {
       ReportedTables tables = ReportedTables.parseFrom(value.substring(Long.BYTES));
-      return new Report(
-          Longs.fromByteArray(value.toByteArray()), tables.getBuild(), tables.getIsReplaced());
+      return new Report(Longs.fromByteArray(value.toByteArray()), tables);
     } catch (InvalidProtocolBufferException e) {
       throw new IllegalStateException("Cannot parse a reported watermark", e);
     }
@@ -108,19 +104,20 @@ final class ReportedWatermark {
   /** Tells later owners that the watermark confirms no record, until the next report. */
   void markReplaced() {
     readReport()
-        .filter(report -> !report.isReplaced())
-        .ifPresent(report -> writeReport(new Report(report.watermark(), report.build(), true)));
+        .filter(report -> !report.tables().getIsReplaced())
+        .ifPresent(
+            report ->
+                writeReport(
+                    new Report(
+                        report.watermark(),
+                        report.tables().toBuilder().setIsReplaced(true).build())));
   }
 
   void writeReport(Report report) {
-    ReportedTables tables =
-        ReportedTables.newBuilder()
-            .setBuild(report.build())
-            .setIsReplaced(report.isReplaced())
-            .build();
     int firstSlot = ownership.slots().getStart();
     ByteString value =
-        ByteString.copyFrom(Longs.toByteArray(report.watermark())).concat(tables.toByteString());
+        ByteString.copyFrom(Longs.toByteArray(report.watermark()))
+            .concat(report.tables().toByteString());
     writeEntries(
         createKey(firstSlot, name).setValue(value).build(),
         createRangeKey(firstSlot, Slots.countSlots(ownership.slots())).setValue(value).build());

@@ -223,6 +223,34 @@ class ProjectionExactnessTest {
     assertThat(readLiveTotal()).isEqualTo(1704);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void liveTablesGetAPatchWhileNoPendingBuildIsKnown(boolean isOutage) throws IOException {
+    name = "unknown" + isOutage;
+    String update =
+        "UPDATE pinlog_projections.projections SET format_version = %d WHERE name = 'NAME'";
+    String logic = formatLogic(1, "", "");
+    String insert =
+        "sql.addStatement(\"INSERT INTO payments VALUES (?)\", Rates.scaleAmount(event.amount()));";
+    deployWithLibrary(logic + formatSqlProjector(1, "bigint", ""));
+    // The release of the live build serves no logic version.
+    deployWithLibrary(logic + formatSqlProjector(1, "bigint", insert));
+    sendPayment("a", 100);
+    await(projections.awaitRecord(name, name + "/a", 0, TIMEOUT));
+    changeDatabase(update.formatted(isOutage ? 99 : 1));
+    deployWithLibrary(logic + formatSqlProjector(2, "missing_type", insert));
+    waitForStatus(
+        status -> status.getError().contains(isOutage ? "format version" : "missing_type"));
+
+    patchLibrary(2);
+
+    changeDatabase(update.formatted(1));
+    sendPayment("a", 100);
+    await(projections.awaitRecord(name, name + "/a", 1, TIMEOUT));
+    assertThat(new SqlLedger(POSTGRES, name).queryColumn("TABLE " + name + ".payments"))
+        .containsExactlyInAnyOrder("100", "200");
+  }
+
   @Test
   void recordThatNeedsASuspendedProjectorWaits() throws IOException {
     name = "parked";

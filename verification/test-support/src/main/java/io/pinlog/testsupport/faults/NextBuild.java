@@ -58,12 +58,27 @@ public final class NextBuild {
    * returns their directory, which must precede this build on the class path.
    */
   public static Path compileBuild(Path parentDirectory) throws IOException {
+    return compilePatches(parentDirectory.resolve("next-build"), PATCHES_BY_FILE);
+  }
+
+  /** Like {@link #compileBuild}, for a build whose new clusters are at feature level 2. */
+  public static Path compileSecondLevelBuild(Path parentDirectory) throws IOException {
+    return compilePatches(
+        parentDirectory.resolve("second-level-build"),
+        Map.of(
+            "api/src/main/java/io/pinlog/api/FeatureLevels.java",
+            List.of(
+                new Patch("setMaxFeatureLevel(THIRD_LEVEL)", "setMaxFeatureLevel(SECOND_LEVEL)"))));
+  }
+
+  private static Path compilePatches(Path outputDirectory, Map<String, List<Patch>> patchesByFile)
+      throws IOException {
     Path repositoryRoot = Path.of(System.getProperty("pinlog.root", "."));
-    Path outputDirectory = Files.createDirectories(parentDirectory.resolve("next-build"));
+    Files.createDirectories(outputDirectory);
     List<String> arguments =
         new ArrayList<>(List.of("-proc:none", "-d", outputDirectory.toString()));
     arguments.addAll(List.of("-cp", System.getProperty("java.class.path")));
-    for (Map.Entry<String, List<Patch>> entry : PATCHES_BY_FILE.entrySet()) {
+    for (Map.Entry<String, List<Patch>> entry : patchesByFile.entrySet()) {
       Path sourceFile = repositoryRoot.resolve(entry.getKey());
       arguments.add(
           Files.writeString(

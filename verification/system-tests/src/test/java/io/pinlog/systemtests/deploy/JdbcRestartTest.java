@@ -1,0 +1,248 @@
+package io.pinlog.systemtests.deploy;
+
+import static io.pinlog.client.Futures.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.v1.ProjectionBuild;
+import io.pinlog.api.v1.ProjectionResponse;
+import io.pinlog.client.DeployClient;
+import io.pinlog.client.ProjectionClient;
+import io.pinlog.local.cluster.LocalNode;
+import io.pinlog.local.cluster.Polling;
+import io.pinlog.local.postgres.LocalPostgres;
+import io.pinlog.systemtests.ClusterExtension;
+import io.pinlog.testsupport.faults.NextBuild;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A JDBC projection whose runner, node or database starts again. */
+class JdbcRestartTest {
+  @AutoClose private static final LocalPostgres POSTGRES = startPostgres();
+
+  private static final String REPORTS_URL = POSTGRES.getJdbcUrl() + "?user=" + LocalPostgres.USER;
+
+  @RegisterExtension
+  static final ClusterExtension CLUSTER =
+      new ClusterExtension(
+          options ->
+              options
+                  .setNodeCount(1)
+                  .setPartitionCount(1)
+                  .putEnvironmentVariable("PINLOG_SECRET_REPORTS", REPORTS_URL)
+                  .putEnvironmentVariable(
+                      "PINLOG_SECRET_WAREHOUSE", REPORTS_URL.replace("/postgres?", "/warehouse?")));
+
+  @RegisterExtension
+  static final ClusterExtension SECOND_LEVEL_CLUSTER =
+      new ClusterExtension(
+          options ->
+              options
+                  .setNodeCount(1)
+                  .setPartitionCount(1)
+                  .setBuildDirectory(compileSecondLevelBuild())
+                  .putEnvironmentVariable("PINLOG_SECRET_REPORTS", REPORTS_URL));
+
+  /** The records sum to 1, so only tables that were not rebuilt have this total. */
+  private static final long EDITED_TOTAL = 7;
+
+  private ClusterExtension cluster;
+  private ProjectionClient projections;
+  private SampleApplication application;
+  private SqlLedger ledger;
+
+  @Test
+  void newOwnerOfAnIdleProjectionStartsNoHandlerProcess() throws IOException {
+    startProjection(CLUSTER, "idle");
+    long processCount = countHandlerProcessStarts();
+    assertThat(processCount).isPositive();
+
+    restartNode(List.of());
+    waitForCommit();
+
+    assertThat(countHandlerProcessStarts()).isEqualTo(processCount);
+  }
+
+  @Test
+  void rebuildIsNotRepeatedInAnotherDatabase() throws IOException {
+    startProjection(CLUSTER, "moved");
+    editTotal();
+    ledger.queryColumn("CREATE DATABASE warehouse");
+    deployLedger("warehouse");
+    waitForStatus(status -> status.getWatermark() > 0 && !status.getRebuilding());
+    rebuildProjection();
+    long generation = getStatus().getGeneration();
+
+    await(new DeployClient(cluster.getClient()).rollBackApplication(application.name));
+
+    waitForStatus(status -> status.getGeneration() > generation && !status.getRebuilding());
+    assertThat(ledger.readTotal()).isEqualTo(EDITED_TOTAL);
+  }
+
+  @Test
+  void rebuildIsNotRepeatedAfterASecondUpgrade() throws IOException {
+    startProjection(SECOND_LEVEL_CLUSTER, "upgraded");
+    assertThat(FeatureLevels.getActiveLevel(await(cluster.getClient().getClusterMap())))
+        .isEqualTo(FeatureLevels.SECOND_LEVEL);
+    rebuildProjection();
+    editTotal();
+    getNode().stop();
+
+    // A later rebuild by release 0.2.0 leaves a live build without a start time.
+    String condition =
+        " WHERE build_id = (SELECT build_id FROM pinlog_projections.builds WHERE name = 'upgraded' AND state = 'live')";
+    String progress =
+        ledger
+            .queryColumn(
+                "SELECT encode(progress, 'hex') FROM pinlog_projections.checkpoints" + condition)
+            .getFirst();
+    ProjectionBuild build =
+        ProjectionBuild.parseFrom(HexFormat.of().parseHex(progress)).toBuilder()
+            .clearStartTimeMs()
+            .build();
+    ledger.queryColumn(
+        "UPDATE pinlog_projections.checkpoints SET progress = decode('%s', 'hex') %s"
+            .formatted(HexFormat.of().formatHex(build.toByteArray()), condition));
+    getNode().start();
+    cluster.getCluster().waitUntilHealthy();
+
+    waitForCommit();
+    waitForStatus(status -> !status.getRebuilding());
+    assertThat(ledger.readTotal()).isEqualTo(EDITED_TOTAL);
+  }
+
+  @Test
+  void rebuildSucceedsOnAFullDisk() throws IOException {
+    startProjection(CLUSTER, "fulldisk");
+    editTotal();
+    try {
+      restartNode(List.of("-Dpinlog.disk.reserveBytes=" + (1L << 50)));
+
+      await(projections.startRebuild(application.name));
+
+      waitUntil(() -> ledger.readTotal() == 1);
+    } finally {
+      restartNode(List.of());
+    }
+  }
+
+  @Test
+  void onlyACrashWithAnUnloggedTableIsReportedUntilARebuild() throws IOException {
+    startProjection(CLUSTER, "crashed");
+    POSTGRES.crashServer();
+    POSTGRES.startServer();
+    applyRecord();
+    ledger.queryColumn(
+        "ALTER TABLE crashed.entries SET UNLOGGED;"
+            + " SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'pinlog-projection'");
+    applyRecord();
+    waitForStatus(status -> status.getError().isEmpty());
+
+    POSTGRES.crashServer();
+    POSTGRES.startServer();
+
+    waitForStatus(status -> status.getError().contains("UNLOGGED"));
+    assertThat(ledger.readEntries()).isEmpty();
+    ledger.queryColumn("ALTER TABLE crashed.entries SET LOGGED");
+    restartNode(List.of());
+    waitForCommit();
+    waitForStatus(status -> status.getError().contains("UNLOGGED"));
+
+    rebuildProjection();
+    waitForStatus(status -> status.getError().isEmpty());
+    assertThat(ledger.readEntries()).hasSize(3);
+  }
+
+  private void startProjection(ClusterExtension extension, String name) throws IOException {
+    cluster = extension;
+    projections = new ProjectionClient(cluster.getClient().withTimeout(SampleApplication.TIMEOUT));
+    application = new SampleApplication(cluster, name);
+    ledger = new SqlLedger(POSTGRES, name);
+    deployLedger("reports");
+    applyRecord();
+  }
+
+  private void deployLedger(String secret) throws IOException {
+    Path release = ledger.buildRelease(cluster.getCluster().getDirectory(), 1, secret, "?", "");
+    await(new DeployClient(cluster.getClient()).deployRelease(release));
+  }
+
+  private void applyRecord() {
+    long position = await(application.sendAdd("0", 1)).getPosition();
+    await(
+        projections.awaitRecord(
+            application.name, application.name + "/0", position, SampleApplication.TIMEOUT));
+  }
+
+  private void editTotal() {
+    ledger.queryColumn("UPDATE %s.total SET amount = %d".formatted(application.name, EDITED_TOTAL));
+  }
+
+  private void rebuildProjection() {
+    await(projections.startRebuild(application.name));
+    waitForStatus(status -> !status.getRebuilding());
+  }
+
+  private LocalNode getNode() {
+    return cluster.getCluster().getNode(0);
+  }
+
+  private void restartNode(List<String> javaOptions) {
+    getNode().stop();
+    getNode().start(javaOptions);
+    cluster.getCluster().waitUntilHealthy();
+  }
+
+  private long countHandlerProcessStarts() throws IOException {
+    return Files.readAllLines(getNode().getLogFile()).stream()
+        .filter(line -> line.matches(".*Started handler process \\d+ of " + application.name))
+        .count();
+  }
+
+  /** A runner configures its builds before it commits a page, which may be empty. */
+  private void waitForCommit() {
+    String sql = "SELECT watermark_time FROM " + application.name + ".pinlog_watermarks";
+    List<String> previousTimes = ledger.queryColumn(sql);
+    waitUntil(() -> !ledger.queryColumn(sql).equals(previousTimes));
+  }
+
+  private void waitForStatus(Predicate<ProjectionResponse> condition) {
+    waitUntil(() -> condition.test(getStatus()));
+  }
+
+  private void waitUntil(BooleanSupplier condition) {
+    assertThat(Polling.waitUntil(condition, SampleApplication.TIMEOUT))
+        .withFailMessage(() -> "Timed out with status " + getStatus())
+        .isTrue();
+  }
+
+  private ProjectionResponse getStatus() {
+    return await(projections.getStatus(application.name)).getPartitions(0);
+  }
+
+  private static Path compileSecondLevelBuild() {
+    try {
+      return NextBuild.compileSecondLevelBuild(Path.of("target").toAbsolutePath());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static LocalPostgres startPostgres() {
+    try {
+      return LocalPostgres.start(Map.of());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
