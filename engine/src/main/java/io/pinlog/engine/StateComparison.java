@@ -11,6 +11,7 @@ import io.pinlog.engine.loading.InterruptChecks;
 import io.pinlog.engine.loading.UserCode;
 import io.pinlog.sdk.JsonValue;
 import java.lang.reflect.Method;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Compares two instances of one stream field by field. Every method calls user code. */
 public final class StateComparison {
+  /** A correct takeover may replace these by an empty value, as it does a count by a list. */
+  private static final Set<String> DEFAULT_SCALARS = Set.of("0", "false", "");
+
   private StateComparison() {}
 
   /** Compares the query results that two releases give at the same position. */
@@ -73,13 +77,18 @@ public final class StateComparison {
     JsonField otherRoot = createStateRoot(other);
     Set<String> removedValues = root.listUnpairedScalars(state, otherRoot, otherState);
     Set<String> addedValues = otherRoot.listUnpairedScalars(otherState, root, state);
-    if (removedValues.containsAll(addedValues) || addedValues.containsAll(removedValues)) {
+    Set<String> newValues = Sets.difference(addedValues, removedValues);
+    Set<String> lostValues = new HashSet<>(Sets.difference(removedValues, addedValues));
+    lostValues.remove(JsonField.EMPTY_VALUE);
+    if (newValues.equals(Set.of(JsonField.EMPTY_VALUE))) {
+      lostValues.removeAll(DEFAULT_SCALARS);
+    }
+    if (newValues.isEmpty() || lostValues.isEmpty()) {
       return false;
     }
     JsonValue view = tryEncodeJson(baseline::getStateJson);
     // With the state's type, the keys of maps count if the view is the state.
-    return view == null
-        || !root.listScalars(view).containsAll(Sets.difference(removedValues, addedValues));
+    return view == null || !root.listScalars(view).containsAll(lostValues);
   }
 
   private static JsonField createStateRoot(WorkflowInstance instance) {

@@ -150,6 +150,13 @@ class StateComparisonTest {
           long code = 7;                       | String code = "8";                         | true
           long code = 7;                       | Item code = new Item("a", 8);              | true
           List<Long> code = List.of(7L, 8L);   | List<Long> renamed = List.of(7L, 9L);      | true
+          List<Long> code = List.of(7L);       | List<Long> renamed = List.of();            | true
+          List<Long> code = List.of(7L);       | Map<String, Long> code = Map.of();         | true
+          Long code = 7L;                      | Long renamed = null;                       | true
+          long code = 0;                       | List<Long> renamed = List.of();            | false
+          Long code = null;                    | long renamed = 7;                          | false
+          Long code = null; long removed = 8;  | Long renamed = null;                       | false
+          ''                                   | List<Long> added = List.of();              | false
           long code = 7;                       | long renamed = 7; long added = 8;          | false
           long code = 7; long removed = 8;     | long renamed = 7;                          | false
           long code = 70;                      | double renamed = 70;                       | false

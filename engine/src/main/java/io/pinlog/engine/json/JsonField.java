@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * @param codec the type at this position; null if the enclosing type has no such field
  */
 public record JsonField(String path, @Nullable Codec codec) {
+  /** Represents a null, an empty list or an empty map in {@link #listUnpairedScalars}. */
+  public static final String EMPTY_VALUE = "\0empty";
+
   private static final int MAX_VALUE_LENGTH = 100;
   private static final Pattern DECIMAL_PATTERN =
       Pattern.compile("-?\\d{1,40}(\\.\\d{1,40})?([eE][-+]?\\d{1,3})?");
@@ -89,6 +92,11 @@ public record JsonField(String path, @Nullable Codec codec) {
       JsonValue value, JsonField other, JsonValue otherValue, Set<String> scalars) {
     if (other.codec() == null || !areComparable(value, otherValue)) {
       collectScalars(value, scalars);
+      if (value.isNull()
+          || (value.isArray() && value.asList().isEmpty())
+          || (value.isObject() && isMap() && value.asMap().isEmpty())) {
+        scalars.add(EMPTY_VALUE);
+      }
     } else if (value.isObject()) {
       value
           .asMap()
