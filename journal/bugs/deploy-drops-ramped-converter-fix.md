@@ -8,6 +8,6 @@ Found by a model tester of suppliers and markers.
 
 **Fix.** The release of a ramp that a deploy passes precedes the last current release, as if the ramp had completed first.
 
-**Cost.** It caused `passed-ramp-revives-faulty-converter.md`. A ramp that another ramp replaced still counts as withdrawn.
+**Cost.** It caused `passed-ramp-revives-faulty-converter.md`. For a ramp that another ramp replaced, see `replaced-ramp-loses-converter-fix.md`.
 
 **Test.** `SchemaCompatibilityTest.deployThatPassesARampKeepsItsConverter`. `SupplierSimulation.checkConverter` expected the faulty order, and now expects the passed ramp's code.

@@ -12,9 +12,7 @@ A JAR ramped a version that its patch served. The reversal of an earlier takeove
 
 ## Fix
 
-It also recognizes the ramp by its version.
-
-Two of 30,000 seeds still fail, in the planner; neither was run on a cluster, and no fix was tried. In seed 19478, the release that was current before the takeover has been retired, so the reverted JAR stays current. In seed 17689, a later deploy repeats the reverted handler, and replaces that of a ramp.
+It also recognizes the ramp by its version. Seed 43329 showed the same gap for the takeover's own ramp, whose handler stayed preferred after the reversal.
 
 ## Cost
 
@@ -22,4 +20,4 @@ None.
 
 ## Test
 
-`RolloutPropertyTest`. Its `knownIssueSelectsAnotherHandlerAfterAReversal` expects the two failures.
+`RolloutPropertyTest`.

@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""A handler's hotfix is deployed below feature level 3. The ramping version keeps the faulty handler, also after
-`finalize-upgrade` and a second deploy of the hotfix. Needs release 0.2.0 in PREVIOUS_INSTALLATION.
+"""A handler's hotfix is deployed below feature level 3, and a later deploy is rolled back. The ramping version keeps
+the faulty handler, also after `finalize-upgrade`. Needs release 0.2.0 in PREVIOUS_INSTALLATION.
 
 CONTROL=1 finalizes the upgrade first.
 """
@@ -20,6 +20,8 @@ def reproduce():
     cluster.run_checked("deploy", build_handler_release(2, "faulty"), "--ramp", 90)
     hotfix_jar = build_handler_release(1, "fixed")
     cluster.run_checked("deploy", hotfix_jar)
+    cluster.run_checked("deploy", build_handler_release(1, "withdrawn"))
+    cluster.run_checked("rollback", "wallet")
     cluster.run_checked("cluster", "finalize-upgrade")
     cluster.run_checked("deploy", hotfix_jar)
     results = collect_charge_results(cluster, open_ramped_wallets(cluster))

@@ -44,7 +44,7 @@ final class RolloutDriver implements AutoCloseable {
   private final RolloutStarter starter;
   private final BackgroundLoop loop;
   private volatile Rollout latestProgress = Rollout.getDefaultInstance();
-  private boolean hasCheckedSuppliers;
+  private int checkedFeatureLevel;
 
   RolloutDriver(
       WorkerEnvironment environment,
@@ -98,22 +98,29 @@ final class RolloutDriver implements AutoCloseable {
                   "automatic-finalization-" + nowMs / FINALIZATION_RETRY_INTERVAL.toMillis())
               .setFinalizeTakeover(Empty.getDefaultInstance())
               .build());
-    } else if (!hasCheckedSuppliers) {
+    } else if (checkedFeatureLevel < FeatureLevels.THIRD_LEVEL) {
       assignSuppliers(state);
     }
     return IDLE_INTERVAL;
   }
 
   /**
-   * Creates a generation if the last one predates feature level 2 and needs suppliers. A takeover
-   * gets them when it ends: it is reverted whole only while it is the last generation.
+   * Creates a generation if the last one predates feature level 2 and needs suppliers, or if a ramp
+   * has missed a hotfix below level 3. A takeover gets them when it ends: it is reverted whole only
+   * while it is the last generation.
    */
   private void assignSuppliers(ApplicationState state) {
     long generation = state.getDeployment().getGeneration();
-    if (generation <= 1
-        || state.getSchemasCount() > 0
-        || state.getTakeoverGeneration() != 0
-        || starter.readFeatureLevel(state) < FeatureLevels.SECOND_LEVEL) {
+    boolean hasSuppliers = state.getSchemasCount() > 0;
+    boolean hasRamp =
+        state.getDeployment().getStreamTypesList().stream()
+            .anyMatch(type -> type.getRampPercent() > 0);
+    if (generation <= 1 || (hasSuppliers && !hasRamp) || state.getTakeoverGeneration() != 0) {
+      return;
+    }
+    int featureLevel = starter.readActiveLevel();
+    if (featureLevel <= checkedFeatureLevel
+        || featureLevel < (hasSuppliers ? FeatureLevels.THIRD_LEVEL : FeatureLevels.SECOND_LEVEL)) {
       return;
     }
     RolloutRequest request =
@@ -123,7 +130,7 @@ final class RolloutDriver implements AutoCloseable {
             .setAssignSuppliers(Empty.getDefaultInstance())
             .build();
     if (starter.planStart(state, request).generation() == null) {
-      hasCheckedSuppliers = true;
+      checkedFeatureLevel = featureLevel;
     } else {
       starter.findOrStartRollout(request);
       loop.wakeUp();

@@ -113,7 +113,10 @@ final class RolloutStarter {
       ApplicationState state, RolloutRequest request) {
     catalog.prefetchManifests(state.getDeployment());
     List<GenerationRecord> generations =
-        request.hasRollback() || request.hasShadowMismatch() || request.hasRetirement()
+        request.hasRollback()
+                || request.hasShadowMismatch()
+                || request.hasRetirement()
+                || request.hasAssignSuppliers()
             ? repository.listGenerations(request.getApplication())
             : List.of();
     boolean firstLevel = readFeatureLevel(state) < FeatureLevels.SECOND_LEVEL;
@@ -143,7 +146,7 @@ final class RolloutStarter {
     return state.getSchemasCount() > 0 ? FeatureLevels.SECOND_LEVEL : readActiveLevel();
   }
 
-  private int readActiveLevel() {
+  int readActiveLevel() {
     return FeatureLevels.getActiveLevel(await(new ClusterClient(executor).getClusterMap()));
   }
 

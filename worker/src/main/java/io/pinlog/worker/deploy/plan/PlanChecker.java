@@ -107,7 +107,8 @@ public final class PlanChecker {
   /**
    * Completes {@code plan}, or throws a {@link PinlogException} that lists what is sure to fail.
    *
-   * @param generations every generation from 1, if {@code request} restores one of them
+   * @param generations every generation from 1, if {@code request} restores one of them or assigns
+   *     suppliers
    * @param analyzer computes the manifest of a release again, with the fingerprints of this build
    */
   public static CheckedPlan checkPlan(
@@ -164,7 +165,9 @@ public final class PlanChecker {
     if (featureLevel >= FeatureLevels.SECOND_LEVEL && !next.equals(current)) {
       nextState.clearSchemas().addAllSchemas(registry.listSchemas());
       if (featureLevel >= FeatureLevels.THIRD_LEVEL) {
-        nextState.clearRampBaselines().addAllRampBaselines(rampConverters.planBaselines(request));
+        nextState
+            .clearRampBaselines()
+            .addAllRampBaselines(rampConverters.planBaselines(request, next));
       }
     }
     return new CheckedPlan(
@@ -254,16 +257,22 @@ public final class PlanChecker {
 
   private Deployment planDeployment(Deployment planned, List<GenerationRecord> generations) {
     Deployment base = findBase(planned, generations);
+    Set<Supplier> outdatedHandlers =
+        request.hasAssignSuppliers() && featureLevel >= FeatureLevels.THIRD_LEVEL
+            ? createHandlerPlanner(current).listOutdatedHandlers(generations)
+            : Set.of();
+    boolean lacksSuppliers = request.hasAssignSuppliers() && state.getSchemasCount() == 0;
     if (planned.equals(current)
         && base.equals(current)
         && !request.hasPatch()
-        && !request.hasAssignSuppliers()) {
+        && !lacksSuppliers
+        && outdatedHandlers.isEmpty()) {
       return current;
     }
+    Set<Supplier> preferredHandlers = planPreferredHandlers(planned, base, generations);
+    preferredHandlers.removeAll(outdatedHandlers);
     Deployment.Builder next =
-        assignSuppliers(
-            current, base, planned, request, planPreferredHandlers(planned, base, generations))
-            .toBuilder();
+        assignSuppliers(current, base, planned, request, preferredHandlers).toBuilder();
     boolean undoesDeploy =
         request.hasRollback()
             && request.getRollback().getToGeneration() == 0

@@ -7,6 +7,7 @@ import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.Supplier;
 import io.pinlog.api.v1.SupplierKind;
@@ -111,6 +112,36 @@ final class PreferredHandlerPlanner {
     return handlers;
   }
 
+  /**
+   * Returns the preferred handlers that one of the latest deploys would have replaced at feature
+   * level 3. Any later ramp, patch, rollback or reversal has chosen the handlers itself.
+   */
+  Set<Supplier> listOutdatedHandlers(List<GenerationRecord> generations) {
+    Set<Supplier> outdatedHandlers = new HashSet<>();
+    for (int index = Math.toIntExact(planned.getGeneration()) - 1; index > 0; index--) {
+      RolloutRequest request = generations.get(index).getRequest();
+      if (request.hasFinalizeTakeover()
+          || request.hasRetirement()
+          || request.hasAssignSuppliers()) {
+        continue;
+      }
+      ByteString release = generations.get(index).getDeployment().getCurrentRelease();
+      Deployment earlier = generations.get(index - 1).getDeployment();
+      if (!request.getDeploy().getRelease().equals(release)
+          || DeployPlanner.isRamp(request.getDeploy())
+          || !isRetained.test(earlier.getCurrentRelease())) {
+        break;
+      }
+      for (Supplier handler : listHandlers(planned)) {
+        if (Suppliers.rampsAboveZero(planned, handler.getStreamType(), handler.getSchemaVersion())
+            && isReplaced(handler, earlier, release)) {
+          outdatedHandlers.add(handler);
+        }
+      }
+    }
+    return outdatedHandlers;
+  }
+
   /** Returns the preferred handlers that {@code generation} has without its reverted takeover. */
   Set<Supplier> planWithoutReversals(Deployment generation, RevertedReleases reverted) {
     Set<Supplier> handlers = listHandlers(generation);
@@ -122,15 +153,23 @@ final class PreferredHandlerPlanner {
     for (VersionRelease changed : takeover.getPreviousReleasesList()) {
       listOwnHandlers(changed.getStreamType(), changed.getLogicVersion()).forEach(handlers::remove);
     }
-    handlers.removeIf(handler -> reverted.isReverted(generation, handler.getRelease()));
+    List<GenerationRecord> laterDeploys = reverted.listDeploysAfter(takeover, generation);
+    handlers.removeIf(
+        handler ->
+            reverted.isReverted(generation, handler.getRelease())
+                || (isRampedBy(takeover, handler)
+                    && laterDeploys.stream().noneMatch(deploy -> isRampedBy(deploy, handler))));
     Deployment earlier = reverted.getDeploymentBefore(takeover);
     Set<Supplier> restoredHandlers = listHandlers(earlier);
     Set<Supplier> replacedHandlers = new HashSet<>();
-    for (GenerationRecord deploy : reverted.listDeploysAfter(takeover, generation)) {
+    for (GenerationRecord deploy : laterDeploys) {
       ByteString release = deploy.getRequest().getDeploy().getRelease();
       if (!release.equals(deploy.getDeployment().getCurrentRelease())) {
         replacedHandlers.removeIf(
             handler -> handler.getRelease().equals(release) || isRampedBy(deploy, handler));
+        // This ramp stays in effect, and the deploys that followed it have kept these handlers.
+        restoredHandlers.removeIf(
+            handler -> isRampedBy(deploy, handler) && handlers.contains(handler));
       } else if (isRetained.test(release)) {
         // The shared code omits the takeover, but the ramps are those that this deploy found.
         Deployment previous =

@@ -38,19 +38,22 @@ final class RampConverters {
     deployment = state.getDeployment();
   }
 
-  /** Returns the baselines after {@code request}. A release keeps its own while it ramps. */
-  List<RampBaseline> planBaselines(RolloutRequest request) {
+  /**
+   * Returns the baselines of {@code next}. A release keeps its own while it ramps. A ramped version
+   * may stay on another release than the JAR of {@code request}.
+   */
+  List<RampBaseline> planBaselines(RolloutRequest request, Deployment next) {
     Map<ByteString, List<ConverterCode>> baselines = loadBaselines();
-    if (DeployPlanner.isRamp(request.getDeploy())) {
-      if (DeployedLogic.listVersions(deployment, manifests).stream()
-          .filter(DeployedLogic::isRamping)
-          .noneMatch(
-              version ->
-                  version.assignment().getRelease().equals(request.getDeploy().getRelease()))) {
-        baselines.remove(request.getDeploy().getRelease());
+    List<ByteString> rampedReleases =
+        DeployPlanner.isRamp(request.getDeploy())
+            ? listRampedReleases(request.getDeploy().getRelease(), next)
+            : List.of();
+    for (ByteString ramped : rampedReleases) {
+      if (!listRampedReleases(ramped, deployment).contains(ramped)) {
+        baselines.remove(ramped);
       }
       baselines.computeIfAbsent(
-          request.getDeploy().getRelease(),
+          ramped,
           release ->
               listCode(release).stream()
                   .flatMap(own -> findSupplier(own).flatMap(used -> findCode(used, own)).stream())
@@ -91,6 +94,19 @@ final class RampConverters {
             .filter(own -> own.getStreamType().equals(edge.streamType()))
             .filter(own -> new SchemaKey(own.getSource()).equals(edge.source()))
             .anyMatch(own -> hasHotfix(own, baselines));
+  }
+
+  /** Returns the releases that serve the ramping versions of {@code jar} in {@code generation}. */
+  private List<ByteString> listRampedReleases(ByteString jar, Deployment generation) {
+    Map<String, Integer> latestVersions = DeployPlanner.getLatestVersions(manifests.apply(jar));
+    return DeployedLogic.listVersions(generation, manifests).stream()
+        .filter(DeployedLogic::isRamping)
+        .filter(
+            version ->
+                version.logic().getLogicVersion()
+                    == latestVersions.getOrDefault(version.getStreamType(), 0))
+        .map(version -> version.assignment().getRelease())
+        .toList();
   }
 
   private boolean hasHotfix(ConverterCode ramped, List<ConverterCode> baselines) {

@@ -119,10 +119,7 @@ public final class RetirementPlanner {
     if (RollbackPlanner.findReversalTarget(state, generations)
             .filter(target -> RollbackPlanner.listRoutedReleases(state, target).contains(release))
             .isPresent()
-        || (state.getTakeoverGeneration() != 0
-            && RollbackPlanner.findDeploymentAfterReversal(state, generations)
-                .getCurrentRelease()
-                .equals(release))) {
+        || RevertedReleases.canRestoreRelease(state, generations, release)) {
       throw createConflict(
           release, "the reversal of the last takeover needs it; run `pinlog finalize` first");
     }

@@ -18,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -53,6 +54,23 @@ final class RevertedReleases {
       }
     }
     return reverted;
+  }
+
+  /**
+   * Returns whether reverting the takeover that is not finalized can make {@code release} current,
+   * now or after a rollback that keeps the takeover.
+   */
+  static boolean canRestoreRelease(
+      ApplicationState state, List<GenerationRecord> generations, ByteString release) {
+    RevertedReleases reverted = assumeReversal(state, generations);
+    return state.getTakeoverGeneration() != 0
+        && LongStream.rangeClosed(state.getTakeoverGeneration(), generations.size())
+            .anyMatch(
+                generation -> {
+                  Deployment restored = reverted.findUnrevertedDeployment(generation);
+                  return restored.getGeneration() != generation
+                      && restored.getCurrentRelease().equals(release);
+                });
   }
 
   /** Returns {@code generation}, or its last ancestor whose current release is not reverted. */

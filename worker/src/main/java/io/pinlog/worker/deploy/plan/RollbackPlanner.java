@@ -87,7 +87,8 @@ public final class RollbackPlanner {
       VersionAssignment assignment = editor.getAssignment(key);
       boolean served = replaced.wasServed(key, editor);
       ByteString release = replaced.getRelease(key, target.getDeployment(), assignment);
-      if (!served && !retainedReleases.contains(release)) {
+      boolean isRetired = !retainedReleases.contains(release);
+      if (!served && isRetired) {
         // The target generation does not depend on the retired release.
         release = assignment.getShadowRelease();
       }
@@ -115,7 +116,8 @@ public final class RollbackPlanner {
           key,
           target.getDeployment(),
           served,
-          options.getPark() || restoresSuspendedRelease);
+          // A parked version whose release is retired must not continue on the undone takeover.
+          options.getPark() || restoresSuspendedRelease || (wasSuspended && isRetired));
       if (!editor.isSuspended(key) && wasSuspended) {
         editor.addNote(
             "Generation %d had parked the streams of %s version %d. To park them again, run `pinlog rollback %s --to %1$d --park`."
@@ -187,7 +189,7 @@ public final class RollbackPlanner {
   }
 
   /** Returns the generation whose current release would stay or return after a reversal. */
-  static Deployment findDeploymentAfterReversal(
+  private static Deployment findDeploymentAfterReversal(
       ApplicationState state, List<GenerationRecord> generations) {
     return RevertedReleases.assumeReversal(state, generations)
         .findUnrevertedDeployment(state.getDeployment().getGeneration());

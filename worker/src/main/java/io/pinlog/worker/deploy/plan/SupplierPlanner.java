@@ -171,10 +171,10 @@ final class SupplierPlanner {
   }
 
   /**
-   * Returns the releases whose converters {@code base} prefers, except ramping and withdrawn ones.
-   * Version order alone would prefer a withdrawn release once the start version has passed it. A
-   * ramp that a deploy passes was never withdrawn, so its release comes first, except where {@link
-   * RampConverters#isSuperseded} holds.
+   * Returns the releases whose converters {@code base} prefers. One above the start version counts
+   * only if {@link #keepsSupplying} holds. Version order alone would prefer a withdrawn release
+   * once the start version has passed it. A ramp that a deploy passes was never withdrawn, so its
+   * release comes first, except where {@link RampConverters#isSuperseded} holds.
    */
   private List<ByteString> listEstablishedConverterReleases() {
     List<ByteString> passedRamps =
@@ -187,6 +187,7 @@ final class SupplierPlanner {
     for (ByteString release : preferred) {
       List<LogicManifest> logic = manifests.apply(release).getLogicList();
       if (passedRamps.contains(release)
+          || keepsSupplying(release)
           || logic.stream().noneMatch(own -> isAboveStartVersion(base, own))) {
         // A takeover replaces the converters of its versions.
         releases.addAll(
@@ -199,6 +200,32 @@ final class SupplierPlanner {
       }
     }
     return releases;
+  }
+
+  /**
+   * Returns whether a supplier above the start version keeps its rank in {@code base}. There, a
+   * ramp precedes the other suppliers, also once another has replaced it, and a withdrawn release
+   * follows them. A paused ramp loses its rank, and so does one whose converter an outdated JAR
+   * deploys.
+   */
+  private boolean keepsSupplying(ByteString release) {
+    boolean isRedeployed =
+        request.hasDeploy()
+            && !DeployPlanner.isRamp(request.getDeploy())
+            && isCandidate(request.getDeploy().getRelease())
+            && ConverterGraph.listEdges(manifests.apply(release)).stream()
+                .anyMatch(edge -> hasConverter(request.getDeploy().getRelease(), edge));
+    return !isRestoring()
+        && !isRedeployed
+        && !release.equals(base.getCurrentRelease())
+        && listServingReleases(_ -> true).contains(applyPatch(release))
+        && DeployedLogic.listVersions(previous, manifests).stream()
+            .filter(version -> version.assignment().getRelease().equals(release))
+            .filter(DeployedLogic::isRamping)
+            .allMatch(
+                version ->
+                    Suppliers.rampsAboveZero(
+                        previous, version.getStreamType(), version.logic().getLogicVersion()));
   }
 
   private static boolean isAboveStartVersion(Deployment deployment, LogicManifest logic) {

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks which release runs each logic version's effect after a sequence of rollouts. */
@@ -275,6 +276,32 @@ class HandlerPlanningTest {
     assertHandlers("hotfix", isThirdLevel ? "hotfix" : "ramped");
     rampRelease(ramped, 10);
     assertHandlers("hotfix", "ramped");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"first, false, rebuilt", "first, true, ramped", "changed, false, ramped"})
+  void upgradeAppliesAnEarlierHotfixUnlessTheRampHasChangedOrRedeployedItsHandler(
+      String rampedCode, boolean rampsAgain, String expectedRelease) {
+    ReleaseManifest.Builder ramped =
+        createRelease(rampedCode, 2, "logic", 1).setRelease(ByteString.copyFromUtf8("ramped"));
+    rampRelease(ramped, 50);
+    ReleaseManifest.Builder hotfix = createRelease("hotfix", 1, "logic", 1);
+    deployRelease(hotfix);
+    if (rampsAgain) {
+      rampRelease(ramped, 60);
+    }
+    deployRelease(hotfix.setRelease(ByteString.copyFromUtf8("rebuilt")));
+
+    model.featureLevel = FeatureLevels.THIRD_LEVEL;
+    model.startSupplierAssignment().completeJobs();
+    assertHandlers("rebuilt", expectedRelease);
+    int generationCount = model.generations.size();
+    model.startSupplierAssignment().completeJobs();
+    assertThat(model.generations).hasSize(generationCount);
+
+    model.startRollback(2, false).completeJobs();
+    model.startSupplierAssignment().completeJobs();
+    assertHandlers("first", "ramped");
   }
 
   @Test

@@ -2,7 +2,6 @@ package io.pinlog.worker.deploy.plan;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
@@ -29,8 +28,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Compares random sequences of every command with models of P12 and of the suppliers. */
 class RolloutPropertyTest {
@@ -41,6 +38,21 @@ class RolloutPropertyTest {
 
   /** Reverts a takeover after a JAR has ramped a version that its patch serves. */
   private static final int PATCHED_RAMP_SEED = 3677;
+
+  /** Reverts a takeover after a ramp, and after a deploy that repeats the takeover's handler. */
+  private static final int REPEATED_HANDLER_SEED = 17_689;
+
+  /** Tries to retire the release that a reversal restores after a rollback. */
+  private static final int RETIRED_PREDECESSOR_SEED = 19_478;
+
+  /** Rolls back the takeover of a parked version whose earlier release is retired. */
+  private static final int RETIRED_PARKED_RELEASE_SEED = 33_238;
+
+  /** Ramps the current release, which a supplier assignment must not treat as a hotfix. */
+  private static final int RAMPED_CURRENT_RELEASE_SEED = 9731;
+
+  /** Reverts a takeover whose JAR has ramped a version that its patch serves. */
+  private static final int REVERTED_PATCHED_RAMP_SEED = 43_329;
 
   private static final int COMMAND_COUNT = 16;
   private static final String EFFECT = "pay";
@@ -91,7 +103,14 @@ class RolloutPropertyTest {
     Map<String, Integer> commitCounts = new TreeMap<>();
     for (int seed :
         IntStream.concat(
-                IntStream.of(REUSED_VERSION_SEED, PATCHED_RAMP_SEED),
+                IntStream.of(
+                    REUSED_VERSION_SEED,
+                    PATCHED_RAMP_SEED,
+                    REPEATED_HANDLER_SEED,
+                    RETIRED_PREDECESSOR_SEED,
+                    RETIRED_PARKED_RELEASE_SEED,
+                    RAMPED_CURRENT_RELEASE_SEED,
+                    REVERTED_PATCHED_RAMP_SEED),
                 IntStream.range(0, SEED_COUNT))
             .toArray()) {
       Simulation simulation = new Simulation(seed, commitCounts);
@@ -107,19 +126,6 @@ class RolloutPropertyTest {
         .containsOnlyKeys(
             "deploy", "ramp", "rollback", "to", "park", "finalize", "mismatch", "retire", "patch")
         .allSatisfy((_, count) -> assertThat(count).isGreaterThan(SEED_COUNT / 10));
-  }
-
-  /** Expected failures: see the reversal's handlers in docs/known-issues.md. */
-  @ParameterizedTest
-  @ValueSource(ints = {17_689, 19_478})
-  void knownIssueSelectsAnotherHandlerAfterAReversal(int seed) {
-    Simulation simulation = new Simulation(seed, new TreeMap<>());
-
-    assertThatThrownBy(
-            () ->
-                IntStream.rangeClosed(1, COMMAND_COUNT)
-                    .forEach(index -> simulation.runCommand("r" + index)))
-        .hasMessageContaining("the handler of");
   }
 
   @Test
@@ -341,6 +347,10 @@ class RolloutPropertyTest {
             "%d: %s %s -> %s"
                 .formatted(generations.size(), command, arguments, application.formatDeployment()));
       }
+      application.startSupplierAssignment().completeJobs();
+      assertThat(application.state.getDeployment())
+          .as("the deployment after a supplier assignment")
+          .isEqualTo(deployment);
       DeploymentEditor versions = new DeploymentEditor(deployment);
       addingReleases.keySet().stream()
           .filter(key -> !versions.containsVersion(key))

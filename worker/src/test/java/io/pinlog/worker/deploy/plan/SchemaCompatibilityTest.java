@@ -141,6 +141,49 @@ class SchemaCompatibilityTest {
         .containsExactlyInAnyOrder("1=" + expectedRelease, percent == 0 ? "2=hotfix" : "2=ramp");
   }
 
+  @ParameterizedTest
+  @CsvSource({"50, false, ramp", "0, false, first", "50, true, first"})
+  void replacedRampKeepsSupplyingAConverterUnlessItIsPausedOrRolledBack(
+      int percent, boolean rollsBack, String expectedRelease) {
+    deployRelease(compileConverter("first", 1, 1));
+    deployRelease(compileRelease(2, PAID_V2, "", ""));
+    ReleaseManifest.Builder ramped =
+        compileRelease(3, PAID_V2, "", UPCASTER.replace("(1)", "(2)"))
+            .setRelease(ByteString.copyFromUtf8("ramp"));
+    model.startDeploy(ramped, DeployOptions.newBuilder().setRampPercent(percent)).completeJobs();
+    if (rollsBack) {
+      model.startRollback(0, false).completeJobs();
+    }
+
+    ReleaseManifest.Builder successor = compileRelease(4, PAID_V2, "", "");
+    for (int successorPercent : List.of(10, 50, 100)) {
+      model
+          .startDeploy(successor, DeployOptions.newBuilder().setRampPercent(successorPercent))
+          .completeJobs();
+      assertThat(model.state.getDeployment().getSuppliersList())
+          .map(supplier -> supplier.getSchemaVersion() + "=" + supplier.getRelease().toStringUtf8())
+          .containsExactlyInAnyOrder("1=" + expectedRelease, "2=first");
+    }
+  }
+
+  @Test
+  void hotfixPrecedesARampWhoseVersionHasStayedOnAnEarlierJar() {
+    model.featureLevel = FeatureLevels.THIRD_LEVEL;
+    deployRelease(compileConverter("first", 1, 1));
+    ReleaseManifest.Builder second = compileConverter("second", 2, 1);
+    deployRelease(second);
+    model.startRollback(0, false).completeJobs();
+    second.setRelease(ByteString.copyFromUtf8("rebuilt"));
+    model.startDeploy(second, DeployOptions.newBuilder().setRampPercent(50)).completeJobs();
+    model.startTakeover(compileConverter("hotfix", 1, 2)).completeJobs();
+
+    deployRelease(compileRelease(3, PAID_V2, "", ""));
+
+    assertThat(model.state.getDeployment().getSuppliersList())
+        .map(supplier -> supplier.getSchemaVersion() + "=" + supplier.getRelease().toStringUtf8())
+        .containsExactlyInAnyOrder("1=hotfix", "2=second");
+  }
+
   @Test
   void rollbackBeforeASecondRampIsNoHotfixOfAConverter() {
     model.featureLevel = FeatureLevels.THIRD_LEVEL;

@@ -161,12 +161,25 @@ final class SupplierSimulation {
     int startVersion = application.getStreamType().getStartVersion();
     int version = Math.max(1, startVersion + random.nextInt(-1, 4));
     int percent = version > startVersion && random.nextInt(3) == 0 ? 50 : 100;
-    findConverterRelease(getDeployment())
-        .ifPresent(supplier -> codeInUseAtDeploy.put(name, getConverterCode(supplier)));
+    Deployment before = getDeployment();
     boolean isPaused = percent < 100 && version % 3 == 0;
-    application.startDeploy(
-        createRelease(name, version),
-        DeployOptions.newBuilder().setTakeover(true).setRampPercent(isPaused ? 0 : percent));
+    application
+        .startDeploy(
+            createRelease(name, version),
+            DeployOptions.newBuilder().setTakeover(true).setRampPercent(isPaused ? 0 : percent))
+        .completeJobs();
+    Optional<ByteString> ramped = findRampRelease(getDeployment());
+    if (ramped.isPresent() && !ramped.equals(findRampRelease(before))) {
+      codeInUseAtDeploy.put(
+          getUnpatchedName(ramped.get()),
+          findConverterRelease(before).map(this::getConverterCode).orElse(""));
+    }
+  }
+
+  private static Optional<ByteString> findRampRelease(Deployment deployment) {
+    int rampVersion = deployment.getStreamTypes(0).getRampVersion();
+    return Optional.ofNullable(Deployments.findAssignment(deployment, TYPE, rampVersion))
+        .map(VersionAssignment::getRelease);
   }
 
   private static String getUnpatchedName(ByteString release) {
