@@ -8,7 +8,7 @@ Found by a model tester of patches, retirements and restores.
 
 **Fix.** From feature level 3, `Deployment.patched_projectors` maps a build's release to the one that runs, and `ProjectionChange.earlier_fallbacks` keeps its fallbacks. `release patch` also patches the releases that the projections' status names. Keyed and JDBC builds share this code.
 
-**Cost.** Nodes keep, and later patches copy, each patched release with a projector until it or its original is retired. `release patch` reads the status of each projection that has changed its version.
+**Cost.** Nodes keep, and later patches copy, each patched release with a projector until it or its original is retired. `release patch` reads the status of each projection.
 
 **Rejected, or still open.** Storing the patched release in the build would keep it after the patch's rollback.
 

@@ -177,13 +177,17 @@ public final class Suppliers {
         && left.getRowShape().equals(right.getRowShape());
   }
 
-  /** Omits the changes of removed projections, which a coordinator of release 0.2.0 copies. */
+  /**
+   * Returns one change for each deployed projection. A coordinator of release 0.2.0 records no new
+   * change, and copies those of removed projections.
+   */
   public static List<ProjectionChange> listProjectionChanges(Deployment deployment) {
-    return deployment.getProjectionChangesList().stream()
-        .filter(
-            change ->
-                deployment.getProjectionsList().stream()
-                    .anyMatch(projection -> projection.getName().equals(change.getName())))
+    return deployment.getProjectionsList().stream()
+        .map(
+            projection ->
+                getProjectionChange(deployment, projection.getName()).toBuilder()
+                    .setName(projection.getName())
+                    .build())
         .toList();
   }
 

@@ -9,6 +9,17 @@ import org.junit.jupiter.api.Test;
 
 class SuppliersTest {
   @Test
+  void listsAProjectionWhoseChangeWasNotRecorded() {
+    Deployment deployment =
+        Deployment.newBuilder()
+            .addProjections(ProjectionManifest.newBuilder().setName("deployed").setVersion(2))
+            .build();
+
+    assertThat(Suppliers.listProjectionChanges(deployment))
+        .containsExactly(ProjectionChange.newBuilder().setName("deployed").build());
+  }
+
+  @Test
   void omitsTheChangeOfARemovedProjection() {
     Deployment deployment =
         Deployment.newBuilder()
