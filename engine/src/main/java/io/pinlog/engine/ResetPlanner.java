@@ -84,6 +84,9 @@ public final class ResetPlanner {
   /** {@code task} lacks its payload, so that a long history fits in memory. */
   private record UnpairedTask(Task task, ByteString requestHash) {}
 
+  /** A stored firing of the event of {@code timer}, before the restored due time. */
+  private record EarlyFiring(Task timer, long position, boolean needsOutcome) {}
+
   private final ResetWorkflowRequest request;
   private final ResetTarget target;
   private final InputExecutor executor;
@@ -93,6 +96,7 @@ public final class ResetPlanner {
   private final TaskTable restoredTasks = new TaskTable();
   private final TimerOrder timerOrder = new TimerOrder(restoredTasks);
   private final OvertakenTimers overtakenTimers;
+  private final Map<String, EarlyFiring> earlyFirings = new LinkedHashMap<>();
 
   /**
    * The effects and signals of the restored state that no stored record has decided, by the
@@ -198,6 +202,7 @@ public final class ResetPlanner {
    * Calls user code. {@code previous} is the workflow at its head; null if it cannot be replayed.
    */
   public StreamRecord createRecord(@Nullable WorkflowInstance previous, long timeMs) {
+    resolveEarlyFirings(timeMs);
     checkNewDecisions();
     signalOrder.checkOrder(request.getStreamId(), newDecisions);
     StreamRecord.Builder record =
@@ -254,24 +259,52 @@ public final class ResetPlanner {
         finished != null
             && (finished.getPosition() == timer.getPosition()
                 || finished.getDecision().equals(timer.getDecision()));
+    boolean hasEqualEvent =
+        finished != null
+            && finished.getDecision().getPayload().equals(timer.getDecision().getPayload());
+    // Otherwise no position would reopen a workflow that has expired.
+    boolean isReapplied =
+        !request.getExact() && !(request.hasToPosition() && ResetTarget.closesWorkflow(record));
     if (record.getKind() == RecordKind.TASK_CANCELLED) {
       if (isSameTimer && !request.hasToPosition()) {
         restoredTasks.deleteTask(record.getTaskId());
       }
     } else if (timer.getDueTimeMs() <= record.getTimeMs()) {
-      // Otherwise no position would reopen a workflow that has expired.
-      boolean isReapplied =
-          !request.getExact() && !(request.hasToPosition() && ResetTarget.closesWorkflow(record));
       StreamRecord firing = record.toBuilder().setPayload(timer.getDecision().getPayload()).build();
       if (isReapplied) {
         checkTimerOrder(timer, firing, endsFirstTimer);
       }
-      if (isSameTimer || isReapplied) {
+      if (isSameTimer || hasEqualEvent || isReapplied) {
         restoredTasks.deleteTask(record.getTaskId());
       }
       if (isReapplied) {
         reapplyRecord(firing);
       }
+    } else if (hasEqualEvent
+        && record.getDecisionsList().stream().anyMatch(ResetPlanner::isRequest)) {
+      earlyFirings.put(
+          timer.getTaskId(), new EarlyFiring(timer, record.getPosition(), isReapplied));
+    }
+  }
+
+  /**
+   * A timer that has fired early continues. If it is overdue, it would repeat its requests before
+   * the operator could compensate for them.
+   */
+  private void resolveEarlyFirings(long timeMs) {
+    for (EarlyFiring firing : earlyFirings.values()) {
+      Task timer = firing.timer();
+      if (completed
+          || timer.getDueTimeMs() > timeMs
+          || !timer.equals(restoredTasks.findTask(timer.getTaskId()))) {
+        continue;
+      } else if (firing.needsOutcome()) {
+        throw new PinlogException(
+            ErrorCode.CONFLICT,
+            "Stream %s: %s of the restored state is overdue, and could repeat the effects and signals of its early firing at position %d. Send a signal that corrects the state, or use --exact, which does not fire it again"
+                .formatted(request.getStreamId(), timer.getTaskId(), firing.position()));
+      }
+      restoredTasks.deleteTask(timer.getTaskId());
     }
   }
 
@@ -464,8 +497,7 @@ public final class ResetPlanner {
     }
     for (int index = 0; index < record.getDecisionsCount(); index++) {
       Decision decision = record.getDecisions(index);
-      if (decision.getKind() == DecisionKind.SCHEDULE_EFFECT
-          || decision.getKind() == DecisionKind.SEND_SIGNAL) {
+      if (isRequest(decision)) {
         Task task =
             Tasks.createTask(
                 request.getStreamId(), record.getPosition(), index, getRecipient(decision));
@@ -507,6 +539,11 @@ public final class ResetPlanner {
   /** The record of a refusal holds {@code SignalFailed}, or the event of a refusal handler. */
   private static boolean isRefusal(StreamRecord record) {
     return record.getTaskId().startsWith(Tasks.SIGNAL_ID_PREFIX) && !Deliveries.isDelivered(record);
+  }
+
+  private static boolean isRequest(Decision decision) {
+    return decision.getKind() == DecisionKind.SCHEDULE_EFFECT
+        || decision.getKind() == DecisionKind.SEND_SIGNAL;
   }
 
   private static ByteString hashRequest(Decision decision) {

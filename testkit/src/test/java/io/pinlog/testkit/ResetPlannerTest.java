@@ -133,6 +133,29 @@ class ResetPlannerTest {
       }
       """;
 
+  /** Restart starts the timer again with an equal event. Its step pays a refund. */
+  private static final String EXPIRY_SOURCE =
+      """
+      import io.pinlog.sdk.*;
+      sealed interface Event {}
+      record Open() implements Event {}
+      record Restart() implements Event {}
+      record Expire() implements Event {}
+      record Refund() {}
+      @Workflow(type = "invoice", version = 1, startsOn = Open.class)
+      class ExpiryLogic implements Logic<String, Event> {
+        public String createInitialState() { return ""; }
+        public String applyEvent(String state, Event event, Context context) {
+          if (event instanceof Expire) {
+            context.scheduleEffect("refund", new Refund());
+            return context.completeWorkflow(state);
+          }
+          context.startTimer("expiry", java.time.Duration.ofSeconds(event instanceof Open ? 10 : %d), new Expire());
+          return state;
+        }
+      }
+      """;
+
   @ParameterizedTest
   @CsvSource({"5, ''", "15, ''", "5, return context.completeWorkflow(state);"})
   void firingThatWouldOvertakeAnEarlierTimerFailsTheReset(int paySeconds, String closeStatement) {
@@ -252,12 +275,43 @@ class ResetPlannerTest {
         .containsExactly(DecisionKind.CANCEL_TASK, DecisionKind.SCHEDULE_EFFECT);
   }
 
+  @ParameterizedTest
+  @CsvSource({"15, false", "15, true", "5, false", "5, true"})
+  void overdueTimerWhoseEqualReplacementHasFiredIsDropped(int restartSeconds, boolean isExact) {
+    var request = ResetWorkflowRequest.newBuilder().setToPosition(0).setExact(isExact);
+
+    assertThat(
+            planReset(
+                    EXPIRY_SOURCE.formatted(restartSeconds), "Open Restart fired", request, 20_000)
+                .getDecisionsList())
+        .extracting(Decision::getKind)
+        .containsExactly(DecisionKind.CANCEL_TASK);
+  }
+
+  @Test
+  void timerThatFiredEarlyIsRestoredOnlyBeforeItsDueTime() {
+    var request = ResetWorkflowRequest.newBuilder().setUndoSignal("Restart");
+    String source = EXPIRY_SOURCE.formatted(5);
+
+    assertThat(planReset(source, "Open Restart fired", request, 9_999).getDecisionsList())
+        .extracting(Decision::getKind)
+        .containsExactly(DecisionKind.CANCEL_TASK, DecisionKind.START_TIMER);
+    assertThatThrownBy(() -> planReset(source, "Open Restart fired", request, 10_000))
+        .hasMessageContainingAll("timer:expiry", "position 2");
+  }
+
   private static StreamRecord undoSecondSignal(String reference, String signals) {
     return planUndo(SOURCE.replace("REFERENCE", reference), signals);
   }
 
-  /** Undoes the second input. A lowercase input ends a task that a step has decided. */
   private static StreamRecord planUndo(String source, String inputs) {
+    return planReset(
+        source, inputs, ResetWorkflowRequest.newBuilder().setUndoSignal("request-1"), 0);
+  }
+
+  /** Undoes the second input. A lowercase input ends a task that a step has decided. */
+  private static StreamRecord planReset(
+      String source, String inputs, ResetWorkflowRequest.Builder request, long timeMs) {
     WorkflowDefinition definition = EngineTest.compileRelease(source).getWorkflow("invoice", 1);
     WorkflowInstance instance = definition.createInstance(STREAM);
     List<StepResult.Accepted> steps = new ArrayList<>();
@@ -268,7 +322,8 @@ class ResetPlannerTest {
             case "refused" ->
                 Inputs.createSignalSent(
                     getLastTask(steps), Deliveries.createOperatorRefusal(""), 0);
-            case "fired" -> Inputs.createTimerFired(getLastTask(steps), 0);
+            case "fired" ->
+                Inputs.createTimerFired(getLastTask(steps), getLastTask(steps).getDueTimeMs());
             case "closed" ->
                 Inputs.createTimerFired(
                     Tasks.createTask(STREAM, 0, 1, steps.get(0).record().getDecisions(1)), 15_000);
@@ -284,15 +339,12 @@ class ResetPlannerTest {
     }
     var planner =
         new ResetPlanner(
-            ResetWorkflowRequest.newBuilder()
-                .setStreamId(STREAM)
-                .setUndoSignal("request-1")
-                .build(),
+            request.setStreamId(STREAM).build(),
             new ResetTarget(0, definition.getPin(), 0, Set.of(1L)),
             steps.get(0).instance(),
             WorkflowInstance::reapplyInput);
     steps.forEach(step -> planner.addRecord(step.record()));
-    return planner.createRecord(instance, 0);
+    return planner.createRecord(instance, timeMs);
   }
 
   private static Task getLastTask(List<StepResult.Accepted> steps) {
