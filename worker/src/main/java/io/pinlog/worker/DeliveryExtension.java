@@ -140,11 +140,13 @@ final class DeliveryExtension implements WorkerExtension {
     if (outcome.hasRecord()) {
       return Deliveries.isDelivered(outcome.getRecord());
     }
-    // A reset ends a delivery without an outcome record.
+    // A reset ends a delivery without an outcome record. It also lists a delivery that an operator
+    // has cancelled, whose record has the operator's request ID.
     return Futures.await(store.loadHead(task.getStreamId())).getHead().getPinPosition()
             > task.getPosition()
         && store
             .scanRecords(task.getStreamId(), task.getPosition())
+            .takeWhile(record -> !record.getTaskId().equals(task.getTaskId()))
             .anyMatch(
                 record ->
                     record.getReset().getIrreversibleTaskIdsList().contains(task.getTaskId()));

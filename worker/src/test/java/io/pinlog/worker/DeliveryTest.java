@@ -18,6 +18,7 @@ import io.pinlog.api.v1.ListDeliveriesRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.RetryTaskRequest;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.DeliveryClient;
@@ -196,6 +197,23 @@ class DeliveryTest extends WorkerTestBase {
   }
 
   @Test
+  void cancelledSignalStaysRefusedAfterAResetDiscardsItsStep() {
+    startPartition(FeatureLevels.THIRD_LEVEL, AccountReleases.REFUSAL_HANDLER);
+    sendTransfer("unknown/b", 1);
+    waitForPendingCause(ErrorCode.NOT_FOUND);
+    var id = listDeliveries(false).getFirst().getId();
+    var request = CancelTaskRequest.newBuilder().setStreamId(STREAM).setRequestId("repair");
+    Futures.await(
+        worker.client.cancelTask(request.setTaskId("signal:" + Deliveries.formatId(id)).build()));
+    var reset = ResetWorkflowRequest.newBuilder().setStreamId(STREAM).setRequestId("reset");
+
+    Futures.await(worker.client.resetWorkflow(reset.setToPosition(0).build()));
+
+    assertThat(Futures.await(deliveries.failDelivery(id, "")))
+        .isEqualTo(listDeliveries(true).getFirst());
+  }
+
+  @Test
   void operatorCannotFailAnAppliedSignal() {
     partition.featureLevel = FeatureLevels.SECOND_LEVEL;
     partition.sendAssignment();
@@ -232,6 +250,8 @@ class DeliveryTest extends WorkerTestBase {
         .setRecordCount(2);
     Futures.await(partition.execute(deletion.build()));
     assertFailure(worker.client.getWorkflow(OTHER_STREAM), ErrorCode.STREAM_DELETED);
+    var retry = RetryTaskRequest.newBuilder().setStreamId(OTHER_STREAM).setTaskId("effect:0:0");
+    assertFailure(worker.client.retryTask(retry.build()), ErrorCode.STREAM_DELETED);
 
     assertFailure(
         deliveries.failDelivery(Deliveries.parseId(STREAM, "1:0"), ""), ErrorCode.CONFLICT);

@@ -78,6 +78,8 @@ public final class TaskRepair {
   }
 
   private void startAttempt(OwnedPartition partition, RetryTaskRequest request) {
+    // Unlike a list of tasks, this reports a deletion.
+    Futures.await(store.loadHead(request.getStreamId()));
     Task task = Futures.await(store.getTask(request.getStreamId(), request.getTaskId()));
     if (task.getDecision().getKind() == DecisionKind.START_TIMER) {
       throw new PinlogException(
