@@ -67,15 +67,19 @@ public final class ClusterHealth {
                                 && eligibleIds.contains(group.getLeaderNodeId()))
                 && !rebalancing)
         .setRebalancing(rebalancing)
-        .setMissingReplicaCount(
-            map.getGroupsList().stream()
-                .mapToInt(
-                    group ->
-                        Math.max(0, map.getReplicationFactor() - group.getReplicaNodeIdsCount()))
-                .sum())
+        .setMissingReplicaCount(countMissingReplicas(map))
         .addAllNodes(nodes)
         .addAllGroups(groups)
         .build();
+  }
+
+  private static int countMissingReplicas(ClusterMap map) {
+    return MapUpdates.findGrowthRefusal(map).isPresent()
+        ? 0
+        : map.getGroupsList().stream()
+            .mapToInt(
+                group -> Math.max(0, map.getReplicationFactor() - group.getReplicaNodeIdsCount()))
+            .sum();
   }
 
   /** Returns whether a ready node avoids leadership only because its worker is not attached. */

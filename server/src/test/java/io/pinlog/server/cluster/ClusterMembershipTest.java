@@ -49,6 +49,7 @@ final class ClusterMembershipTest {
         .during(Duration.ofSeconds(2))
         .until(() -> joining.node.getNodeStatus().getProblem().contains("cannot grow"));
     assertThat(cluster.getStatus().getNodesCount()).isEqualTo(1);
+    assertThat(cluster.getStatus().getMissingReplicaCount()).isZero();
   }
 
   @Test
