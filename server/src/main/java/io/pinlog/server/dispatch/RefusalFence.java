@@ -64,7 +64,9 @@ final class RefusalFence {
     // The sender still waits, but its own caller may have given up at any time since the call
     // began.
     long ageNanos = Math.max(0, (long) request.getAgeMs() + request.getMaxDelayMs()) * 1_000_000;
-    long maxAgeNanos = ageNanos + localDelayMs.getAsInt() * 1_000_000L;
+    // The echoed time already bounds the start of a new call.
+    boolean isNewCall = ageNanos == 0 && echoedNanos != Long.MAX_VALUE;
+    long maxAgeNanos = isNewCall ? 0 : ageNanos + localDelayMs.getAsInt() * 1_000_000L;
     if (maxAgeNanos > 0
         && refusalTimes.hasRefusalSince(key, monotonicClockNanos.getAsLong() - maxAgeNanos + 1)) {
       throw new PinlogException(Attempts.SUPERSEDED_FAILURE);

@@ -63,6 +63,19 @@ class RefusalFenceTest {
   }
 
   @Test
+  void localPauseDoesNotSupersedeANewCallThatEchoesALaterTime() {
+    executeAttempt(SIGNAL, REFUSAL);
+    echoedNanos = getNanoTime();
+    nowMs += 100;
+    localDelayMs = 1_500;
+    assertOutdated(SIGNAL);
+
+    echoedNanos = getNanoTime();
+    executeAttempt(SIGNAL, NOT_LEADER);
+    assertSuperseded(SIGNAL.toBuilder().setAgeMs(50).build());
+  }
+
+  @Test
   void attemptMustFollowTheElection() {
     echoedNanos = getNanoTime();
     leadership = new Leadership(1, 2, getNanoTime());
