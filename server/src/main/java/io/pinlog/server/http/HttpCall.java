@@ -72,6 +72,13 @@ record HttpCall(
         body.isEmpty() ? ByteString.copyFromUtf8("{}") : body, List.of(names));
   }
 
+  /** Accepts what JSON libraries write for an absent body. */
+  static void requireNoFields(ByteString body) {
+    if (!List.of("", "null", "\"\"", "[]").contains(body.toStringUtf8().strip())) {
+      InputFields.parseObject(body, List.of());
+    }
+  }
+
   /** Decodes one byte per character. Refuses invalid UTF-8, which would merge distinct keys. */
   private static String decodeUtf8(String latin1Text) {
     ByteString bytes = ByteString.copyFrom(latin1Text, ISO_8859_1);

@@ -149,7 +149,7 @@ public final class RouteTable {
           InputFields query = HttpCall.parseQuery(target, route.queryNames());
           HttpCall call = new HttpCall(matcher, query, body, request.forwarder(), request.upload());
           if (method.equals(HttpMethod.GET) || method.equals(HttpMethod.DELETE)) {
-            call.parseBody(); // These have no fields, and must not ignore one such as dryRun.
+            HttpCall.requireNoFields(body); // These must not ignore a field such as dryRun.
           }
           return route.handler().apply(call);
         }

@@ -1,8 +1,10 @@
 package io.pinlog.server.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -43,6 +45,20 @@ class HttpCallTest {
   @ValueSource(strings = {"M%E4r", "Mär", "a%ED%A0%BD"})
   void refusesInvalidUtf8(String value) {
     assertThatThrownBy(() -> parseAfterKey(value)).hasMessageContaining("percent-encoded UTF-8");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " \n", "{}", "null", "\"\"", "[]"})
+  void acceptsABodyWithoutFields(String body) {
+    assertThatCode(() -> HttpCall.requireNoFields(ByteString.copyFromUtf8(body)))
+        .doesNotThrowAnyException();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"{\"dryRun\":true}", "dryRun=true"})
+  void refusesABodyWithAField(String body) {
+    assertThatThrownBy(() -> HttpCall.requireNoFields(ByteString.copyFromUtf8(body)))
+        .hasMessageContaining("dryRun");
   }
 
   private static String parseAfterKey(String value) {
