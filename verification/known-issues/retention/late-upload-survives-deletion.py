@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
 """An S3 server stores an expiry's upload after the node has timed out, and after `workflow delete` has succeeded.
+A restart of the node ends the searches that would remove it.
 
 CONTROL=1 stores the upload before the deletion.
 """
@@ -57,6 +58,9 @@ def reproduce():
     if IS_CONTROL:
         UPLOAD_RELEASED.set()
     wait_until(lambda: cluster.delete_workflow("wallet/a")[0] == 200, 400, "a successful deletion")
+    cluster.kill_node(0)
+    cluster.start_node(0)
+    cluster.wait_until_healthy()
     UPLOAD_RELEASED.set()
     cluster.run_checked("cluster", "purge")
 

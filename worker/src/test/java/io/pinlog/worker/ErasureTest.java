@@ -28,8 +28,12 @@ import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StreamInspection;
 import io.pinlog.worker.archive.Archive;
 import io.pinlog.worker.retention.RetentionExtension;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -178,6 +182,47 @@ class ErasureTest extends WorkerTestBase {
         .ignoreExceptions()
         .untilAsserted(() -> deleteWorkflow(STREAM));
     assertThat(archive.hasHistory(STREAM)).isFalse();
+  }
+
+  @Test
+  void uploadThatIsStoredAfterTheDeletionIsRemovedOnlyFromThisClustersLocation(
+      @TempDir Path directory) throws IOException {
+    String url = directory.toUri().toString();
+    // The first is the location of a restored cluster's original.
+    List<String> clusterIds = List.of("original", CLUSTER_ID);
+    List<Path> parts = new ArrayList<>();
+    for (String clusterId : clusterIds) {
+      Archive archive = new Archive(url, clusterId, Map.of());
+      archive.createMarker();
+      parts.add(directory.resolve(archive.getHistoryPrefix(STREAM) + ".00.gz"));
+      Files.createDirectories(parts.getLast().getParent());
+      Request.Builder request = Request.newBuilder().setSlot(0);
+      request
+          .getStoreCommandBuilder()
+          .getRetentionBuilder()
+          .getAddArchiveBuilder()
+          .setStreamType("account")
+          .setUrl(url)
+          .setClusterId(clusterId);
+      await(partition.execute(request.build()));
+    }
+    worker.sendDeposit(STREAM, 1);
+    worker.sendSignal(STREAM, "Close", "{}");
+    // A sweep starts by reading the cluster ID.
+    CompletableFuture<Response> clusterMap = new CompletableFuture<>();
+    worker.network = request -> request.hasCluster() ? clusterMap : partition.execute(request);
+    startJobs(Slots.ALL);
+    deleteWorkflow(STREAM);
+
+    for (Path part : parts) {
+      Files.createFile(part);
+    }
+    Response.Builder response = Response.newBuilder();
+    response.getClusterBuilder().getClusterMapBuilder().setClusterId(CLUSTER_ID);
+    clusterMap.complete(response.build());
+
+    waitUntil(() -> Files.notExists(parts.getLast()));
+    assertThat(parts.getFirst()).exists();
   }
 
   @Test

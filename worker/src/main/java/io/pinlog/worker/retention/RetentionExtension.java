@@ -46,6 +46,7 @@ public final class RetentionExtension implements WorkerExtension {
 
   private final WorkerContext context;
   private final DeletionHolds holds;
+  private final ArchiveSweeper sweeper;
   private final UnindexedDeliveries unindexedDeliveries;
 
   /** The streams that this worker's policies are copying to an archive. */
@@ -61,6 +62,7 @@ public final class RetentionExtension implements WorkerExtension {
     this.context = context;
     unindexedDeliveries = new UnindexedDeliveries(context);
     holds = new DeletionHolds(context.getEnvironment());
+    sweeper = new ArchiveSweeper(context);
   }
 
   static Archive openArchive(ArchiveLocation location) {
@@ -140,6 +142,7 @@ public final class RetentionExtension implements WorkerExtension {
   @Override
   public synchronized void close() {
     closed = true;
+    sweeper.close();
     onAssignmentChanged(Assignment.getDefaultInstance());
   }
 
@@ -175,7 +178,8 @@ public final class RetentionExtension implements WorkerExtension {
           ErrorCode.OVERLOADED, "Deletions are paused until a backup has finished");
     }
     try {
-      return new StreamEraser(context, job.getGroup(), request.getStreamId(), this::listOriginIds)
+      return new StreamEraser(
+              context, job.getGroup(), request.getStreamId(), this::listOriginIds, sweeper)
           .eraseStream(expectsWorkflow, unindexedDeliveries, uploadingStreamIds);
     } finally {
       job.wakeUp();

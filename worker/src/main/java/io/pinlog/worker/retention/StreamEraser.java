@@ -34,14 +34,20 @@ final class StreamEraser {
   private final RetentionStore store;
   private final String streamId;
   private final Supplier<List<String>> originIds;
+  private final ArchiveSweeper sweeper;
 
   StreamEraser(
-      WorkerContext context, LedGroup group, String streamId, Supplier<List<String>> originIds) {
+      WorkerContext context,
+      LedGroup group,
+      String streamId,
+      Supplier<List<String>> originIds,
+      ArchiveSweeper sweeper) {
     StreamIds.validateStreamId(streamId);
     this.context = context;
     this.group = group;
     this.streamId = streamId;
     this.originIds = originIds;
+    this.sweeper = sweeper;
     store = RetentionStore.forSlot(context.getExecutor(), Slots.computeSlot(streamId));
   }
 
@@ -213,6 +219,9 @@ final class StreamEraser {
     for (ArchiveLocation location : listArchives(state)) {
       try {
         deleteCopy(state, location);
+        if (isWritable(state, location)) {
+          sweeper.scheduleSweeps(location, streamId);
+        }
       } catch (PinlogException e) {
         if (e.getFailure().getReason().equals(ReadOnlyArchives.REASON)
             || state.getTypesList().stream()
