@@ -347,7 +347,16 @@ final class RowProjectionRunner extends ProjectionRunner {
     if (batch.isSmall()) {
       pageRecordCounts.put(buildId, Math.min(2 * pageRecordCount, MAX_PAGE_RECORD_COUNT));
     }
-    commitRows(next, buildId, rows);
+    ProjectionCheckpoint expected = storedCheckpoint;
+    try {
+      commitRows(next, buildId, rows);
+    } catch (PinlogException e) {
+      if (e.getCode() == ErrorCode.DISK_FULL) {
+        // Nothing was stored. After a reload, the other build would store its checkpoint again.
+        storedCheckpoint = expected;
+      }
+      throw e;
+    }
     if (page.isLast()) {
       caughtUpBuildIds.add(buildId);
     } else {

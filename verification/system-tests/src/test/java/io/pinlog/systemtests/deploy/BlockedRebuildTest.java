@@ -27,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -92,6 +93,37 @@ class BlockedRebuildTest {
     } finally {
       restartNode(List.of());
     }
+  }
+
+  @Test
+  void buildThatWaitsForDiskSpaceWritesNoLogEntries() throws IOException {
+    name = "stalled";
+    deployRelease(name, "version = 1", "1");
+    completeWorkflow(0);
+    deployRelease(name, "version = 2", "10");
+    waitForPartitions(status -> status.getVersion() == 2 && !status.getRebuilding());
+    StoreClient store = new StoreClient(CLUSTER.getClient());
+    int groupId =
+        await(new ClusterClient(CLUSTER.getClient()).listPartitions()).getFirst().getGroupId();
+    try {
+      restartNode(List.of("-Dpinlog.disk.reserveBytes=" + (1L << 50)));
+      await(deploys.rollBackApplication(name));
+      waitForPartitions(
+          status -> status.getSlots().getStart() > 0 || status.getError().contains("disk space"));
+
+      BooleanSupplier isLogIdle =
+          () -> {
+            long appliedIndex = await(store.getPartitionState(groupId)).getAppliedIndex();
+            // Covers several retries of the build.
+            Polling.sleepFor(Duration.ofSeconds(3));
+            return await(store.getPartitionState(groupId)).getAppliedIndex() == appliedIndex;
+          };
+      assertThat(Polling.waitUntil(isLogIdle, TIMEOUT)).as("an idle log").isTrue();
+    } finally {
+      restartNode(List.of());
+    }
+    waitForPartitions(status -> status.getVersion() == 1 && !status.getRebuilding());
+    assertThat(readTotal()).isEqualTo(1);
   }
 
   @Test
