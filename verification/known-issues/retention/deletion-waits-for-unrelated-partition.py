@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
 """A workflow has a signal whose request ID is 32 hexadecimal digits, like that of a delivery at feature level 1.
-Its deletion fails while another partition has no quorum.
+In a cluster that an earlier release initialized, its deletion fails while another partition has no quorum.
 
 CONTROL=1 uses another request ID.
 """
@@ -12,7 +12,8 @@ from wallets import *
 
 
 def reproduce():
-    cluster = start_application(node_count=4, partition_count=4)
+    cluster = start_upgraded_cluster(4, 4, os.environ["PREVIOUS_INSTALLATION"])
+    cluster.run_checked("deploy", build_release("first"))
     stream_ids = ["wallet/%d" % index for index in range(12)]
     for stream_id in stream_ids:
         cluster.send_signal(stream_id, "Open", "open" if IS_CONTROL else "a" * 32, owner="owner")

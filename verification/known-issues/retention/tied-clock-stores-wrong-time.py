@@ -1,6 +1,6 @@
 #!/usr/bin/env python3
-"""One node of two starts 91 days behind, so neither has seen a majority. Its timers of 30 days fire as soon as its clock
-is corrected. Needs faketime.
+"""Below feature level 3, both nodes of a cluster restart, one of them 91 days behind, so neither has seen a majority.
+Its timers of 30 days fire as soon as its clock is corrected. Needs faketime.
 
 CONTROL=1 uses three nodes.
 """
@@ -14,9 +14,13 @@ STREAM_IDS = ["wallet/%d" % index for index in range(16)]
 
 
 def reproduce():
-    cluster = Cluster(3 if IS_CONTROL else 2)
+    cluster = start_upgraded_cluster(3 if IS_CONTROL else 2, 4, os.environ["PREVIOUS_INSTALLATION"])
+    cluster.stop_cluster()
     cluster.node_environments[1] = create_clock_environment("-91d")
-    cluster.start_cluster(4).run_checked("deploy", build_release("first"))
+    for index in range(len(cluster.ports)):
+        cluster.start_node(index)
+    cluster.wait_until_healthy()
+    cluster.run_checked("deploy", build_release("first"))
     wait_until(lambda: cluster.call_checked("/v1/cluster")["balanced"], 120, "a balanced cluster")
     for stream_id in STREAM_IDS:
         cluster.send_signal(stream_id, "Open", owner="owner")

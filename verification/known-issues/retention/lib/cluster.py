@@ -312,6 +312,14 @@ class Cluster:
         return paths
 
 
+def start_upgraded_cluster(node_count, partition_count, previous_directory):
+    """Initializes a cluster on an earlier release, and upgrades its nodes without raising the feature level."""
+    cluster = Cluster(node_count, product_directory=previous_directory).start_cluster(partition_count)
+    for index in range(node_count):
+        cluster.replace_build(index, PRODUCT_DIRECTORY)
+    return cluster
+
+
 def run_reproduction(reproduce):
     """reproduce returns (is_correct, expected, found). Any exception is a set-up failure."""
     try:

@@ -7,13 +7,17 @@ import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
 import io.pinlog.client.Futures;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.retention.RetentionExtension;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Only a workflow's current owner may delete it, and other senders do not delay that. */
 class DeletionFenceTest extends WorkerTestBase {
@@ -46,6 +50,37 @@ class DeletionFenceTest extends WorkerTestBase {
     deleteWorkflow(worker, OTHER_STREAM);
 
     assertFailure(worker.client.getWorkflow(OTHER_STREAM), ErrorCode.STREAM_DELETED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clusterInitializedAtTheThirdLevelListsPendingSignalsOnlyAfterARestore(boolean isRestored) {
+    partition.featureLevel = FeatureLevels.THIRD_LEVEL;
+    partition.initialFeatureLevel = FeatureLevels.THIRD_LEVEL;
+    restartWorker();
+    worker.sendDeposit(STREAM, 0);
+    Futures.await(worker.startSignal(STREAM, "a".repeat(32), "Close", "{}"));
+    AtomicBoolean isListed = new AtomicBoolean();
+    worker.network =
+        request -> {
+          if (request.getStoreQuery().hasListDeliveries()) {
+            isListed.set(true);
+          }
+          return partition
+              .execute(request)
+              .thenApply(
+                  response -> {
+                    Response.Builder edited = response.toBuilder();
+                    if (response.getStore().hasRetentionState()) {
+                      edited.getStoreBuilder().getRetentionStateBuilder().setRestored(isRestored);
+                    }
+                    return edited.build();
+                  });
+        };
+
+    deleteWorkflow(worker, STREAM);
+
+    assertThat(isListed.get()).isEqualTo(isRestored);
   }
 
   @Test

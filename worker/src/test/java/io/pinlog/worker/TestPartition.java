@@ -39,6 +39,7 @@ final class TestPartition implements RequestExecutor, AutoCloseable {
       new PartitionStateMachine(new InMemoryHistoryStore(), Slots.ALL);
   private final List<TestWorker> workers = new CopyOnWriteArrayList<>();
   volatile int featureLevel = FeatureLevels.SECOND_LEVEL;
+  volatile int initialFeatureLevel;
   private volatile TestWorker leader;
   private long logIndex;
   private long term;
@@ -96,7 +97,11 @@ final class TestPartition implements RequestExecutor, AutoCloseable {
               .setTerm(term)
               .setFeatureLevel(featureLevel)
               .setConfigurationIndex(stateMachine.getConfigurationIndex());
-      leader.sendAssignment(Assignment.newBuilder().addGroups(group).build());
+      leader.sendAssignment(
+          Assignment.newBuilder()
+              .addGroups(group)
+              .setInitialFeatureLevel(initialFeatureLevel)
+              .build());
     }
   }
 

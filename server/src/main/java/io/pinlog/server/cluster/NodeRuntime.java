@@ -215,10 +215,10 @@ final class NodeRuntime implements ClusterNode, PeerListener {
 
   @Override
   public ClusterTime readClusterTime() {
+    ClusterMap map = membership.getMap();
     return transport.readClusterTime(
-        membership.getMap().getNodesList().stream()
-            .map(NodeInfo::getNodeId)
-            .collect(Collectors.toSet()));
+        map.getNodesList().stream().map(NodeInfo::getNodeId).collect(Collectors.toSet()),
+        FeatureLevels.getActiveLevel(map));
   }
 
   @Override

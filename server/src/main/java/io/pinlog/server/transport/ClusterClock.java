@@ -1,6 +1,7 @@
 package io.pinlog.server.transport;
 
 import io.pinlog.api.ClockLimits;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ClockProbe;
 import io.pinlog.api.v1.ClusterTime;
 import java.time.Duration;
@@ -10,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +30,7 @@ final class ClusterClock {
   /** A peer that is down keeps its vote for as long as the clocks' drift is negligible. */
   private static final Duration MAX_SAMPLE_AGE = Duration.ofHours(1);
 
-  private record Sample(long offsetMs, long receiveTimeMs, boolean matchesLastMajority) {}
+  private record Sample(long offsetMs, long receiveTimeMs, @Nullable Long lastMajorityOffsetMs) {}
 
   private final LongSupplier wallClockMs;
   private final LongSupplier monotonicClockMs;
@@ -48,10 +50,12 @@ final class ClusterClock {
   synchronized ClockProbe.Builder createProbe() {
     long wallTimeMs = wallClockMs.getAsLong();
     long nowMs = monotonicClockMs.getAsLong();
-    return ClockProbe.newBuilder()
-        .setWallTimeMs(wallTimeMs)
-        .setSendTimeMs(nowMs)
-        .setMatchesLastMajority(matchesLastMajority(wallTimeMs - nowMs));
+    ClockProbe.Builder probe =
+        ClockProbe.newBuilder().setWallTimeMs(wallTimeMs).setSendTimeMs(nowMs);
+    if (lastMajorityOffsetMs != null) {
+      probe.setLastMajorityTimeMs(nowMs + lastMajorityOffsetMs);
+    }
+    return probe;
   }
 
   /** Returns what a reply adds to its send time to get its echo time. */
@@ -60,18 +64,19 @@ final class ClusterClock {
     probeTimesMs.put(peerId, nowMs);
     long roundTripMs = nowMs - probe.getEchoTimeMs();
     if (probe.hasEchoTimeMs() && Math.abs(roundTripMs) <= MAX_ROUND_TRIP_MS) {
+      long sendTimeMs = nowMs - roundTripMs / 2;
       samples.put(
           peerId,
           new Sample(
-              probe.getWallTimeMs() + roundTripMs / 2 - nowMs,
+              probe.getWallTimeMs() - sendTimeMs,
               nowMs,
-              probe.getMatchesLastMajority()));
+              probe.hasLastMajorityTimeMs() ? probe.getLastMajorityTimeMs() - sendTimeMs : null));
     }
     return probe.getSendTimeMs() - nowMs;
   }
 
   /** Prefers this node's own clock, if a majority of {@code memberIds} agrees with it. */
-  synchronized ClusterTime readTime(Set<Long> memberIds) {
+  synchronized ClusterTime readTime(Set<Long> memberIds, int featureLevel) {
     // A machine gets a new ID with each empty disk, and must keep only one vote.
     samples.keySet().retainAll(memberIds);
     probeTimesMs.keySet().retainAll(memberIds);
@@ -106,19 +111,27 @@ final class ClusterClock {
     if (hasStepMajority(offsetsMs, medianOffsetMs)) {
       time.setMonotonicOffsetMs(medianOffsetMs);
     } else if (samples.size() > 1) {
-      // At least two clocks are wrong. A tie of two clocks, which one can cause, stops no step.
+      // At least two clocks are wrong.
       time.setContradicted(true);
-    } else if (!matchesLastMajority(localOffsetMs)) {
-      // A restart clears a node's last majority, so that of either node counts.
-      samples.values().stream()
-          .filter(sample -> sample.matchesLastMajority() || matchesLastMajority(sample.offsetMs()))
-          .forEach(sample -> time.setMonotonicOffsetMs(sample.offsetMs()));
+    } else {
+      Sample peer = samples.values().iterator().next();
+      boolean peerMatches = matchesLastMajority(peer.offsetMs(), peer);
+      if (peerMatches == matchesLastMajority(localOffsetMs, peer)) {
+        // Either clock may be wrong. Below level 3, healthy nodes of earlier releases send no
+        // probe,
+        // so a refusal would let one wrong clock stop a rolling upgrade.
+        time.setContradicted(featureLevel >= FeatureLevels.THIRD_LEVEL);
+      } else if (peerMatches) {
+        time.setMonotonicOffsetMs(peer.offsetMs());
+      }
     }
     return time.build();
   }
 
-  private boolean matchesLastMajority(long offsetMs) {
-    return lastMajorityOffsetMs != null && isWithinStepSkew(lastMajorityOffsetMs, offsetMs);
+  /** A restart clears a node's last majority, so that of either node counts. */
+  private boolean matchesLastMajority(long offsetMs, Sample peer) {
+    return Stream.of(lastMajorityOffsetMs, peer.lastMajorityOffsetMs())
+        .anyMatch(majorityMs -> majorityMs != null && isWithinStepSkew(majorityMs, offsetMs));
   }
 
   /** A peer without a sample is no evidence, so that an overloaded cluster keeps running. */

@@ -163,6 +163,7 @@ public final class WorkerLink implements WorkerMonitor, AutoCloseable {
     loop.execute(
         () -> {
           assignment.setClusterTime(node.readClusterTime());
+          assignment.setInitialFeatureLevel(node.getClusterMap().getInitialFeatureLevel());
           driver.setAssignment(assignment.clearGroups().addAllGroups(groups).build());
         });
     loop.schedule(driver::failRevokedCalls, REVOCATION_GRACE_MS, MILLISECONDS);

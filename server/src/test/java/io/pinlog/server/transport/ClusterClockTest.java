@@ -2,6 +2,7 @@ package io.pinlog.server.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ClockProbe;
 import io.pinlog.api.v1.ClusterTime;
 import java.time.Duration;
@@ -64,31 +65,33 @@ class ClusterClockTest {
   @Test
   void onlyALargeMeasuredSkewWithoutAMajorityContradictsTheClock() {
     receiveProbe(1, DAY_MS, 10_000);
-    assertThat(clock.readTime(Set.of(1L, 2L)).getContradicted()).isFalse();
+    assertThat(readTime().getContradicted()).isFalse();
     receiveProbe(1, 5_000, 0);
-    assertThat(clock.readTime(Set.of(1L, 2L)).getContradicted()).isFalse();
+    assertThat(readTime().getContradicted()).isFalse();
     receiveProbe(1, DAY_MS, 0);
-    assertThat(clock.readTime(Set.of(1L, 2L)).getContradicted()).isFalse();
+    assertThat(clock.readTime(Set.of(1L, 2L), FeatureLevels.SECOND_LEVEL).getContradicted())
+        .isFalse();
     receiveProbe(2, -DAY_MS, 0);
-    assertThat(clock.readTime(Set.of(1L, 2L)).getContradicted()).isTrue();
+    assertThat(readTime().getContradicted()).isTrue();
     receiveProbe(2, 5_000, 0);
-    assertThat(clock.readTime(Set.of(1L, 2L)).getContradicted()).isFalse();
+    assertThat(readTime().getContradicted()).isFalse();
     receiveProbe(2, DAY_MS, 0);
-    assertThat(clock.readTime(Set.of(1L, 2L)).getContradicted()).isFalse();
+    assertThat(readTime().getContradicted()).isFalse();
   }
 
   @Test
   void clockThatMatchesTheLastMajorityDecidesATie() {
     assertTime(0, false);
-    assertThat(clock.createProbe().getMatchesLastMajority()).isFalse();
+    assertThat(clock.createProbe().hasLastMajorityTimeMs()).isFalse();
     receiveProbe(2, 0, 0);
     assertTime(0, false);
     monotonicMs += Duration.ofHours(2).toMillis();
     ClockProbe correctProbe = clock.createProbe().setEchoTimeMs(monotonicMs).build();
     localSkewMs = DAY_MS;
-    assertThat(clock.createProbe().getMatchesLastMajority()).isFalse();
+    assertThat(clock.createProbe().getLastMajorityTimeMs()).isEqualTo(monotonicMs + TRUE_OFFSET_MS);
     clock.receiveProbe(1, correctProbe);
     assertTime(0, true);
+    assertThat(readTime().getContradicted()).isFalse();
   }
 
   @Test
@@ -103,12 +106,35 @@ class ClusterClockTest {
   }
 
   @Test
+  void tieWithoutALastMajorityIsContradictedUntilAThirdClockIsMeasured() {
+    localSkewMs = -DAY_MS;
+    receiveProbe(1, 0, 0);
+    assertThat(readTime().getContradicted()).isTrue();
+    receiveProbe(2, 0, 0);
+    assertThat(readTime().getContradicted()).isFalse();
+    assertTime(0, false);
+  }
+
+  @Test
+  void restartedNodeDecidesATieByItsPeersLastMajority() {
+    long trueTimeMs = monotonicMs + TRUE_OFFSET_MS;
+    ClockProbe.Builder probe =
+        ClockProbe.newBuilder().setEchoTimeMs(monotonicMs).setLastMajorityTimeMs(trueTimeMs);
+    for (long peerSkewMs : new long[] {0, DAY_MS}) {
+      localSkewMs = DAY_MS - peerSkewMs;
+      clock.receiveProbe(1, probe.setWallTimeMs(trueTimeMs + peerSkewMs).build());
+      assertTime(0, true);
+      assertThat(readTime().getContradicted()).isFalse();
+    }
+  }
+
+  @Test
   void peersWithinAMinuteOfEachOtherOutvoteAWrongClock() {
     localSkewMs = -DAY_MS;
     receiveProbe(1, 0, 0);
     receiveProbe(2, 5_000, 0);
     assertTime(0, true);
-    assertThat(clock.readTime(Set.of(1L, 2L)).getContradicted()).isFalse();
+    assertThat(readTime().getContradicted()).isFalse();
   }
 
   @Test
@@ -132,8 +158,12 @@ class ClusterClockTest {
     clock.receiveProbe(peerId, probe);
   }
 
+  private ClusterTime readTime() {
+    return clock.readTime(Set.of(1L, 2L), FeatureLevels.THIRD_LEVEL);
+  }
+
   private void assertTime(long expectedSkewMs, boolean expectedDispute) {
-    ClusterTime time = clock.readTime(Set.of(1L, 2L));
+    ClusterTime time = readTime();
     assertThat(time.getMonotonicOffsetMs() - TRUE_OFFSET_MS).isEqualTo(expectedSkewMs);
     assertThat(time.getDisputed()).isEqualTo(expectedDispute);
   }

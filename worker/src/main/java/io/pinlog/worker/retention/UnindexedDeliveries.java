@@ -1,7 +1,9 @@
 package io.pinlog.worker.retention;
 
 import io.pinlog.api.Deliveries;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
@@ -62,10 +64,20 @@ final class UnindexedDeliveries {
     String streamType = StreamIds.getType(receiver.getStreamId());
     Scan scan = scansByType.get(streamType);
     boolean isScanned = scan != null && scan.idsByReceiver().isDone() && scan.coversGroups(groups);
-    if (!isScanned && !mayHaveUnindexedRecord(receiver)) {
+    if (!isScanned
+        && !(mayHaveFirstLevelRecords(receiver.getStreamId())
+            && mayHaveUnindexedRecord(receiver))) {
       return List.of();
     }
     return awaitScan(streamType, groups).getOrDefault(receiver.getStreamId(), List.of());
+  }
+
+  /** Only a restore adds such records to a cluster that has never run at level 1. */
+  private boolean mayHaveFirstLevelRecords(String streamId) {
+    return context.getAssignment().getInitialFeatureLevel() < FeatureLevels.SECOND_LEVEL
+        || RetentionStore.forSlot(context.getExecutor(), Slots.computeSlot(streamId))
+            .readState()
+            .getRestored();
   }
 
   private boolean mayHaveUnindexedRecord(StreamHead receiver) {
