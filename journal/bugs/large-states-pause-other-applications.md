@@ -30,7 +30,8 @@ At full size on a steady machine, [three of three runs](../fault-runs.md#traced-
 
 The option had reduced a [takeover's pauses](../takeover.md) from 4.2% to 2.8% of the time; that takeover was not measured again.
 The median peak of `scripts/bench failover` was 1.07 times that of 0.2.0 at 6dd0379c, and 0.95 times at c4962935, in [six runs each](../fault-runs.md#traced-runs-before-030).
-So it may cost a tenth of the peak, but other changes landed between them, and the second machine was busier.
+That suggested a cost of a tenth, but other changes landed between them, and the second machine was busier.
+In [later runs](../fix-costs.md), that ratio was 0.96, and 1.02 for `scripts/bench steps`, both within the variation between runs.
 
 ## Test
 
