@@ -223,7 +223,7 @@ def check_file(path):
     print("COUNTS", len(checker.calls), "calls", dict(sorted(checker.counts.items())))
     for name, reports in checker.violations.items():
         print("VIOLATION", name, len(reports))
-        for details in reports[:3]:
+        for details in reports[: 0 if name.startswith("known") else 2]:
             print("   ", str(details)[:900])
     return int(any(not name.startswith("known") for name in checker.violations))
 

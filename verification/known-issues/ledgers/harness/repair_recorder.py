@@ -246,7 +246,8 @@ try:
     wait_until(finish_tasks, 120, "no pending tasks", 1)
 except (TimeoutError, RuntimeError) as error:
     load_stopped.set()
-    problems.append("%s\n%s" % (error, cluster.run_command("cluster", "status")[1]))
+    exit_codes = {index: process.poll() for index, process in cluster.processes.items()}
+    problems.append("%s; exit codes %s\n%s" % (error, exit_codes, cluster.run_command("cluster", "status")[1]))
 streams = {stream_id: read_history(stream_id) for stream_id in {call["stream"] for call in calls}}
 deleted = {stream_id for stream_id, records in streams.items() if records is None}
 streams.update({stream_id: snapshots.get(stream_id, []) for stream_id in deleted})
