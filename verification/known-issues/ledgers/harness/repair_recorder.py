@@ -2,6 +2,7 @@
 """Records concurrent repair requests under faults, and checks the record with repair_checker.py.
 
 Usage: repair_recorder.py INSTALLATION SECONDS [SEED [FAULT,...]]. Settings: BASE_PORT (20 ports), NODE_COUNT, REPLICA_COUNT.
+Faults that run only if named: none, kill_all, empty_disk, lost, lost_in_outage, and drain, which needs a spare node.
 """
 import collections, itertools, mmap, os, pickle, random, socketserver, sys
 
@@ -17,6 +18,7 @@ seed = int(sys.argv[3]) if len(sys.argv) > 3 else random.randrange(10**6)
 DEFAULT_FAULTS = "kill,terminate,kill_worker,pause,pause_store,pause_worker,cut,cut_in,cut_out,client_in,client_out"
 faults = (sys.argv[4] if len(sys.argv) > 4 else DEFAULT_FAULTS).split(",")
 base_port, node_count = int(os.environ.get("BASE_PORT", 12100)), int(os.environ.get("NODE_COUNT", 3))
+replica_count = int(os.environ.get("REPLICA_COUNT", 3))
 directory, fault_random, load_stopped = create_work_directory("repairs"), random.Random(seed), threading.Event()
 calls, effect_runs, snapshots, problems, id_counter = [], [], {}, [], itertools.count()
 recent_requests, recent_tasks = collections.deque(maxlen=200), collections.deque(maxlen=100)
@@ -154,6 +156,30 @@ def split_partitions():
             log_message("split", cluster.run_command("cluster", "split", random.choice(groups)["group"]["groupId"])[0])
 
 
+def lose_nodes_in_outage():
+    """Kills all nodes during a split, and declares a minority lost, before or after starting their empty disks."""
+    cluster.wait_until_healthy()
+    status = cluster.get_status()
+    lost_indexes = fault_random.sample(range(node_count), replica_count // 2)
+    is_replaced_first = fault_random.random() < 0.5
+    cluster.start_command("cluster", "split", fault_random.choice(status["groups"][1:])["group"]["groupId"])
+    wait_until(lambda: cluster.get_status()["mapVersion"] != status["mapVersion"], 60, "a split request", 0.02)
+    time.sleep(fault_random.uniform(0, 0.6))
+    cluster.stop_cluster()
+    [shutil.rmtree(cluster.get_data_directory(index)) for index in lost_indexes]
+    started_indexes = [index for index in range(node_count) if is_replaced_first or index not in lost_indexes]
+    [cluster.start_node(index) for index in started_indexes]
+    for index in started_indexes:
+        wait_until(lambda: send_request(cluster.ports[index], "/health/live")[0] == 200, 90, "a live node")
+    addresses = [cluster.get_address(index) for index in lost_indexes]
+    node_ids = [node["node"]["nodeId"] for node in status["nodes"] if node["node"]["address"] in addresses]
+    phases = [group["group"].get("splitPhase") for group in cluster.get_status().get("groups", [])]
+    log_message("  lost", lost_indexes, "replaced first:", is_replaced_first, set(phases))
+    cluster.run_checked("cluster", "remove", *node_ids, "--lost", "--yes")
+    [cluster.start_node(index) for index in lost_indexes if not is_replaced_first]
+    wait_until(lambda: len(cluster.get_status().get("nodes", [])) == node_count, 90, "the joins of the empty nodes")
+
+
 def inject_fault(kind, index):
     hold_seconds = fault_random.choice([0.6, 1.5, 3, 5, 10])
     log_message("FAULT", kind, "node", index, hold_seconds)
@@ -171,6 +197,8 @@ def inject_fault(kind, index):
         if kind in ("empty_disk", "lost"):
             shutil.rmtree(cluster.get_data_directory(index))
         cluster.start_node(index)
+    elif kind == "lost_in_outage":
+        lose_nodes_in_outage()
     elif kind == "kill_all":
         cluster.stop_cluster()
         [cluster.start_node(other) for other in range(node_count)]
@@ -207,7 +235,7 @@ def start_proxied_cluster():
         )
     arguments = [directory + "/proxy", directory + "/rules", str(base_port), str(node_count)]
     process = subprocess.Popen(arguments, stdin=subprocess.PIPE)
-    cluster.start_cluster(2, int(os.environ.get("REPLICA_COUNT", 3)))
+    cluster.start_cluster(2, replica_count)
     return process, mapping
 
 
