@@ -2,6 +2,8 @@ package io.pinlog.importer;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pinlog.api.Protocol;
+import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.BucketState;
@@ -17,6 +19,7 @@ import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.TrimNoticesCommand;
 import io.pinlog.client.Futures;
+import io.pinlog.client.internal.MetadataClient;
 import io.pinlog.importer.environment.SystemImportEnvironment;
 import io.pinlog.importer.state.BucketClient;
 import io.pinlog.importer.state.ImportRegistry;
@@ -28,6 +31,40 @@ import org.junit.jupiter.api.Test;
 
 /** Imports beside the deletion of streams. */
 final class ImportRetentionTest extends ChangeLogTestBase {
+  @Test
+  void verificationStateIsDeletedDespiteAConcurrentSave() throws Exception {
+    appendText(formatEvent("c", 1, null, "a"));
+    RunningImporter importer = startImporter();
+    assertVerified();
+    importer.stopImporter();
+    ImportNamespace namespace =
+        new ImportRegistry(cluster)
+            .getDefinition("test").getNamespace().toBuilder().setImportName("other").build();
+    VerificationStore running =
+        new VerificationStore(
+            new BucketClient(SystemImportEnvironment.INSTANCE, cluster, namespace));
+    running.loadState("");
+    running.saveState();
+    running.markCompared(0);
+    // Only the first save has a change to write.
+    RequestExecutor racingExecutor =
+        request -> {
+          Response response = Futures.await(cluster.execute(request));
+          running.saveState();
+          return CompletableFuture.completedFuture(response);
+        };
+
+    new VerificationStore(
+            new BucketClient(SystemImportEnvironment.INSTANCE, racingExecutor, namespace))
+        .deleteState();
+
+    assertThat(
+            Futures.await(
+                new MetadataClient(cluster)
+                    .listEntries(Protocol.IMPORT_VERIFICATION_KEY_PREFIX + "other/")))
+        .isEmpty();
+  }
+
   @Test
   void mappingCheckOutlastsTheNoticePeriodOfAnotherStream() throws Exception {
     appendText(formatEvent("c", 1, null, "a"));

@@ -69,8 +69,7 @@ public final class VerificationStore {
    * sourceIncarnation} starts a new comparison.
    */
   public void loadState(String sourceIncarnation) {
-    Futures.await(metadata.listEntries(keyPrefix))
-        .forEach(entry -> storedEntries.put(entry.getKey(), entry));
+    readEntries();
     synchronized (this) {
       state.mergeFrom(parseEntry(VerificationState.parser(), getStateKey()));
       while (state.getBucketsCount() < namespace.getBucketCount()) {
@@ -198,17 +197,28 @@ public final class VerificationStore {
     nextSaveNanos = environment.getNanoTime() + SAVE_INTERVAL.toNanos();
     saveLock.lock();
     try {
-      writeEntries(encodeEntries());
+      if (!tryWriteEntries(encodeEntries())) {
+        throw new PinlogException(
+            ErrorCode.UNAVAILABLE,
+            "Another process has changed the verification state of import "
+                + namespace.getImportName());
+      }
     } finally {
       saveLock.unlock();
     }
   }
 
-  /** Deletes the stored state of an import that has ended. */
+  /** Deletes the stored state of an import that has ended, whose importer may still save it. */
   public void deleteState() {
+    do {
+      readEntries();
+    } while (!tryWriteEntries(Map.of()));
+  }
+
+  private void readEntries() {
+    storedEntries.clear();
     Futures.await(metadata.listEntries(keyPrefix))
         .forEach(entry -> storedEntries.put(entry.getKey(), entry));
-    writeEntries(Map.of());
   }
 
   private synchronized Map<String, ByteString> encodeEntries() {
@@ -220,8 +230,10 @@ public final class VerificationStore {
     return valuesByKey;
   }
 
-  /** Writes the values that have changed, and deletes the other keys. */
-  private void writeEntries(Map<String, ByteString> valuesByKey) {
+  /**
+   * Writes the values that have changed, and deletes the other keys. Returns false on a conflict.
+   */
+  private boolean tryWriteEntries(Map<String, ByteString> valuesByKey) {
     List<MetadataEntry> writes = new ArrayList<>();
     for (String key : Sets.union(valuesByKey.keySet(), storedEntries.keySet())) {
       MetadataEntry stored = getStoredEntry(key);
@@ -233,20 +245,22 @@ public final class VerificationStore {
       }
     }
     if (writes.isEmpty()) {
-      return;
+      return true;
     }
     long revision;
     try {
       revision = Futures.await(metadata.writeEntries(writes));
     } catch (PinlogException e) {
-      throw e.getCode() == ErrorCode.CONFLICT
-          ? new PinlogException(ErrorCode.UNAVAILABLE, e.getFailure().getMessage(), e)
-          : e;
+      if (e.getCode() == ErrorCode.CONFLICT) {
+        return false;
+      }
+      throw e;
     }
     writes.forEach(
         write ->
             storedEntries.put(write.getKey(), write.toBuilder().setRevision(revision).build()));
     storedEntries.keySet().retainAll(valuesByKey.keySet());
+    return true;
   }
 
   private <T> T parseEntry(Parser<T> parser, String key) {
