@@ -1,8 +1,8 @@
 #!/usr/bin/env python3
-"""An effect's result parks its workflow. A deploy fixes the request's constructor, which only the codec calls, but
-the kept result is applied again, and the effect does not run.
+"""An effect's result parks its workflow. A deploy fixes the request's toString, which only the JDK calls, but the kept
+result is applied again, and the effect does not run.
 
-CONTROL=1 lets the handler call the faulty constructor itself.
+CONTROL=1 lets the handler call the faulty method itself.
 """
 import os, sys
 
@@ -15,15 +15,15 @@ import io.pinlog.sdk.*;
 sealed interface Event {}
 record Open() implements Event {}
 @Internal record Paid(String reference) implements Event {}
-record Pay(String reference) {}
-@Schema(name = "Pay", version = 1) record DecodedPay(String reference) {
-  DecodedPay { reference = "%s"; }
+record Pay() {
+  String formatReference() { return "%s"; }
+  @Override public String toString() { return formatReference(); }
 }
 record State(String reference) {}
 @Effect(type = "claim", name = "pay")
-class PayHandler implements EffectHandler<DecodedPay, Event> {
-  public Event runEffect(DecodedPay pay, EffectContext context) { return new Paid(%s); }
-  public Event createFailureEvent(DecodedPay pay, String message) { return new Paid("failure"); }
+class PayHandler implements EffectHandler<Pay, Event> {
+  public Event runEffect(Pay pay, EffectContext context) { return new Paid(%s); }
+  public Event createFailureEvent(Pay pay, String message) { return new Paid("failure"); }
 }
 @Workflow(type = "claim", version = 1, startsOn = Open.class)
 class ClaimLogic implements Logic<State, Event> {
@@ -33,14 +33,14 @@ class ClaimLogic implements Logic<State, Event> {
       if (paid.reference().equals("faulty")) throw new IllegalStateException("Expected a valid reference");
       return new State(paid.reference());
     }
-    context.scheduleEffect("pay", new Pay(""));
+    context.scheduleEffect("pay", new Pay());
     return state;
   }
 }"""
 
 
 def reproduce():
-    expression = "new DecodedPay(pay.reference()).reference()" if IS_CONTROL else "pay.reference()"
+    expression = "pay.formatReference()" if IS_CONTROL else "String.valueOf(pay)"
     cluster = Cluster().start_cluster()
     cluster.run_checked("deploy", build_jar("faulty", SOURCE % ("faulty", expression)))
     cluster.send_signal("claim/a", "Open")

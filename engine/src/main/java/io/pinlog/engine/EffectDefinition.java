@@ -77,25 +77,18 @@ public final class EffectDefinition {
 
   /** Returns the classes that decoding a request may instantiate. */
   public List<Class<?>> listDecodedClasses() {
-    return listDecodedClasses(List.of());
-  }
-
-  /** Also omits {@code excludedClasses}, and the classes that only their fields contain. */
-  public List<Class<?>> listDecodedClasses(List<Class<?>> excludedClasses) {
-    return listClasses(requestReader.listCodecs(), excludedClasses);
+    return listClasses(requestReader.listCodecs());
   }
 
   /** Returns the classes that a result may contain. */
   public List<Class<?>> listResultClasses() {
-    return listClasses(resultCodecs, List.of());
+    return listClasses(resultCodecs);
   }
 
-  private List<Class<?>> listClasses(
-      List<PayloadCodec> payloadCodecs, List<Class<?>> excludedClasses) {
-    Set<Class<?>> classes = new LinkedHashSet<>(excludedClasses);
+  private List<Class<?>> listClasses(List<PayloadCodec> payloadCodecs) {
+    Set<Class<?>> classes = new LinkedHashSet<>();
     payloadCodecs.forEach(
         codec -> codecs.collectClasses(codecs.resolveType(codec.type()), classes));
-    excludedClasses.forEach(classes::remove);
     return List.copyOf(classes);
   }
 

@@ -109,23 +109,6 @@ final class Reachability {
     traversePending();
   }
 
-  /**
-   * Treats the {@code toString} of {@code type} as called, unless the compiler has generated it.
-   */
-  void addToStringCall(Class<?> type) {
-    MethodBody method =
-        hierarchy.resolveMethod(Type.getInternalName(type), "toString", "()Ljava/lang/String;");
-    if (method != null
-        && Stream.of(method.node().instructions.toArray())
-            .noneMatch(
-                instruction ->
-                    instruction instanceof InvokeDynamicInsnNode call
-                        && call.bsm.getOwner().equals("java/lang/runtime/ObjectMethods"))) {
-      reachMethod(method, new CallSite(null, 0));
-      traversePending();
-    }
-  }
-
   /** Follows virtual calls into {@code receiverClasses}. One that gets no call stays unreached. */
   void addReceiverClasses(List<Class<?>> receiverClasses) {
     receiverClasses.forEach(type -> addReceiverClass(Type.getInternalName(type)));
@@ -160,10 +143,6 @@ final class Reachability {
   /** Returns the referenced classes in order of name. */
   Collection<ClassNode> getClasses() {
     return classes.values();
-  }
-
-  boolean containsClass(Class<?> type) {
-    return classes.containsKey(Type.getInternalName(type));
   }
 
   boolean containsMethod(MethodBody method) {

@@ -25,7 +25,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The checks that need only one release. They read its bytecode and execute none of it. */
@@ -107,7 +106,7 @@ public final class ReleaseChecks {
   /**
    * Hashes a handler's code and libraries. A change runs a finished effect again, so unlike the
    * fingerprint of a manifest it omits {@code permits} lists, and the code of a request that the
-   * handler does not call. It covers {@code toString}, which the JDK calls for the handler.
+   * handler does not call.
    */
   public static ByteString computeHandlerFingerprint(Release release, String effectName) {
     EffectDefinition effect = release.findEffect(effectName).orElseThrow();
@@ -115,23 +114,10 @@ public final class ReleaseChecks {
         new Reachability(
             new ClassHierarchy(release.getArchive(), /* includesLibraries= */ false),
             List.of(effect.getHandlerClass()));
-    List<Class<?>> decodedClasses = effect.listDecodedClasses();
-    reachability.addReceiverClasses(decodedClasses);
-    // A fix of the logic may add an enum constant or a variant.
-    List<Class<?>> unusedVariants =
-        decodedClasses.stream()
-            .filter(type -> type.isEnum() || isVariant(type))
-            .filter(type -> !reachability.containsClass(type))
-            .toList();
-    effect.listDecodedClasses(unusedVariants).forEach(reachability::addToStringCall);
+    reachability.addReceiverClasses(effect.listDecodedClasses());
     return Fingerprints.computeFingerprint(
             reachability, release.getArchive(), /* includesPermits= */ false)
         .concat(release.getArchive().computeLibraryHash());
-  }
-
-  private static boolean isVariant(Class<?> type) {
-    return Stream.concat(Stream.of(type.getInterfaces()), Stream.ofNullable(type.getSuperclass()))
-        .anyMatch(Class::isSealed);
   }
 
   /** Throws {@code RELEASE_REFUSED}, with call paths, if logic can reach nondeterministic code. */
