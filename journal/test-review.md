@@ -184,3 +184,5 @@ A model that had not written the change read each of these.
 | `DebeziumLogTest` | Stricter in two cases. It asserts `verified` only on logs without the columns that lack checksums |
 | The audit's marker | No check is weaker, but no marker without an ID is exercised |
 | `SupplierSimulation.checkConverter` | As strict. Its oracle mirrors the planner, and skips rollbacks and ramps that already supply |
+| `DebeziumLogTest` in 1e920567 | Stricter: three more assertions, and none removed |
+| The script `suppliers/patch-misses-*` in 10f8b4ea | The same check of a narrower case, the upgrade during an outage. The former script passes at e9f7c177, but its replacement in `ProjectionExactnessTest` neither restarts a node nor stops the database. The script reads `PREVIOUS_RELEASE`, which the runner sets to 0.1.0; 0.2.0 is in `PREVIOUS_INSTALLATION`. It fails as expected with either |
