@@ -290,6 +290,11 @@ public final class EventConverter {
     /** The readable payloads to which each downcast has led. */
     private final Map<Downcast, List<Payload>> eventsByDowncast = new LinkedHashMap<>();
 
+    private boolean rejectsLossyDowncasts;
+
+    /** If set, a result may come from a downcaster that the rejected one has replaced. */
+    private boolean hasRejectedDowncast;
+
     PathSearch(
         Predicate<Payload> isReadable,
         @Nullable StreamRecord newInput,
@@ -345,6 +350,11 @@ public final class EventConverter {
         return Optional.empty();
       }
       checkSourceClass(edge.source().type());
+      if (rejectsLossyDowncasts
+          && !environment.runLogic(() -> LosslessDowncasts.isLossless(supplier, edge, payload))) {
+        hasRejectedDowncast = true;
+        return Optional.empty();
+      }
       List<Payload> converted = List.of(environment.runLogic(() -> edge.convertPayload(payload)));
       Optional<List<Payload>> results = convertPayloads(converted);
       results.ifPresent(events -> eventsByDowncast.put(new Downcast(payload, converted), events));
@@ -357,18 +367,25 @@ public final class EventConverter {
         return Optional.empty();
       }
       checkSourceClass(supplier.getEventReader().getCodec(payload).type());
-      // A preferred step with another target must add no downcast, and no batch to an input.
-      PathSearch upcasts = new PathSearch(isReadable, newInput, List.of(Direction.UP));
-      upcasts.visitedSchemas.addAll(visitedSchemas);
-      return upcasts
-          .convertPayloads(runChain(supplier, payload, /* allowsOtherSchemas= */ true))
-          .filter(results -> newInput == null || results.size() == 1)
-          .or(() -> convertPayloads(runChain(supplier, payload, /* allowsOtherSchemas= */ false)));
-    }
-
-    private List<Payload> runChain(
-        WorkflowDefinition supplier, Payload payload, boolean allowsOtherSchemas) {
-      return new UpcasterChain(environment, allowsOtherSchemas).upcastPayload(supplier, payload);
+      // A preferred step with another target must add no lossy downcast, and no batch to an input.
+      UpcasterChain chain = new UpcasterChain(environment, /* allowsOtherSchemas= */ true);
+      List<Payload> events = chain.upcastPayload(supplier, payload);
+      PathSearch search =
+          new PathSearch(
+              isReadable,
+              newInput,
+              chain.hasUsedOtherSchema() ? directions : List.of(Direction.UP));
+      search.visitedSchemas.addAll(visitedSchemas);
+      search.rejectsLossyDowncasts = true;
+      Optional<List<Payload>> results =
+          search.convertPayloads(events).filter(found -> newInput == null || found.size() == 1);
+      if (results.isPresent() && !search.hasRejectedDowncast) {
+        eventsByDowncast.putAll(search.eventsByDowncast);
+        return results;
+      }
+      return convertPayloads(
+          new UpcasterChain(environment, /* allowsOtherSchemas= */ false)
+              .upcastPayload(supplier, payload));
     }
 
     private void checkSourceClass(Class<?> sourceClass) {

@@ -44,6 +44,8 @@ final class UpcasterChain {
   /** The upcasters of one release have no cycle, but those of several may. */
   private final Deque<Payload> pathSchemas = new ArrayDeque<>();
 
+  private boolean hasUsedOtherSchema;
+
   UpcasterChain(EventConverter.Environment environment, boolean allowsOtherSchemas) {
     this.environment = environment;
     this.allowsOtherSchemas = allowsOtherSchemas;
@@ -57,6 +59,11 @@ final class UpcasterChain {
     return callLogic(() -> events.stream().map(Event::encodePayload).toList());
   }
 
+  /** Returns whether a preferred step has led to a schema that its supplier does not read. */
+  boolean hasUsedOtherSchema() {
+    return hasUsedOtherSchema;
+  }
+
   private List<Event> continueChain(
       WorkflowDefinition supplier, Payload sourceSchema, List<Event> events) {
     pathSchemas.push(sourceSchema);
@@ -64,6 +71,7 @@ final class UpcasterChain {
     for (Event event : events) {
       Payload schema = event.getSchema();
       WorkflowDefinition nextSupplier = supplier.canReadPayload(schema) ? supplier : event.owner();
+      hasUsedOtherSchema |= !nextSupplier.equals(supplier);
       results.addAll(
           nextSupplier.needsUpcasting(schema)
               ? continueChain(nextSupplier, schema, runPreferredStep(nextSupplier, event))

@@ -11,6 +11,8 @@ import io.pinlog.engine.Release;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class UpcasterChainTest {
   private static final String FIRST_UPCASTER = formatUpcaster(1, 2, "a");
@@ -65,6 +67,33 @@ class UpcasterChainTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          String trace          | pay.trace() + "B"    | pay.trace()    | pay.trace()              | aB
+          String trace, int fee | pay.trace() + "B", 0 | pay.trace(), 0 | pay.trace()              | aB
+          String trace, int fee | pay.trace() + "B", 5 | pay.trace(), 0 | pay.trace()              | ab
+          int fee               | 0                    | 0              | "default"                | ab
+          String trace          | pay.trace() + "B"    | pay.trace()    | pay.trace().substring(9) | ab
+          """)
+  void preferredStepAddsADowncastThatDropsOnlyDefaults(
+      String fields, String fromSecond, String fromThird, String fromFourth, String expectedTrace) {
+    String converters =
+        """
+        @Upcaster static Pay4 upcast(Pay2 pay) { return new Pay4(%s); }
+        @Upcaster static Pay4 upcast(Pay3 pay) { return new Pay4(%s); }
+        @Downcaster static Pay3 downcast(Pay4 pay) { return new Pay3(%s); }
+        """
+            .formatted(fromSecond, fromThird, fromFourth);
+    try (Release current = loadRelease(4, converters, fields);
+        Release supplier = loadRelease(3, FIRST_UPCASTER + formatUpcaster(2, 3, "b"))) {
+      assertThat(convertSignal(Set.of(3), current, supplier))
+          .isEqualTo(createPayload(3, expectedTrace));
+    }
+  }
+
   @Test
   void upcastersOfDifferentReleasesDoNotFormACycle() {
     try (Release current = loadRelease(1, formatUpcaster(2, 1, "B"));
@@ -109,6 +138,10 @@ class UpcasterChainTest {
   }
 
   private static Release loadRelease(int schemaVersion, String upcasters) {
+    return loadRelease(schemaVersion, upcasters, "String trace");
+  }
+
+  private static Release loadRelease(int schemaVersion, String upcasters, String fourthFields) {
     return Release.load(
         ReleaseCompiler.compileRelease(
             """
@@ -116,7 +149,7 @@ class UpcasterChainTest {
             @Schema(name = "Pay", version = 1) record Pay1(String trace) {}
             @Schema(name = "Pay", version = 2) record Pay2(String trace) {}
             @Schema(name = "Pay", version = 3) record Pay3(String trace) {}
-            @Schema(name = "Pay", version = 4) record Pay4(String trace) {}
+            @Schema(name = "Pay", version = 4) record Pay4(%3$s) {}
             @Schema(name = "Pay", version = 5) record Pay5(String trace) {}
             record Account() {}
             @Workflow(type = "account", version = 1, startsOn = Pay%1$d.class)
@@ -127,6 +160,6 @@ class UpcasterChainTest {
               %2$s
             }
             """
-                .formatted(schemaVersion, upcasters)));
+                .formatted(schemaVersion, upcasters, fourthFields)));
   }
 }

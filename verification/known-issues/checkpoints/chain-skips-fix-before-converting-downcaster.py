@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""The current release fixes the upcaster from schema version 2, now to version 4, and has a lossless downcaster to 3.
+"""The current release fixes the upcaster from schema version 2, now to version 4, and its downcaster to 3 converts a value.
 A stream that reads version 3 gets the fix for a signal of version 2, but the faulty step for one of version 1.
 
 CONTROL=1 sends version 2.
@@ -10,7 +10,7 @@ sys.dont_write_bytecode = True
 sys.path.insert(0, os.path.join(os.path.dirname(os.path.abspath(__file__)), "../chains/lib"))
 from chains import *
 
-DOWNCASTER = "@Downcaster static Scan3 downcast(Scan4 scan) { return new Scan3(scan.text()); }"
+DOWNCASTER = "@Downcaster static Scan3 downcast(Scan4 scan) { return new Scan3(scan.text().substring(1)); }"
 
 
 def reproduce():
@@ -20,7 +20,7 @@ def reproduce():
     )
     cluster.run_checked("deploy", build_release("second", 2, 3, ""))
     send_scan(cluster, "route/a", "")
-    converters = format_upcaster(2, 4, '"fixed"') + format_upcaster(3, 4) + DOWNCASTER
+    converters = format_upcaster(2, 4, '"#fixed"') + format_upcaster(3, 4, '"#" + scan.text()') + DOWNCASTER
     cluster.run_checked("deploy", build_release("fixed", 3, 4, converters))
     body = {"requestId": "last", "type": "Scan", "schemaVersion": 2 if IS_CONTROL else 1, "data": {"text": ""}}
     cluster.call_checked("/v1/workflows/route/a/signals", body)
