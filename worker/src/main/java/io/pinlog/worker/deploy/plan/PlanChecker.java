@@ -23,10 +23,8 @@ import io.pinlog.api.v1.RollbackOptions;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.Supplier;
-import io.pinlog.api.v1.SupplierKind;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionCount;
-import io.pinlog.engine.check.ConverterGraph;
 import io.pinlog.engine.check.Findings;
 import io.pinlog.engine.check.Findings.Finding;
 import io.pinlog.engine.check.ReleaseChecks;
@@ -435,8 +433,14 @@ public final class PlanChecker {
                     SupplierNotes.describeSupplier(supplier)));
       }
     }
+    SupplierComparison comparison =
+        new SupplierComparison(
+            current,
+            next,
+            environment,
+            release -> analyzedManifests.computeIfAbsent(release, analyzer));
     for (Supplier supplier : current.getSuppliersList()) {
-      if (supplier.getRelease().equals(options.getRelease()) && changesCode(supplier, next)) {
+      if (supplier.getRelease().equals(options.getRelease()) && comparison.changesCode(supplier)) {
         throw new PinlogException(
             ErrorCode.CONFLICT,
             "Release %s cannot be retired: the next supplier has other code for %s. Deploy a release that has it first."
@@ -445,58 +449,6 @@ public final class PlanChecker {
                     SupplierNotes.describeSupplier(supplier)));
       }
     }
-  }
-
-  private boolean changesCode(Supplier supplier, Deployment next) {
-    if (supplier.getKind() == SupplierKind.SUPPLIER_CONVERTER) {
-      return !listConverterCode(current, supplier).equals(listConverterCode(next, supplier));
-    }
-    if (supplier.getKind() != SupplierKind.SUPPLIER_FALLBACK_PROJECTOR) {
-      return false;
-    }
-    Map<SchemaKey, ByteString> readers = mapEventsToProjectorReleases(current, supplier);
-    return mapEventsToProjectorReleases(next, supplier).entrySet().stream()
-        .filter(reader -> supplier.getRelease().equals(readers.get(reader.getKey())))
-        .anyMatch(
-            reader ->
-                !findProjectorCode(reader.getValue(), supplier.getName())
-                    .equals(findProjectorCode(supplier.getRelease(), supplier.getName())));
-  }
-
-  /** Returns the first release that reads each event in the projection of {@code supplier}. */
-  private Map<SchemaKey, ByteString> mapEventsToProjectorReleases(
-      Deployment deployment, Supplier supplier) {
-    Map<SchemaKey, ByteString> readers = new HashMap<>();
-    for (ByteString release :
-        Suppliers.listProjectorReleases(deployment, supplier.getStreamType(), supplier.getName())) {
-      SchemaCheck.findProjector(environment.getManifest(release), supplier.getName()).stream()
-          .flatMap(projector -> projector.getEventsList().stream())
-          .forEach(event -> readers.putIfAbsent(new SchemaKey(event), release));
-    }
-    return readers;
-  }
-
-  private Optional<ByteString> findProjectorCode(ByteString release, String projectionName) {
-    ReleaseManifest manifest = analyzedManifests.computeIfAbsent(release, analyzer);
-    return SchemaCheck.findProjector(manifest, projectionName)
-        .map(projector -> projector.getFingerprint().concat(manifest.getLibraryFingerprint()));
-  }
-
-  /** Returns the fingerprint of each converter that runs for the schema of {@code supplier}. */
-  private Map<ConverterGraph.Edge, ByteString> listConverterCode(
-      Deployment deployment, Supplier supplier) {
-    String streamType = supplier.getStreamType();
-    SchemaKey source = new SchemaKey(supplier.getName(), supplier.getSchemaVersion());
-    Map<ConverterGraph.Edge, ByteString> fingerprints = new HashMap<>();
-    for (ByteString release :
-        Suppliers.listConverterReleases(deployment, streamType, source.name(), source.version())) {
-      ConverterGraph.listFingerprints(analyzedManifests.computeIfAbsent(release, analyzer))
-          .forEach(fingerprints::putIfAbsent);
-    }
-    fingerprints
-        .keySet()
-        .removeIf(edge -> !edge.streamType().equals(streamType) || !edge.source().equals(source));
-    return fingerprints;
   }
 
   private void checkMessages(Deployment next) {

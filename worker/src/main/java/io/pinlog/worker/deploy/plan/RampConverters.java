@@ -10,16 +10,20 @@ import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.PatchOptions;
 import io.pinlog.api.v1.RampBaseline;
 import io.pinlog.api.v1.RampBaseline.ConverterCode;
+import io.pinlog.api.v1.RampBaseline.Hotfix;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.engine.check.ConverterGraph;
 import io.pinlog.engine.check.DeployedLogic;
 import io.pinlog.engine.check.SchemaKey;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 
 /**
@@ -43,39 +47,106 @@ final class RampConverters {
    * may stay on another release than the JAR of {@code request}.
    */
   List<RampBaseline> planBaselines(RolloutRequest request, Deployment next) {
-    Map<ByteString, List<ConverterCode>> baselines = loadBaselines();
-    List<ByteString> rampedReleases =
-        DeployPlanner.isRamp(request.getDeploy())
-            ? listRampedReleases(request.getDeploy().getRelease(), next)
-            : List.of();
-    for (ByteString ramped : rampedReleases) {
-      if (!listRampedReleases(ramped, deployment).contains(ramped)) {
-        baselines.remove(ramped);
+    Map<ByteString, RampBaseline> baselines = loadBaselines();
+    Set<ByteString> newerReleases = new HashSet<>();
+    for (DeployedLogic version : DeployedLogic.listVersions(next, manifests)) {
+      if (version.isAboveStartVersion()) {
+        newerReleases.add(version.assignment().getRelease());
+        newerReleases.add(version.assignment().getShadowRelease());
       }
-      baselines.computeIfAbsent(
-          ramped,
-          release ->
-              listCode(release).stream()
-                  .flatMap(own -> findSupplier(own).flatMap(used -> findCode(used, own)).stream())
-                  .toList());
+    }
+    if (DeployPlanner.isRamp(request.getDeploy())) {
+      for (DeployedLogic version : listRampedVersions(request.getDeploy().getRelease(), next)) {
+        ByteString ramped = version.assignment().getRelease();
+        if (!baselines.containsKey(ramped)
+            || listRampedVersions(ramped, deployment).stream()
+                .noneMatch(running -> running.assignment().getRelease().equals(ramped))) {
+          baselines.put(ramped, createBaseline(version, baselines));
+        }
+      }
     }
     List<PatchOptions.Replacement> patch = request.getPatch().getReplacementsList();
     for (PatchOptions.Replacement replacement : patch) {
-      List<ConverterCode> original = baselines.get(replacement.getOriginal());
+      RampBaseline original = baselines.get(replacement.getOriginal());
       if (original != null) {
-        baselines.putIfAbsent(
-            replacement.getPatched(),
-            original.stream().map(baseline -> applyPatch(patch, baseline)).toList());
+        baselines.putIfAbsent(replacement.getPatched(), applyPatch(patch, original));
       }
     }
-    return baselines.entrySet().stream()
-        .map(
-            entry ->
-                RampBaseline.newBuilder()
-                    .setRelease(entry.getKey())
-                    .addAllConverters(entry.getValue())
-                    .build())
-        .toList();
+    for (Map.Entry<ByteString, RampBaseline> entry : baselines.entrySet()) {
+      if (!newerReleases.contains(entry.getKey())) {
+        entry.setValue(entry.getValue().toBuilder().clearHotfixes().build());
+      } else if ((request.hasDeploy() || request.hasPatch())
+          && patch.stream().noneMatch(copy -> copy.getPatched().equals(entry.getKey()))) {
+        entry.setValue(addHotfixes(entry.getValue(), next));
+      }
+    }
+    return List.copyOf(baselines.values());
+  }
+
+  /** A converter that is unchanged since an earlier ramp of its version lacks the same hotfixes. */
+  private RampBaseline createBaseline(
+      DeployedLogic version, Map<ByteString, RampBaseline> baselines) {
+    ByteString release = version.assignment().getRelease();
+    VersionAssignment replaced =
+        Deployments.findReplayAssignment(
+            deployment, version.getStreamType(), version.logic().getLogicVersion());
+    RampBaseline.Builder result = RampBaseline.newBuilder().setRelease(release);
+    for (ByteString earlier :
+        List.of(release, replaced == null ? release : replaced.getRelease())) {
+      baselines.getOrDefault(earlier, RampBaseline.getDefaultInstance()).getHotfixesList().stream()
+          .filter(hotfix -> !containsHotfix(result.getHotfixesList(), hotfix.getCode()))
+          .filter(hotfix -> stillLacksHotfix(release, earlier, hotfix.getCode()))
+          .forEach(result::addHotfixes);
+    }
+    for (ConverterCode own : listCode(release)) {
+      findCodeInUse(own)
+          .flatMap(used -> findCodeBeforeHotfixes(used, result.getHotfixesList()))
+          .ifPresent(result::addConverters);
+    }
+    return result.build();
+  }
+
+  /** Another library does not add a hotfix that is in the converter's classes. */
+  private boolean stillLacksHotfix(ByteString release, ByteString earlier, ConverterCode hotfix) {
+    ConverterCode own = findCode(release, hotfix).orElse(null);
+    ConverterCode earlierCode = findCode(earlier, hotfix).orElse(null);
+    return own != null
+        && earlierCode != null
+        && own.getFingerprint().equals(earlierCode.getFingerprint())
+        && (own.equals(earlierCode) || !own.getFingerprint().equals(hotfix.getFingerprint()));
+  }
+
+  /** Records the converters whose code the current release of {@code next} changes. */
+  private RampBaseline addHotfixes(RampBaseline baseline, Deployment next) {
+    RampBaseline.Builder result = baseline.toBuilder();
+    for (ConverterCode own : listCode(baseline.getRelease())) {
+      ConverterCode code = findCode(next.getCurrentRelease(), own).orElse(null);
+      Optional<ConverterCode> used = findCodeInUse(own);
+      if (code != null
+          && !used.equals(Optional.of(code))
+          && !baseline.getConvertersList().contains(code)
+          && !containsHotfix(result.getHotfixesList(), code)) {
+        Hotfix.Builder hotfix = Hotfix.newBuilder().setCode(code);
+        used.flatMap(other -> findCodeBeforeHotfixes(other, baseline.getHotfixesList()))
+            .ifPresent(hotfix::setBaseline);
+        result.addHotfixes(hotfix);
+      }
+    }
+    return result.build();
+  }
+
+  private static boolean containsHotfix(List<Hotfix> hotfixes, ConverterCode code) {
+    return hotfixes.stream().anyMatch(hotfix -> hotfix.getCode().equals(code));
+  }
+
+  private static Optional<ConverterCode> findCodeBeforeHotfixes(
+      ConverterCode code, List<Hotfix> hotfixes) {
+    for (Hotfix hotfix : hotfixes) {
+      if (hotfix.getCode().equals(code)) {
+        return hotfix.hasBaseline() ? Optional.of(hotfix.getBaseline()) : Optional.empty();
+      }
+    }
+    return Optional.of(code);
   }
 
   /**
@@ -88,16 +159,16 @@ final class RampConverters {
       return true;
     }
     ByteString release = ramp.assignment().getRelease();
-    List<ConverterCode> baselines = loadBaselines().get(release);
-    return baselines != null
+    RampBaseline baseline = loadBaselines().get(release);
+    return baseline != null
         && listCode(release).stream()
             .filter(own -> own.getStreamType().equals(edge.streamType()))
             .filter(own -> new SchemaKey(own.getSource()).equals(edge.source()))
-            .anyMatch(own -> hasHotfix(own, baselines));
+            .anyMatch(own -> hasHotfix(own, baseline.getConvertersList()));
   }
 
-  /** Returns the releases that serve the ramping versions of {@code jar} in {@code generation}. */
-  private List<ByteString> listRampedReleases(ByteString jar, Deployment generation) {
+  /** Returns the ramping versions of {@code jar} in {@code generation}. */
+  private List<DeployedLogic> listRampedVersions(ByteString jar, Deployment generation) {
     Map<String, Integer> latestVersions = DeployPlanner.getLatestVersions(manifests.apply(jar));
     return DeployedLogic.listVersions(generation, manifests).stream()
         .filter(DeployedLogic::isRamping)
@@ -105,7 +176,6 @@ final class RampConverters {
             version ->
                 version.logic().getLogicVersion()
                     == latestVersions.getOrDefault(version.getStreamType(), 0))
-        .map(version -> version.assignment().getRelease())
         .toList();
   }
 
@@ -119,6 +189,21 @@ final class RampConverters {
     return baseline == null
         || !current.getFingerprint().equals(baseline.getFingerprint())
         || ramped.equals(baseline);
+  }
+
+  private RampBaseline applyPatch(List<PatchOptions.Replacement> patch, RampBaseline original) {
+    RampBaseline.Builder result =
+        original.toBuilder()
+            .setRelease(Suppliers.applyReplacements(patch, original.getRelease()))
+            .clearConverters();
+    original.getConvertersList().forEach(code -> result.addConverters(applyPatch(patch, code)));
+    for (Hotfix.Builder hotfix : result.getHotfixesBuilderList()) {
+      hotfix.setCode(applyPatch(patch, hotfix.getCode()));
+      if (hotfix.hasBaseline()) {
+        hotfix.setBaseline(applyPatch(patch, hotfix.getBaseline()));
+      }
+    }
+    return result.build();
   }
 
   /** A patch that also replaces the ramping release is no hotfix that the ramp lacks. */
@@ -137,21 +222,21 @@ final class RampConverters {
     return result.build();
   }
 
-  private Map<ByteString, List<ConverterCode>> loadBaselines() {
-    Map<ByteString, List<ConverterCode>> baselines = new LinkedHashMap<>();
+  private Map<ByteString, RampBaseline> loadBaselines() {
+    Map<ByteString, RampBaseline> baselines = new LinkedHashMap<>();
     for (RampBaseline baseline : state.getRampBaselinesList()) {
-      baselines.put(baseline.getRelease(), baseline.getConvertersList());
+      baselines.put(baseline.getRelease(), baseline);
     }
     baselines.keySet().retainAll(Deployments.getRetainedReleases(state));
     return baselines;
   }
 
-  private Optional<ByteString> findSupplier(ConverterCode converter) {
+  private Optional<ConverterCode> findCodeInUse(ConverterCode converter) {
     EventSchema source = converter.getSource();
     return Suppliers.listConverterReleases(
             deployment, converter.getStreamType(), source.getType(), source.getSchemaVersion())
         .stream()
-        .filter(release -> findCode(release, converter).isPresent())
+        .flatMap(release -> findCode(release, converter).stream())
         .findFirst();
   }
 

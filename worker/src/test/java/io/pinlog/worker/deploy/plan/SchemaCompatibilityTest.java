@@ -201,6 +201,56 @@ class SchemaCompatibilityTest {
         .containsOnly("ramp");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "true, ramp, 1, hotfix",
+    "true, rebuilt, 1, hotfix",
+    "false, rebuilt, 1, hotfix",
+    "true, rebuilt, 3, rebuilt",
+    "false, rebuilt, 3, rebuilt"
+  })
+  void repeatedRampFollowsAHotfixUnlessItChangesTheConverter(
+      boolean rollsBack, String name, int upcasterCode, String expectedRelease) {
+    model.featureLevel = FeatureLevels.THIRD_LEVEL;
+    deployRelease(compileConverter("first", 1, 1));
+    rampRelease(compileConverter("ramp", 2, 1));
+    if (rollsBack) {
+      model.startRollback(0, false).completeJobs();
+    }
+    for (String hotfixName : List.of("earlier hotfix", "hotfix")) {
+      model.startTakeover(compileConverter(hotfixName, 1, 2)).completeJobs();
+    }
+    rampRelease(compileConverter(name, 2, upcasterCode));
+    model.startRollback(0, false).completeJobs();
+    rampRelease(compileConverter(name, 2, upcasterCode));
+
+    deployRelease(compileRelease(3, PAID_V2, "", ""));
+
+    assertThat(Suppliers.listConverterReleases(model.state.getDeployment(), "claim", "Paid", 1))
+        .element(1)
+        .isEqualTo(ByteString.copyFromUtf8(expectedRelease));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void neitherAnUndoneHotfixNorOlderCodePrecedesARepeatedRamp(int redeployedCode) {
+    model.featureLevel = FeatureLevels.THIRD_LEVEL;
+    deployRelease(compileConverter("first", 1, 1));
+    deployRelease(compileConverter("withdrawn", 2, 2));
+    ReleaseManifest.Builder ramped = compileConverter("ramp", 3, 3);
+    rampRelease(ramped);
+    model.startTakeover(compileConverter("hotfix", 2, 4)).completeJobs();
+    model.startRollback(1, false).completeJobs();
+    model.startTakeover(compileConverter("redeployed", 2, redeployedCode)).completeJobs();
+    rampRelease(ramped);
+
+    deployRelease(compileRelease(4, PAID_V2, "", ""));
+
+    assertThat(model.state.getDeployment().getSuppliersList())
+        .map(Supplier::getRelease)
+        .containsOnly(ramped.getRelease());
+  }
+
   @Test
   void deployThatPassesARampKeepsItsConverter() {
     deployRelease(compileRelease(1, PAID_V2, "", UPCASTER));
@@ -256,6 +306,57 @@ class SchemaCompatibilityTest {
     model.startRollback(1, false).completeJobs();
 
     assertRetirement("r3", hasSameCode);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"100, 1, true", "500, 1, false", "500, 0, true"})
+  void retirementReplacesAHandlerInUseOnlyWithTheSameCode(
+      int cents, int openCount, boolean isAccepted) {
+    String notifier = HANDLER.replace("Pay", "Notice").replace("payout", "notify");
+    String notification = SCHEDULE.replace("Pay", "Notice").replace("payout", "notify");
+    deployRelease(compileRelease(1, PAID_V1 + HANDLER + notifier, notification, ""));
+    deployRelease(compileRelease(2, PAID_V1 + HANDLER, SCHEDULE, ""));
+    deployRelease(
+        compileRelease(2, PAID_V1 + HANDLER.replace("100", Integer.toString(cents)), SCHEDULE, "")
+            .setRelease(ByteString.copyFromUtf8("hotfix")));
+    deployRelease(compileRelease(3, PAID_V1, "", ""));
+    model.openCountPerVersion = openCount;
+
+    assertRetirement("hotfix", isAccepted);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, left, true", "2, right, false", "3, right, false"})
+  void retirementPassesAWholeProjectionOnlyToTheSameCode(
+      int projectionVersion, String mergedRow, boolean isAccepted) {
+    deployRelease(compileRelease(1, PAID_V1 + PROJECTOR, "", ""));
+    deployRelease(
+        compileRelease(2, PAID_V2 + PROJECTOR.replace("= 1", "= 2"), "", UPCASTER)
+            .setRelease(ByteString.copyFromUtf8("r2")));
+    String projector =
+        PROJECTOR.replace("= 1", "= " + projectionVersion).replace("left;", mergedRow + ";");
+    deployRelease(
+        compileRelease(3, PAID_V2 + projector, "", UPCASTER)
+            .setRelease(ByteString.copyFromUtf8("r3")));
+    model.startRollback(1, false).completeJobs();
+
+    assertRetirement("r3", isAccepted);
+  }
+
+  @Test
+  void retirementOfTheLastWithdrawnVersionReturnsAProjectionToTheCurrentRelease() {
+    deployRelease(compileRelease(1, PAID_V1 + PROJECTOR, "", ""));
+    String projector =
+        PROJECTOR.replace("= 1", "= 2").replace("public Row", UPCASTER + " public Row");
+    deployRelease(
+        compileRelease(2, PAID_V2 + projector, "", "").setRelease(ByteString.copyFromUtf8("r2")));
+    model.startRollback(1, false).completeJobs();
+    assertThat(model.state.getDeployment().getProjections(0).getVersion()).isEqualTo(2);
+
+    model.openCountPerVersion = 0;
+    model.retireRelease("r2", (_, _) -> Optional.empty());
+
+    assertThat(model.state.getDeployment().getProjections(0).getVersion()).isEqualTo(1);
   }
 
   @Test
@@ -603,6 +704,12 @@ class SchemaCompatibilityTest {
   private String deployRelease(ReleaseManifest.Builder release) {
     model.startDeploy(release);
     return finishRollout();
+  }
+
+  private void rampRelease(ReleaseManifest.Builder release) {
+    model
+        .startDeploy(release, DeployOptions.newBuilder().setTakeover(true).setRampPercent(50))
+        .completeJobs();
   }
 
   /** Returns the rollout's notes. */
