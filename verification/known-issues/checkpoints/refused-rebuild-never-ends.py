@@ -1,9 +1,8 @@
 #!/usr/bin/env python3
-"""After a deletion, a deploy sets forgetsDeletedStreams. Its rebuild fails partway, and the deploy is rolled back.
-The pending tables are refused and never dropped, so the projection's error stays.
+"""After a deletion, one partition refuses `projection rebuild` of PREVIOUS_INSTALLATION, which must be 0.2.0. The
+others have started the pending tables, which are never dropped, so the projection's error stays.
 
-MODE=old-command only runs `projection rebuild` of PREVIOUS_INSTALLATION, which one of the partitions refuses.
-CONTROL=1 omits the rebuild, or with that mode uses this build's command.
+CONTROL=1 uses this build's command.
 """
 import os, sys
 
@@ -15,27 +14,19 @@ from concurrent.futures import ThreadPoolExecutor
 
 def reproduce():
     cluster, postgres = start_cluster_with_postgres()
-    if MODE == "old-command":
-        environment = cluster.environment
-        cluster.stop_cluster()
-        cluster = Cluster(1, "partitioned")
-        cluster.environment = environment
-        cluster.start_cluster(4)
+    environment = cluster.environment
+    cluster.stop_cluster()
+    cluster = Cluster(1, "partitioned")
+    cluster.environment = environment
+    cluster.start_cluster(4)
     cluster.run_checked("deploy", build_jar("retaining", ORDER_SOURCE + format_projector(JDBC_PROJECTOR)))
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(lambda index: cluster.send_signal("order/%d" % index, "Pay", cents=1), range(1200)))
     pay_and_wait(cluster, "report", "order/free", 0)
     cluster.run_checked("workflow", "delete", "order/0", "--yes")
-    if MODE == "old-command":
-        cluster.launcher = (PRODUCT_DIRECTORY if IS_CONTROL else os.environ["PREVIOUS_INSTALLATION"]) + "/bin/pinlog"
-        cluster.run_logged("projection", "rebuild", "report")
-        cluster.launcher = PRODUCT_DIRECTORY + "/bin/pinlog"
-    else:
-        projector = format_projector(JDBC_PROJECTOR, "version = 1, forgetsDeletedStreams = true", "1 / pay.cents()")
-        cluster.run_checked("deploy", build_jar("forgetting", ORDER_SOURCE + projector))
-        if not IS_CONTROL:
-            cluster.run_logged("projection", "rebuild", "report")
-        cluster.run_checked("rollback", "order")
+    cluster.launcher = (PRODUCT_DIRECTORY if IS_CONTROL else os.environ["PREVIOUS_INSTALLATION"]) + "/bin/pinlog"
+    cluster.run_logged("projection", "rebuild", "report")
+    cluster.launcher = PRODUCT_DIRECTORY + "/bin/pinlog"
     pay_and_wait(cluster, "report", "order/last", 1)
     has_ended = poll_until(lambda: not any(status["rebuilding"] for status in list_partitions(cluster, "report")), 20)
     return has_ended, "no rebuild", list_errors(cluster, "report")

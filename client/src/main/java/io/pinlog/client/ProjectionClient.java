@@ -91,8 +91,9 @@ public final class ProjectionClient {
   }
 
   /**
-   * Starts a rebuild. It has finished once no partition reports {@code rebuilding}. Fails with
-   * {@code LOGIC_FAILED} if it would omit deleted streams that the projection must not forget.
+   * Starts a rebuild. It has finished once no partition reports {@code rebuilding}. If a rollout
+   * has cancelled it, {@code live_build_id} is then still the previous one. Fails with {@code
+   * LOGIC_FAILED} if it would omit deleted streams that the projection must not forget.
    */
   public CompletableFuture<ProjectionView> startRebuild(String name) {
     // No partition starts unless all can.

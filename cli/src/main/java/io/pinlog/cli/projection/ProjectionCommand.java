@@ -171,6 +171,8 @@ public final class ProjectionCommand implements TopLevelCommand {
     @Override
     protected void runCommand(PinlogClient client) throws InterruptedException {
       ProjectionClient projections = new ProjectionClient(client);
+      ProjectionView previous =
+          replacesTables ? ProjectionView.getDefaultInstance() : await(projections.getStatus(name));
       ProjectionView view =
           await(replacesTables ? projections.replaceTables(name) : projections.startRebuild(name));
       if (replacesTables && !view.getPartitions(0).getSqlSchema().isEmpty()) {
@@ -199,7 +201,22 @@ public final class ProjectionCommand implements TopLevelCommand {
         Thread.sleep(POLL_INTERVAL);
         view = await(projections.getStatus(name));
       }
+      view.getPartitionsList().forEach(partition -> checkBuildReplaced(previous, partition));
       printResult(ApiJson.formatProjection(view), "Projection " + name + " is rebuilt.");
+    }
+
+    private void checkBuildReplaced(ProjectionView previous, ProjectionResponse partition) {
+      if (partition.getLiveBuildId() != 0
+          && previous.getPartitionsList().stream()
+              .anyMatch(
+                  earlier ->
+                      earlier.getGroupId() == partition.getGroupId()
+                          && earlier.getLiveBuildId() == partition.getLiveBuildId())) {
+        throw new PinlogException(
+            ErrorCode.CONFLICT,
+            "A rollback or deploy cancelled the rebuild of %s: partition %d keeps its previous rows"
+                .formatted(name, partition.getGroupId()));
+      }
     }
   }
 

@@ -420,6 +420,38 @@ final class JdbcCatalog {
         });
   }
 
+  /**
+   * Discards {@code pending}, unless a later generation has configured the builds. The live build
+   * gets its start time in every partition, so that none of them repeats the request.
+   */
+  void cancelRebuild(ProjectionBuild pending) {
+    runFenced(
+        () -> {
+          if (schema.executeSql(
+                  """
+                  UPDATE pinlog_projections.builds b SET state = 'obsolete' FROM pinlog_projections.projections p
+                  WHERE p.name = b.name AND b.name = ? AND build_id = ? AND state = 'pending' AND generation <= ?
+                  """,
+                  name,
+                  pending.getBuildId(),
+                  ownership.deployment().getGeneration())
+              == 0) {
+            return;
+          }
+          for (ProjectionBuild live :
+              schema.queryRows(
+                  JdbcCatalog::parseProgress,
+                  "SELECT build_id, progress FROM pinlog_projections.checkpoints WHERE build_id = ?",
+                  listBuildIds("live").getFirst())) {
+            schema.executeSql(
+                "UPDATE pinlog_projections.checkpoints SET progress = ? WHERE build_id = ? AND slots @> ?::int",
+                live.toBuilder().setStartTimeMs(pending.getStartTimeMs()).build().toByteArray(),
+                live.getBuildId(),
+                live.getCursor().getSlots().getStart());
+          }
+        });
+  }
+
   /** Drops an obsolete build. Fails while an object in another schema depends on it. */
   void dropBuild(long buildId) {
     runFenced(
@@ -505,16 +537,20 @@ final class JdbcCatalog {
   private static ProjectionCheckpoint parseBuild(ResultSet row) throws SQLException {
     ProjectionCheckpoint.Builder builds =
         ProjectionCheckpoint.newBuilder().setEpoch(row.getLong("epoch"));
+    switch (row.getString("state")) {
+      case null -> {}
+      case "live" -> builds.setLive(parseProgress(row));
+      case "pending" -> builds.setPending(parseProgress(row));
+      default -> builds.addObsoleteBuildIds(row.getLong("build_id"));
+    }
+    return builds.build();
+  }
+
+  private static ProjectionBuild parseProgress(ResultSet row) throws SQLException {
     try {
-      switch (row.getString("state")) {
-        case null -> {}
-        case "live" -> builds.setLive(ProjectionBuild.parseFrom(row.getBytes("progress")));
-        case "pending" -> builds.setPending(ProjectionBuild.parseFrom(row.getBytes("progress")));
-        default -> builds.addObsoleteBuildIds(row.getLong("build_id"));
-      }
+      return ProjectionBuild.parseFrom(row.getBytes("progress"));
     } catch (InvalidProtocolBufferException e) {
       throw new SQLException("cannot parse the checkpoint of build " + row.getLong("build_id"), e);
     }
-    return builds.build();
   }
 }

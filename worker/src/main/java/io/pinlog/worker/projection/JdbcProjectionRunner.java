@@ -326,8 +326,15 @@ final class JdbcProjectionRunner extends ProjectionRunner {
 
   @Override
   Optional<ProjectionBuild> maintainBuilds() {
+    ProjectionCheckpoint previous = builds;
+    if (mustCancelRebuild(previous)) {
+      catalog.cancelRebuild(previous.getPending());
+      refreshBuilds();
+    }
     // A database that went back in time may have lost the pending build.
-    if (builds.getLive().getBuildId() != configuredLiveId || needsReplacement(getNewestBuild())) {
+    if (builds.getLive().getBuildId() != configuredLiveId
+        || needsReplacement(getNewestBuild())
+        || mustRestartRebuild(builds)) {
       configureBuilds("");
       configuredLiveId = builds.getLive().getBuildId();
     }
@@ -338,6 +345,10 @@ final class JdbcProjectionRunner extends ProjectionRunner {
           .sorted(Comparator.reverseOrder())
           .forEach(catalog::dropBuild);
       return Optional.empty();
+    }
+    if (mustRestartRebuild(current)) {
+      // A later generation has configured the builds, and its runner will replace this one.
+      return Optional.of(current.getPending());
     }
     applyPage(current.getPending(), Optional.empty());
     if (isPendingReady(builds)) {
@@ -425,6 +436,12 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     return page;
   }
 
+  @Override
+  void markPendingIncomplete(ProjectionBuild stored) {
+    catalog.commitPage(stored, stored.toBuilder().setOmitsDeletedStreams(true).build(), List.of());
+    refreshBuilds();
+  }
+
   private boolean meetsDeletionBehindReport(ProjectionBuild build, Page page) {
     return page.changes().stream().anyMatch(ProjectionRunner::isDeletion)
         && build.getCursor().getLowIndex() < reportedWatermark.readWatermark();
@@ -463,7 +480,9 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     catalog.configureBuilds(
         rebuildRequestId,
         Stream.of(current.getLive(), current.getPending())
-            .filter(build -> isWithdrawn(build) || precedesRebuild(build))
+            .filter(
+                build ->
+                    isWithdrawn(build) || precedesRebuild(build) || mustRestartRebuild(current))
             .mapToLong(ProjectionBuild::getBuildId)
             .toArray(),
         this::planBuild);
@@ -482,6 +501,8 @@ final class JdbcProjectionRunner extends ProjectionRunner {
                 Collectors.toMap(
                     GroupInfo::getGroupId,
                     partition ->
-                        createBuild(partition.getSlots()).setStartTimeMs(startTimeMs).build())));
+                        createReplacement(builds, partition.getSlots())
+                            .setStartTimeMs(startTimeMs)
+                            .build())));
   }
 }

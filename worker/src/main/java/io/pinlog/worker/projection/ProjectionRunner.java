@@ -42,6 +42,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Feeds one partition's records to the live and the pending build of one projection, and reports
@@ -73,6 +74,9 @@ abstract class ProjectionRunner implements AutoCloseable {
   /** The last pending build that was found to omit deleted streams. */
   private volatile long refusedBuildId;
 
+  /** The results of {@link #hasDeployedCode}, by release. */
+  private final Map<ByteString, Boolean> codeMatches = new ConcurrentHashMap<>();
+
   ProjectionRunner(WorkerContext context, OwnedApplication ownership, ProjectionManifest manifest) {
     this.context = context;
     this.ownership = ownership;
@@ -95,6 +99,9 @@ abstract class ProjectionRunner implements AutoCloseable {
   abstract Optional<ProjectionBuild> maintainBuilds();
 
   abstract void advanceLiveBuild(Optional<ProjectionBuild> pending);
+
+  /** Sets {@code omits_deleted_streams} in the checkpoint of the {@code stored} pending build. */
+  abstract void markPendingIncomplete(ProjectionBuild stored);
 
   OwnedApplication getOwnership() {
     return ownership;
@@ -204,12 +211,34 @@ abstract class ProjectionRunner implements AutoCloseable {
     pending.setHasCaughtUp(wasReady || hasCaughtUp(pending.build(), builds.getLive().getCursor()));
     if (isIncomplete(pending)) {
       refusedBuildId = pending.getBuildId();
+      if (!builds.getPending().getOmitsDeletedStreams()) {
+        // An owner of release 0.2.0 completes the build, but preserves the field for later owners.
+        markPendingIncomplete(builds.getPending());
+      }
     }
     checkPendingBuild(pending);
   }
 
   boolean isPendingRefused(ProjectionCheckpoint builds) {
     return builds.hasPending() && builds.getPending().getBuildId() == refusedBuildId;
+  }
+
+  /** Returns whether other code began the pending build, which recomputes the live version. */
+  boolean mustRestartRebuild(ProjectionCheckpoint builds) {
+    return isRebuildingLiveVersion(builds)
+        && builds.getPending().getGeneration() < ownership.deployment().getGeneration()
+        && !hasDeployedCode(builds.getPending());
+  }
+
+  /** Returns whether a rebuild needs the {@code forgetsDeletedStreams} that has been withdrawn. */
+  boolean mustCancelRebuild(ProjectionCheckpoint builds) {
+    return isPendingRefused(builds)
+        && isRebuildingLiveVersion(builds)
+        && builds.getPending().getStartedWithForgetsDeletedStreams();
+  }
+
+  private boolean isRebuildingLiveVersion(ProjectionCheckpoint builds) {
+    return matchesManifest(builds.getPending()) && matchesManifest(builds.getLive());
   }
 
   static boolean isAtStart(SubscriptionCursor cursor) {
@@ -243,6 +272,7 @@ abstract class ProjectionRunner implements AutoCloseable {
             .setGroupId(ownership.groupId())
             .setSlots(ownership.slots())
             .setRebuilding(builds.hasPending())
+            .setLiveBuildId(builds.getLive().getBuildId())
             .setIsRebuildRefused(isPendingRefused(builds))
             .setHasStaleRows(
                 builds.getObsoleteBuildIdsCount() > 0
@@ -385,17 +415,46 @@ abstract class ProjectionRunner implements AutoCloseable {
         .setWatermarkTimeMs(context.getEnvironment().getTimeMs());
   }
 
+  /** Like {@link #createBuild}, for a build that replaces any pending one of {@code builds}. */
+  ProjectionBuild.Builder createReplacement(ProjectionCheckpoint builds, SlotRange slots) {
+    return createBuild(slots)
+        .setStartedWithForgetsDeletedStreams(
+            manifest.getForgetsDeletedStreams()
+                || (isRebuildingLiveVersion(builds)
+                    && builds.getPending().getStartedWithForgetsDeletedStreams()));
+  }
+
   boolean matchesManifest(ProjectionBuild build) {
+    return hasDeployedVersion(build) && !isWithdrawn(build);
+  }
+
+  private boolean hasDeployedVersion(ProjectionBuild build) {
     return build.getVersion() == manifest.getVersion()
-        && build.getStreamType().equals(manifest.getStreamType())
-        && !isWithdrawn(build);
+        && build.getStreamType().equals(manifest.getStreamType());
   }
 
   /** Returns whether other code computed {@code build} before the last change of version. */
   boolean isWithdrawn(ProjectionBuild build) {
     return build.getGeneration() > 0
         && build.getGeneration() < getChangeGeneration()
-        && !build.getRelease().equals(getProjectorRelease());
+        && !(hasDeployedVersion(build) && hasDeployedCode(build));
+  }
+
+  private boolean hasDeployedCode(ProjectionBuild build) {
+    ByteString release = build.getRelease();
+    if (release.equals(getProjectorRelease())) {
+      return true;
+    }
+    Boolean isEqual = codeMatches.get(release);
+    if (isEqual == null) {
+      String name = manifest.getName();
+      Optional<ProjectorCode> code = ProjectorCode.findCode(context, release, name);
+      isEqual =
+          code.isPresent()
+              && code.equals(ProjectorCode.findCode(context, getProjectorRelease(), name));
+      codeMatches.put(release, isEqual);
+    }
+    return isEqual;
   }
 
   /** Returns the last generation that added the projection or changed its rows, or 0. */

@@ -242,6 +242,12 @@ final class RowProjectionRunner extends ProjectionRunner {
       commitRows(next, checkpoint.getObsoleteBuildIds(0), tables.planDeletion(next));
       loop.wakeUp();
     }
+    if (mustCancelRebuild(checkpoint)) {
+      ProjectionCheckpoint.Builder next = checkpoint.toBuilder();
+      Checkpoints.discardPendingBuild(next);
+      next.getLiveBuilder().clearNeedsRebuild();
+      commitRows(next, 0, Map.of());
+    }
     if (!checkpoint.hasPending()) {
       return Optional.empty();
     }
@@ -365,6 +371,14 @@ final class RowProjectionRunner extends ProjectionRunner {
   }
 
   @Override
+  void markPendingIncomplete(ProjectionBuild stored) {
+    commitRows(
+        checkpoint.toBuilder().setPending(stored.toBuilder().setOmitsDeletedStreams(true)),
+        0,
+        Map.of());
+  }
+
+  @Override
   void loadBuilds() {
     if (storedCheckpoint != null) {
       return;
@@ -409,11 +423,13 @@ final class RowProjectionRunner extends ProjectionRunner {
       if (mustRecomputeLiveVersion(stored.getLive())) {
         addLiveBuild(next, stored.getLive());
       }
-    } else if (matchesManifest(stored.getPending())) {
+    } else if (matchesManifest(stored.getPending()) && !mustRestartRebuild(stored)) {
       next.setPending(adoptRelease(stored.getPending()));
     } else {
       Checkpoints.discardPendingBuild(next);
-      if (!matchesManifest(stored.getLive()) || stored.getLive().getNeedsRebuild()) {
+      if (!matchesManifest(stored.getLive())
+          || stored.getLive().getNeedsRebuild()
+          || mustRestartRebuild(stored)) {
         next.setPending(createNextBuild(stored));
       }
     }
@@ -503,6 +519,8 @@ final class RowProjectionRunner extends ProjectionRunner {
   }
 
   private ProjectionBuild createNextBuild(ProjectionCheckpoint previous) {
-    return createBuild(ownership.slots()).setBuildId(Checkpoints.getNextBuildId(previous)).build();
+    return createReplacement(previous, ownership.slots())
+        .setBuildId(Checkpoints.getNextBuildId(previous))
+        .build();
   }
 }

@@ -26,6 +26,7 @@ import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.RetentionClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
+import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.local.cluster.Polling;
 import io.pinlog.local.postgres.LocalPostgres;
 import io.pinlog.systemtests.ClusterExtension;
@@ -930,6 +931,92 @@ class ProjectionExactnessTest {
 
     waitForStatus(status -> status.getGeneration() > generation && !status.getRebuilding());
     assertThat(readTotal()).isEqualTo(-100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rebuildKeepsNoRowOfAWithdrawnProjector(boolean isKeyed) throws IOException {
+    name = "restarted" + isKeyed;
+    String correct = formatScalingRelease(isKeyed, 1, "1");
+    deployRelease(correct);
+    // The first page has 1,024 records.
+    int paymentCount = 1024;
+    WorkflowClient workflows = new WorkflowClient(CLUSTER.getClient());
+    for (int count = 0; count < paymentCount; count += 32) {
+      Stream.generate(
+              () ->
+                  workflows.sendSignal(name + "/a", UUID.randomUUID().toString(), createPayment(1)))
+          .limit(32)
+          .toList()
+          .forEach(response -> await(response));
+    }
+    sendPayment("a", 0);
+    assertThat(readTotal()).isEqualTo(paymentCount);
+    deployRelease(correct.replace("event.amount()", "100 / event.amount()"));
+    await(projections.startRebuild(name));
+    waitForStatus(status -> status.getError().contains("by zero"));
+
+    await(deploys.rollBackApplication(name));
+
+    assertThat(readTotal()).isEqualTo(paymentCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void unchangedProjectorInAnotherReleaseContinuesTheLiveRows(boolean isKeyed) throws IOException {
+    name = "reverted" + isKeyed;
+    deployRelease(formatScalingRelease(isKeyed, 1, "1"));
+    sendPayment("closed", LAST_AMOUNT);
+    await(retention.deleteWorkflow(name + "/closed"));
+    deployRelease(formatScalingRelease(isKeyed, 2, "1"));
+    waitForStatus(status -> status.getError().contains("would omit"));
+    if (!isKeyed) {
+      String progress =
+          new SqlLedger(POSTGRES, name)
+              .queryColumn(
+                  """
+                  SELECT encode(progress, 'hex') FROM pinlog_projections.checkpoints
+                  JOIN pinlog_projections.builds USING (build_id) WHERE name = '%s' AND state = 'pending'
+                  """
+                      .formatted(name))
+              .getFirst();
+      assertThat(
+              ProjectionBuild.parseFrom(HexFormat.of().parseHex(progress)).getOmitsDeletedStreams())
+          .isTrue();
+    }
+
+    deployRelease(formatScalingRelease(isKeyed, 1, "1") + "class Unrelated {}");
+    sendPayment("a", 1);
+    assertThat(readTotal()).isEqualTo(LAST_AMOUNT + 1);
+
+    deployRelease(formatScalingRelease(isKeyed, 1, "100"));
+    sendPayment("a", 1);
+    assertThat(readTotal()).isEqualTo(LAST_AMOUNT + 101);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rollbackOfForgetsDeletedStreamsCancelsItsRebuild(boolean isKeyed) throws IOException {
+    name = "cancelled" + isKeyed;
+    String retaining = formatScalingRelease(isKeyed, 1, "1");
+    deployRelease(retaining);
+    sendPayment("open", 0);
+    sendPayment("closed", LAST_AMOUNT);
+    await(retention.deleteWorkflow(name + "/closed"));
+    String forgetting = retaining.replace(", name =", FORGETTING + ", name =");
+    deployRelease(forgetting.replace("event.amount()", "1 / event.amount()"));
+    try (CliProcess command = CLUSTER.startCommand(Map.of(), "projection", "rebuild", name)) {
+      waitForStatus(status -> status.getLagMs() == 0 && status.getError().contains("by zero"));
+
+      await(deploys.rollBackApplication(name));
+
+      assertThat(command.awaitResult(TIMEOUT).exitCode()).isNotZero();
+    }
+    waitForStatus(status -> !status.getRebuilding() && status.getError().isEmpty());
+    // A remaining request would now replace the rows.
+    deployRelease(forgetting);
+    sendPayment("open", 1);
+    assertThat(readTotal()).isEqualTo(LAST_AMOUNT + 1);
   }
 
   @Test
