@@ -2,7 +2,7 @@
 """`release patch` succeeds, but misses the projector of the live JDBC tables if the owner has not read its checkpoint.
 
 Version 2 of the projection cannot create its tables. The node is upgraded while the database is down.
-Needs the unpacked release 0.2.0 in PREVIOUS_RELEASE.
+Needs the unpacked release 0.2.0 in PREVIOUS_INSTALLATION.
 CONTROL=1 keeps the database running.
 """
 import os, sys
@@ -20,7 +20,7 @@ def pay_and_read_total(cluster, postgres):
 
 
 def reproduce():
-    cluster, postgres = start_cluster_with_postgres(os.environ["PREVIOUS_RELEASE"])
+    cluster, postgres = start_cluster_with_postgres(os.environ["PREVIOUS_INSTALLATION"])
     cluster.run_checked("deploy", build_projecting_release("first", 1, factor=3))
     # This release changes only the projectors, so it serves no logic version.
     cluster.run_checked("deploy", build_projecting_release("live", 1))

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """While PostgreSQL is down, a deploy sets forgetsDeletedStreams, an unapplied workflow is deleted, and the deploy is rolled
 back. The tables lack that workflow, and the projection's error is empty. The cluster is at feature level 2, so
-PREVIOUS_RELEASE must be 0.2.0.
+PREVIOUS_INSTALLATION must be 0.2.0.
 
 CONTROL=1 runs at the newest feature level."""
 import os, sys

@@ -29,9 +29,9 @@ final class PatchedProjectorPlanner {
     kept.forEach(entry -> replacements.put(entry.getOriginal(), entry.getPatched()));
     Predicate<ByteString> isUsable =
         isRetained.and(release -> !release.equals(request.getRetirement().getRelease()));
-    replacements
-        .entrySet()
-        .removeIf(entry -> !isUsable.test(entry.getKey()) || !isUsable.test(entry.getValue()));
+    // The tables of a projection that has returned can have a release that is already retired.
+    replacements.remove(request.getRetirement().getRelease());
+    replacements.values().removeIf(isUsable.negate());
     List<Replacement> patch = request.getPatch().getReplacementsList();
     replacements.replaceAll((_, release) -> Suppliers.applyReplacements(patch, release));
     for (Replacement entry : patch) {
