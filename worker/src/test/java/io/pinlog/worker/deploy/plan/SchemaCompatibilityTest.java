@@ -167,6 +167,28 @@ class SchemaCompatibilityTest {
   }
 
   @Test
+  void withdrawnSupplierDoesNotPrecedeAReplacedPausedRamp() {
+    deployRelease(compileRelease(1, PAID_V2, "", ""));
+    deployRelease(compileConverter("faulty", 2, 1));
+    model.startRollback(0, false).completeJobs();
+    ReleaseManifest.Builder fixed =
+        compileRelease(3, PAID_V2, "", UPCASTER.replace("(1)", "(2)"))
+            .setRelease(ByteString.copyFromUtf8("fixed"));
+    for (int percent : List.of(50, 0)) {
+      model.startDeploy(fixed, DeployOptions.newBuilder().setRampPercent(percent)).completeJobs();
+    }
+
+    model
+        .startDeploy(
+            compileRelease(4, PAID_V2, "", ""), DeployOptions.newBuilder().setRampPercent(50))
+        .completeJobs();
+
+    assertThat(model.state.getDeployment().getSuppliersList())
+        .map(supplier -> supplier.getSchemaVersion() + "=" + supplier.getRelease().toStringUtf8())
+        .containsExactlyInAnyOrder("1=fixed", "2=faulty");
+  }
+
+  @Test
   void hotfixPrecedesARampWhoseVersionHasStayedOnAnEarlierJar() {
     model.featureLevel = FeatureLevels.THIRD_LEVEL;
     deployRelease(compileConverter("first", 1, 1));
