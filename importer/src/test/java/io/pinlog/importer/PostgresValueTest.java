@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.Statement;
+import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -384,20 +385,47 @@ final class PostgresValueTest extends PostgresTestBase {
   void changeLogIsVerifiedOnlyWithoutAGeneratedColumn(String columns, boolean expectsVerified)
       throws Exception {
     executeSql("CREATE TABLE visits (" + columns + "); INSERT INTO visits VALUES (1, 10)");
+    assertThat(importVisit(computeMarker("[{name: visits, streamKey: id}]")))
+        .isEqualTo(expectsVerified);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "10, text, secret, true",
+    "10, float8, secret:float, true",
+    "99, int, secret net, false"
+  })
+  void deletingAChecksumExemptsAnExcludedOrMaskedColumn(
+      int net, String type, String deletedNames, boolean expectsVerified) throws Exception {
+    executeSql(
+        "CREATE TABLE visits AS SELECT 1 AS id, %d AS net, '7'::%s AS secret".formatted(net, type));
+    JsonNode marker = computeMarker("[{name: visits, streamKey: id}]");
+    marker.withObject("/tables/visits/checksums").remove(List.of(deletedNames.split(" ")));
+    assertThat(importVisit(marker)).isEqualTo(expectsVerified);
+  }
+
+  @Test
+  void columnWhoseTypeHasNoChecksumIsNotExempt() throws Exception {
+    executeSql("CREATE TABLE visits AS SELECT 1 AS id, 10 AS net, ARRAY[1] AS tags");
+    JsonNode marker = computeMarker("[{name: visits, streamKey: id}]");
+    assertFails(ErrorCode.INVALID_ARGUMENT, "the columns [tags]", () -> importVisit(marker));
+  }
+
+  /** Cuts over a log of one row and {@code marker}, and returns whether the marker verified it. */
+  private boolean importVisit(JsonNode marker) throws Exception {
     Files.writeString(
         directory.resolve("log"),
         """
         {"op":"r","after":{"id":1,"net":10},"source":{"table":"visits","lsn":1}}
         %s
         """
-            .formatted(computeMarker("[{name: visits, streamKey: id}]"))
+            .formatted(marker)
             .replace("cutover's ID", ""));
     Files.writeString(
         directory.resolve("import.yaml"), Files.readString(directory.resolve("log.yaml")));
     startImporter();
     administrator.cutOverImport(_ -> {});
-    assertThat(new ImportRegistry(cluster).getProgress("log").getMarkerVerified())
-        .isEqualTo(expectsVerified);
+    return new ImportRegistry(cluster).getProgress("log").getMarkerVerified();
   }
 
   private JsonNode computeMarker(String tables) throws Exception {

@@ -1,6 +1,7 @@
 package io.pinlog.importer.connector.changelog;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.RowTotals;
@@ -153,7 +154,7 @@ final class TableTotals {
     for (ImportMapping.Table table : mapping.tables()) {
       ToLongFunction<String> imported =
           name -> totals.getOrDefault(computeId(table.name(), name), 0L);
-      JsonNode expected = markerTables.path(table.name());
+      JsonNode expected = removeExemptColumns(markerTables.path(table.name()));
       streamCoveredIds(table, expected).forEach(omittedTotals::remove);
       long expectedRowCount = parseTotal(expected.path("rows"), table.name() + ".rows");
       if (expectedRowCount != imported.applyAsLong(ROW_COUNT)) {
@@ -233,6 +234,21 @@ final class TableTotals {
       comparison.unchecked().add("the imported rows have a column that the marker omits");
     }
     return comparison;
+  }
+
+  /**
+   * An operator exempts a column by deleting its checksum. {@code checksumNames} distinguishes that
+   * from a column whose type has none.
+   */
+  private static JsonNode removeExemptColumns(JsonNode markerTable) {
+    JsonNode table = markerTable.deepCopy();
+    for (JsonNode name : table.path("checksumNames")) {
+      if (!table.path("checksums").has(name.asText())
+          && table.path("values") instanceof ObjectNode values) {
+        values.remove(removeEncodingSuffix(name.asText()));
+      }
+    }
+    return table;
   }
 
   private static List<String> describeUnverifiable(

@@ -85,4 +85,6 @@ FROM information_schema.columns JOIN (
 WHERE table_schema = @pinlog_database AND table_name = @pinlog_table AND extra NOT LIKE '%VIRTUAL%') AS encoded_columns;
 PREPARE pinlog_statement FROM @pinlog_query;
 EXECUTE pinlog_statement;
+-- In MariaDB, JSON_SET would quote the array.
+SET @pinlog_totals = CONCAT('{"checksumNames": ', JSON_KEYS(@pinlog_totals, '$.checksums'), ', ', SUBSTRING(@pinlog_totals, 2));
 SET @pinlog_tables = CONCAT_WS(',', @pinlog_tables, CONCAT(JSON_QUOTE(${name}), ':', @pinlog_totals));

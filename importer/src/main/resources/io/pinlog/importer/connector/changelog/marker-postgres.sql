@@ -117,6 +117,7 @@ BEGIN
       convert_to(concat_ws('|', %s) || '|' || %s, 'UTF8')), 'hex'), 15))
       ::bit(60)::bigint), 0)::text$$, name || suffix, parts, expression) AS checksum;
   EXECUTE query INTO totals;
+  totals := totals || jsonb_build_object('checksumNames', ARRAY(SELECT jsonb_object_keys(totals -> 'checksums')));
   -- A log may lack these columns, so they have no checksum. Every checksum covers the stream key.
   RETURN totals || jsonb_strip_nulls(jsonb_build_object('generatedColumns', (
     SELECT jsonb_agg(attname ORDER BY attnum) FROM pg_attribute
