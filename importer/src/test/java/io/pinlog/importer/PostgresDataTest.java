@@ -317,6 +317,21 @@ final class PostgresDataTest extends PostgresTestBase {
   }
 
   @Test
+  void importNeedsNoAccessToSessionStatistics() throws Exception {
+    executeSql(
+        """
+        CREATE ROLE restricted LOGIN REPLICATION; GRANT CREATE ON DATABASE legacy TO restricted;
+        ALTER TABLE claims OWNER TO restricted; ALTER TABLE items OWNER TO restricted;
+        REVOKE SELECT ON pg_stat_activity FROM PUBLIC
+        """);
+    editConfiguration("user: " + LocalPostgres.USER, "user: restricted");
+    startStreaming();
+    executeSql(formatUpdate(1, "changed"));
+    administrator.cutOverImport(_ -> {});
+    assertThat(readField("1", "/after/note")).containsExactly("", "changed");
+  }
+
+  @Test
   void tableOwnerWithReplicationImportsAndOrdinaryWritersAreFenced() throws Exception {
     executeSql(
         """

@@ -54,8 +54,10 @@ final class JdbcCatalogSchema {
   private static final String VIEW_BUILD_SQL =
       """
       SELECT captures[1]::bigint
-      FROM pg_views, regexp_matches(definition, 'build_id = [^0-9a-z]*([0-9]+)') AS captures
-      WHERE schemaname = ?::name AND viewname = 'pinlog_watermarks'
+      FROM regexp_matches(pg_get_viewdef((
+        SELECT oid FROM pg_class WHERE relname = 'pinlog_watermarks' AND relkind = 'v'
+          AND relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = ?::name))),
+        'build_id = [^0-9a-z]*([0-9]+)') AS captures
       """;
 
   private static final String CATALOG_DDL =
@@ -153,7 +155,7 @@ final class JdbcCatalogSchema {
   /**
    * A switch can fall between a statement's lookups of a table and of this view. The statement then
    * holds a lock in the replaced schema, and gets no higher watermark than that build's. CASE
-   * avoids reading pg_locks unless such a build exists.
+   * avoids listing the locks unless such a build exists. The owner may lack SELECT on pg_locks.
    */
   void createWatermarkView(String buildSchema, long buildId) throws SQLException {
     executeSql(
@@ -167,7 +169,7 @@ final class JdbcCatalogSchema {
               AND name = (SELECT name FROM pinlog_projections.builds WHERE build_id = %2$d)
             THEN to_regnamespace('%3$s' || build_id || '%4$s')::oid = ANY (ARRAY(
               SELECT relnamespace FROM pg_catalog.pg_class WHERE oid = ANY (ARRAY(
-                SELECT relation FROM pg_catalog.pg_locks WHERE pid = pg_backend_pid())))) END)))
+                SELECT relation FROM pg_catalog.pg_lock_status() WHERE pid = pg_backend_pid())))) END)))
         SELECT own.group_id, own.slots, lowest.watermark, lowest.watermark_time,
           (extract(epoch FROM clock_timestamp() - lowest.watermark_time) * 1000)::bigint AS lag_ms
         FROM pinlog_projections.checkpoints own, LATERAL (

@@ -38,15 +38,19 @@ final class JdbcSession implements AutoCloseable {
   /** How long a transaction may wait for its worker before the database ends it. */
   private static final String IDLE_TIMEOUT = "10s";
 
-  /** Skips sessions that the current role may not terminate, which would fail the statement. */
+  /**
+   * Skips sessions that the current role may not terminate, which would fail the statement. Only a
+   * superuser can update pg_class, whatever its grants, and that test needs no SELECT on pg_roles.
+   */
   private static final String TERMINATE_SQL =
       """
-      SELECT pg_terminate_backend(pid) FROM pg_stat_activity JOIN pg_roles ON pg_roles.oid = usesysid
+      SELECT pg_terminate_backend(pid) FROM pg_stat_activity
       WHERE application_name = ? AND datname = current_database()
         AND xact_start IS NOT NULL AND wait_event_type = 'Client'
         AND state_change < clock_timestamp() - ?::interval
         AND (pg_has_role(usesysid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE'))
-        AND (NOT rolsuper OR current_setting('is_superuser')::boolean)
+        AND (NOT has_table_privilege(usesysid, 'pg_catalog.pg_class', 'UPDATE')
+          OR current_setting('is_superuser')::boolean)
       """;
 
   /** Reads {@code pg_stat_archiver} without needing a privilege on that view. */

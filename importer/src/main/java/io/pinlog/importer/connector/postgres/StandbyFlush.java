@@ -2,6 +2,9 @@ package io.pinlog.importer.connector.postgres;
 
 /** Waits, without holding a lock, until the synchronous standbys have every earlier commit. */
 final class StandbyFlush {
+  private static final String CAN_READ_ACTIVITY_SQL =
+      "SELECT has_table_privilege('pg_stat_activity', 'SELECT')::int";
+
   private final Database.Session session;
   private final String flushSql;
 
@@ -16,9 +19,11 @@ final class StandbyFlush {
             .formatted(Database.quoteLiteral(messagePrefix), Database.quoteLiteral(label));
     // A backend that waits for a standby outlives its client, so an earlier flush's is terminated.
     // This also connects the session, which at the first marker would prolong its fence.
-    session.queryTexts(
-        "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND datname = current_database() AND usename = session_user AND query = ?",
-        flushSql);
+    if (session.queryLong(CAN_READ_ACTIVITY_SQL) == 1) {
+      session.queryTexts(
+          "SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND datname = current_database() AND usename = session_user AND query = ?",
+          flushSql);
+    }
   }
 
   /** A commit whose wait is cancelled succeeds with a warning. */

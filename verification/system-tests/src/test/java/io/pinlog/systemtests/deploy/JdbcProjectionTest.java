@@ -35,6 +35,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -74,6 +75,16 @@ class JdbcProjectionTest {
   private volatile boolean stopped;
   private SampleApplication application;
   private SqlLedger ledger;
+
+  /** No projection may depend on these, which hardened databases revoke. */
+  @BeforeAll
+  static void revokeSystemViews() throws SQLException {
+    try (Connection connection = POSTGRES.openConnection()) {
+      connection
+          .createStatement()
+          .execute("REVOKE SELECT ON pg_views, pg_locks, pg_roles FROM PUBLIC");
+    }
+  }
 
   @Test
   void staysExactThroughKillsPausesCrashesAndRebuilds() throws Exception {
