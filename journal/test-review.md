@@ -186,3 +186,7 @@ A model that had not written the change read each of these.
 | `SupplierSimulation.checkConverter` | As strict. Its oracle mirrors the planner, and skips rollbacks and ramps that already supply |
 | `DebeziumLogTest` in 1e920567 | Stricter: three more assertions, and none removed |
 | The script `suppliers/patch-misses-*` in 10f8b4ea | The same check of a narrower case, the upgrade during an outage. The former script passes at e9f7c177, but its replacement in `ProjectionExactnessTest` neither restarts a node nor stops the database. The script reads `PREVIOUS_RELEASE`, which the runner sets to 0.1.0; 0.2.0 is in `PREVIOUS_INSTALLATION`. It fails as expected with either |
+| `RolloutPropertyTest` | Stricter: two expected failures must now pass |
+| The ramp baseline of `SupplierSimulation`, the fixture of `ResetPlannerTest` | As strict |
+| `ClusterClockTest` | As strict, except that a tie deliberately stops steps from feature level 3 |
+| The cases `migrations/migration-stores-*`, `upgrades/unfinalized-*`, and `retention/late-*`, `tied-*` and `deletion-*` | The same checks, on the variants that remain open |

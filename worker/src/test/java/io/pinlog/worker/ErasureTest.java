@@ -45,6 +45,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a deletion removes besides the stream: quarantined changes and archived copies. */
 class ErasureTest extends WorkerTestBase {
@@ -184,9 +186,11 @@ class ErasureTest extends WorkerTestBase {
     assertThat(archive.hasHistory(STREAM)).isFalse();
   }
 
-  @Test
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
   void uploadThatIsStoredAfterTheDeletionIsRemovedOnlyFromThisClustersLocation(
-      @TempDir Path directory) throws IOException {
+      boolean isAvailableDuringDeletion, @TempDir Path parentDirectory) throws IOException {
+    Path directory = Files.createDirectory(parentDirectory.resolve("archive"));
     String url = directory.toUri().toString();
     // The first is the location of a restored cluster's original.
     List<String> clusterIds = List.of("original", CLUSTER_ID);
@@ -212,7 +216,10 @@ class ErasureTest extends WorkerTestBase {
     CompletableFuture<Response> clusterMap = new CompletableFuture<>();
     worker.network = request -> request.hasCluster() ? clusterMap : partition.execute(request);
     startJobs(Slots.ALL);
+    Path movedDirectory = isAvailableDuringDeletion ? directory : parentDirectory.resolve("moved");
+    Files.move(directory, movedDirectory);
     deleteWorkflow(STREAM);
+    Files.move(movedDirectory, directory);
 
     for (Path part : parts) {
       Files.createFile(part);

@@ -219,9 +219,6 @@ final class StreamEraser {
     for (ArchiveLocation location : listArchives(state)) {
       try {
         deleteCopy(state, location);
-        if (isWritable(state, location)) {
-          sweeper.scheduleSweeps(location, streamId);
-        }
       } catch (PinlogException e) {
         if (e.getFailure().getReason().equals(ReadOnlyArchives.REASON)
             || state.getTypesList().stream()
@@ -235,6 +232,10 @@ final class StreamEraser {
         }
         LOG.warn(
             "Cannot search a former archive for copies of a deleted stream: {}", e.getMessage());
+      } finally {
+        if (isWritable(state, location)) {
+          sweeper.scheduleSweeps(location, streamId);
+        }
       }
     }
   }
