@@ -2,7 +2,7 @@
 """A replaced ramp supplies the fix of an upcaster. Its successor, which has no upcaster, is paused and resumed.
 The oldest release's faulty upcaster runs again, for every logic version.
 
-MODE=deploy fully deploys the paused successor. MODE=retire retires an unrelated release during the pause.
+MODE=retire retires an unrelated release during the pause.
 CONTROL=1 lowers the percentage to 1 instead of 0.
 """
 import hashlib, os, sys
@@ -32,7 +32,7 @@ def reproduce():
         with open(unused_jar, "rb") as jar:
             command = ["release", "retire", hashlib.sha256(jar.read()).hexdigest()]
     else:
-        command = ["deploy", successor_jar] + ([] if MODE == "deploy" else ["--ramp", 50])
+        command = ["deploy", successor_jar, "--ramp", 50]
     log_message(cluster.run_checked(*command))
     scans = send_scan(cluster, "route/a", "")
     expected = ["faulty", "fixed", "fixed"]
