@@ -347,6 +347,61 @@ A third such machine repeated them, with `LARGE_STATES` in a run of its own, so 
 | | 4 | 0.2.0 | 665, 541; 453, 834; 689, 496 | |
 | | | c4962935 | 649, 800; 491, 441; 937, 658 | |
 
+## Runs at 27448dbd
+
+An otherwise idle 32-core AMD EPYC virtual machine ran four or five jobs at a time on disjoint cores, so they shared its disk and memory bandwidth. Each had 8 cores unless stated.
+No run that reached its checks lost a write or gave a wrong answer. **Five runs did not reach them, and one had failed requests.** Only summaries were kept,
+so nothing was traced, and the summary omitted the seed of a run without a result.
+
+| Command | Seed | Acknowledged writes | Longest wait with a quorum, or failure | `maxUnwritableMs` |
+|---|---|---|---|---|
+| `bench faults`, failed before | 378689401 | 527,376 | 964 ms | 3,878 |
+| | 2145553579 | 517,357 | 970 ms | 16,636 |
+| | 947792068 | 583,945 | 860 ms | 4,424 |
+| | 623668132 | | **Not healthy after 120 s:** "group 11 waits for node ..." | |
+| `bench faults`, fresh seeds | 1998595450 | 575,721 | 1,402 ms | 4,628 |
+| | 1651594569 | 593,552 | 929 ms | 16,603 |
+| | Unknown | | **Not healthy after 120 s:** "group 7 has no data and no leader to copy from" | |
+| | 975560277 | 583,343 | 1,168 ms | 15,392 |
+| | 774683257 | 489,871 | 944 ms | 4,446 |
+| | 1390102820 | 548,662 | 963 ms. **Two ownership changes failed:** "The attempt may be older than a refusal of the same request; send it again" | 14,415 |
+| | Unknown | | **Not healthy after 120 s:** "group 6 has no data and no leader to copy from" | |
+| | 2000609787 | 521,406 | 937 ms | 4,118 |
+| | 808435938 | 540,867 | 870 ms | 3,850 |
+| | 1245312307 | 569,629 | 877 ms | 13,402 |
+| | Unknown | | 1,228 ms. Stopped from outside after 451 s, between its faults and its checks | |
+| `audit --faults 12` | 20270108 | | **2,955 ms** in `PAUSE_STORE`, after `MOVE_REPLICAS`: three writes and one append were late. The other 16 promises held | |
+| `audit --faults 10` | 1848509598 | | 1,321 ms. All 17 promises held | |
+| | Unknown | | **No verdict:** it exited after 211 s. It logged "The client is closed", which need not be the cause | |
+
+None of the sixteen runs [after precompilation](#after-precompilation) stayed unhealthy. Whether the product or the injector is at fault in these three is not known.
+
+`scripts/bench isolation --seconds 45`: the worst step, the worst timer and the fix's takeover, in ms. The seed on 8 cores was 92381359.
+On 4 cores, 435093752 ran the first four rows and 1341351255 the others.
+
+| Fault | 8 cores | 4 cores |
+|---|---|---|
+| `LOOPING_LOGIC` | 307; 208; 1,516 | 438; 227; 2,049 |
+| `EXPENSIVE_LOGIC` | 193; 116; 3,234 | 261; 114; 5,649 |
+| `CRASHING_EFFECTS` | 71; 106; 410 | 155; 110; 1,227 |
+| `LARGE_STATES` | **2,293; 2,017; 42,154** | 1,737; **1,167; 46,681** |
+| `STALLED_CLIENTS` | 71; 80; 535 | 330; 106; 1,880 |
+| `LARGE_REQUESTS` | 90; 100; 1,061 | 689; 434; 4,093 |
+| `TIMER_BURST` | 194; 389; 9,109 | 565; 765; **27,059** |
+| `HOT_STREAM` | 138; 104; **20,363** | 259; 168; **20,248** |
+
+`scripts/bench deploy --seconds 5` ran alone on all cores.
+
+| Options | Seed | Worst latency; p99 | The same before the takeover | Takeover; rollback | CPU time withheld by the host |
+|---|---|---|---|---|---|
+| None | 914446995 | 379; 127 ms | 35; 22 ms | 29; 0.11 s | 11 s |
+| `--preparation-seconds 180` | 1403885459 | **5,984**; 2,802 ms | 805; 624 ms | 188; 3.8 s | 222 s |
+
+The slowed run filled 71 GB of 80 GiB. After its takeover it served only 97,000 to 105,000 of the 120,000 steps/s offered. It does not separate the host, the disk and the product as causes.
+
+Not run on this build: any audit with all 25 faults, the audit's seeds 1683319890, 27909526 and 1846352214, the seeds 637249765 and 712859851 of `bench faults`,
+isolation with 300 s per fault, and the fleet's schedule. [The cost of the fixes](fix-costs.md#failover) has three more runs of `bench failover` at each load.
+
 ## An unexplained failure of `StoredDataTest`
 
 It had one error in a full run at 07eb106c, whose log was lost. At 9487cbea it passed 30 of 30 runs alone, most on overloaded cores, and one full run.
