@@ -1,23 +1,11 @@
-# A withdrawn converter preceded its paused fix
+# A withdrawn converter precedes its paused fix
 
-Found by a model tester of recent fixes.
+Found by a model tester of recent fixes. **Open.**
 
-## How it showed
+**How it showed.** A faulty upcaster was rolled back. Its fix's ramp was paused and then replaced, and signals got the faulty result again.
 
-A faulty upcaster was rolled back. Its fix's ramp was paused and then replaced, and signals got the faulty result again.
+**Cause.** [A fix for replaced ramps](replaced-ramp-loses-converter-fix.md) keeps the rank of the withdrawn release, which still supplies another converter, but not that of the paused ramp. That fix stays, because its bug needs fewer steps.
 
-## Cause
+**Attempt.** Keeping no rank beside a paused ramp was built and undone. A model tester showed that pausing and resuming a ramp then dropped the fix of the ramp that it had replaced.
 
-[A fix for replaced ramps](replaced-ramp-loses-converter-fix.md) kept the rank of the withdrawn release, which still supplied another converter, but not that of the paused ramp.
-
-## Fix
-
-Beside a paused ramp, no release above the start version keeps its rank.
-
-## Cost
-
-None.
-
-## Test
-
-`SchemaCompatibilityTest.withdrawnSupplierDoesNotPrecedeAReplacedPausedRamp`, which failed before the fix.
+**Test.** The case `firings/withdrawn-converter-precedes-paused-fix.py`. `SchemaCompatibilityTest.replacedRampKeepsSupplyingAConverterUnlessItIsPausedOrRolledBack` includes the pause that the attempt broke.

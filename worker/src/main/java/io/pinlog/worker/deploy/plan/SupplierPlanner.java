@@ -205,7 +205,7 @@ final class SupplierPlanner {
   /**
    * Returns whether a supplier above the start version keeps its rank in {@code base}. There, a
    * ramp precedes the other suppliers, also once another has replaced it, and a withdrawn release
-   * follows them. None keeps it beside a paused ramp, nor does one whose converter an outdated JAR
+   * follows them. A paused ramp loses its rank, and so does one whose converter an outdated JAR
    * deploys.
    */
   private boolean keepsSupplying(ByteString release) {
@@ -220,6 +220,7 @@ final class SupplierPlanner {
         && !release.equals(base.getCurrentRelease())
         && listServingReleases(_ -> true).contains(applyPatch(release))
         && DeployedLogic.listVersions(previous, manifests).stream()
+            .filter(version -> version.assignment().getRelease().equals(release))
             .filter(DeployedLogic::isRamping)
             .allMatch(
                 version ->

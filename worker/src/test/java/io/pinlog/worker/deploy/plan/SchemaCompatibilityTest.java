@@ -156,7 +156,7 @@ class SchemaCompatibilityTest {
     }
 
     ReleaseManifest.Builder successor = compileRelease(4, PAID_V2, "", "");
-    for (int successorPercent : List.of(10, 50, 100)) {
+    for (int successorPercent : List.of(10, 0, 50, 100)) {
       model
           .startDeploy(successor, DeployOptions.newBuilder().setRampPercent(successorPercent))
           .completeJobs();
@@ -164,28 +164,6 @@ class SchemaCompatibilityTest {
           .map(supplier -> supplier.getSchemaVersion() + "=" + supplier.getRelease().toStringUtf8())
           .containsExactlyInAnyOrder("1=" + expectedRelease, "2=first");
     }
-  }
-
-  @Test
-  void withdrawnSupplierDoesNotPrecedeAReplacedPausedRamp() {
-    deployRelease(compileRelease(1, PAID_V2, "", ""));
-    deployRelease(compileConverter("faulty", 2, 1));
-    model.startRollback(0, false).completeJobs();
-    ReleaseManifest.Builder fixed =
-        compileRelease(3, PAID_V2, "", UPCASTER.replace("(1)", "(2)"))
-            .setRelease(ByteString.copyFromUtf8("fixed"));
-    for (int percent : List.of(50, 0)) {
-      model.startDeploy(fixed, DeployOptions.newBuilder().setRampPercent(percent)).completeJobs();
-    }
-
-    model
-        .startDeploy(
-            compileRelease(4, PAID_V2, "", ""), DeployOptions.newBuilder().setRampPercent(50))
-        .completeJobs();
-
-    assertThat(model.state.getDeployment().getSuppliersList())
-        .map(supplier -> supplier.getSchemaVersion() + "=" + supplier.getRelease().toStringUtf8())
-        .containsExactlyInAnyOrder("1=fixed", "2=faulty");
   }
 
   @Test
