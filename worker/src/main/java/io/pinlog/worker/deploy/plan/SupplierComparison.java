@@ -108,7 +108,7 @@ final class SupplierComparison {
         .map(effect -> effect.getFingerprint().concat(manifest.getLibraryFingerprint()));
   }
 
-  /** A whole projection returns to the current release once no version needs its supplier. */
+  /** A whole projection returns to the current or a ramping release once no version needs its supplier. */
   private boolean changesProjector(Supplier supplier) {
     Map<SchemaKey, ByteString> readers = mapEventsToProjectorReleases(current, supplier);
     return mapEventsToProjectorReleases(next, supplier).entrySet().stream()
@@ -117,11 +117,18 @@ final class SupplierComparison {
         .filter(
             release ->
                 supplier.getKind() != SupplierKind.SUPPLIER_PROJECTOR
-                    || !release.equals(next.getCurrentRelease()))
+                    || !startsStreams(release))
         .anyMatch(
             release ->
                 !findProjectorCode(release, supplier.getName())
                     .equals(findProjectorCode(supplier.getRelease(), supplier.getName())));
+  }
+
+  private boolean startsStreams(ByteString release) {
+    return release.equals(next.getCurrentRelease())
+        || DeployedLogic.listVersions(next, environment::getManifest).stream()
+            .filter(DeployedLogic::isRamping)
+            .anyMatch(version -> version.assignment().getRelease().equals(release));
   }
 
   /** Returns the first release that reads each event in the projection of {@code supplier}. */

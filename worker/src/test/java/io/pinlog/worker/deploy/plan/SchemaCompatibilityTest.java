@@ -706,6 +706,33 @@ class SchemaCompatibilityTest {
     return finishRollout();
   }
 
+  @Test
+  void repeatedRampKeepsItsOwnChangeOfAConverter() {
+    model.featureLevel = FeatureLevels.THIRD_LEVEL;
+    deployRelease(compileConverter("first", 1, 1));
+    rampRelease(compileConverter("ramp", 3, 3));
+    model.startRollback(0, false).completeJobs();
+    deployRelease(compileConverter("refactored", 2, 2));
+    rampRelease(compileConverter("ramp", 3, 3));
+
+    deployRelease(compileRelease(4, PAID_V2, "", ""));
+
+    assertThat(Suppliers.listConverterReleases(model.state.getDeployment(), "claim", "Paid", 1))
+        .element(1)
+        .isEqualTo(ByteString.copyFromUtf8("ramp"));
+  }
+
+  @Test
+  void retirementReturnsAWholeProjectionToARunningRamp() {
+    deployRelease(compileRelease(1, PAID_V1 + PROJECTOR, "", ""));
+    rampRelease(compileRelease(2, PAID_V2 + PROJECTOR.replace("= 1", "= 2"), "", UPCASTER));
+    String projector = PROJECTOR.replace("= 1", "= 3").replace("left;", "right;");
+    rampRelease(compileRelease(3, PAID_V2 + projector, "", UPCASTER).setRelease(ByteString.copyFromUtf8("r3")));
+    model.startRollback(2, false).completeJobs();
+
+    assertRetirement("r3", true);
+  }
+
   private void rampRelease(ReleaseManifest.Builder release) {
     model
         .startDeploy(release, DeployOptions.newBuilder().setTakeover(true).setRampPercent(50))
