@@ -122,24 +122,30 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [`cancel-task` refused a retry that overlapped its first attempt](bugs/cancel-task-refuses-overlapping-retry.md)
 - [The request ID of an effect's cancellation was applied again](bugs/cancel-task-request-id-applies-twice.md)
 - [A cancelled rebuild reported success](bugs/cancelled-rebuild-reported-success.md)
+- [A cancelled signal was reported as applied after a reset](bugs/cancelled-signal-reported-as-applied.md)
 - [A burst of stream type declarations made replicas diverge](bugs/catalog-overflow-diverges-replicas.md)
 - [A burst of stream type declarations stopped every replica](bugs/catalog-writes-stop-replicas.md)
+- [A chain skipped a fixed step that needed a downcaster](bugs/chain-skips-fix-before-downcaster.md)
 - [`/v1/changes` refused its own cursor](bugs/changes-cursor-exceeds-request-line.md)
 - [`/v1/changes` starved later partitions, and hid errors](bugs/changes-starves-partitions-and-hides-errors.md)
 - [The audit and the transfer model excused any `CONFLICT`](bugs/checks-excuse-conflicts.md)
 - [A node at its client limit refused other nodes](bugs/client-limit-refused-nodes.md)
 - [One node's clock deleted workflows early and delayed timers](bugs/clock-of-one-node.md)
+- [One wrong clock and a rolling restart stop the steps of two nodes](bugs/clock-tie-after-rolling-restart.md)
 - [One wrong clock stopped steps during an upgrade](bugs/clock-tie-stops-steps.md)
 - [A wrong clock without a majority stored close times and due times](bugs/clock-without-majority.md)
 - [The command refused valid text with U+FFFD](bugs/command-refuses-replacement-character.md)
 - [A completed workflow that no release replays never ran its effect](bugs/completed-workflow-holds-effect.md)
 - [Two concurrent `cluster remove --lost` took a majority](bugs/concurrent-lost-declarations.md)
 - [Concurrent downloads exhausted a restarted worker](bugs/concurrent-release-downloads.md)
+- [A client gave up before it had tried every seed](bugs/connect-timeout-skips-seeds.md)
 - [Idle connections stopped every node](bugs/connections-exhaust-descriptors.md)
+- [Imports and JDBC projections needed system views that 0.2.0 did not](bugs/connectors-need-system-views.md)
 - [The console showed wrong states and remedies](bugs/console-wrong-states-and-remedies.md)
 - [A copy of a local cluster ran on the original directory](bugs/copied-local-cluster.md)
 - [The first of two lost nodes was declared, but not removed](bugs/declared-node-is-not-removed.md)
 - [A delayed attempt still executed after the refusal of its retry](bugs/delayed-attempt-outlives-refusal.md)
+- [Deleting an excluded column's checksum stopped the cutover](bugs/deleted-checksum-stops-cutover.md)
 - [A deleted stream's ID stayed in its handoffs](bugs/deleted-id-in-handoffs.md)
 - [A worker served the kept state of a deleted workflow](bugs/deleted-state-served-in-parts.md)
 - [Streams were deleted before a projection had applied them](bugs/deletion-overtakes-projection.md)
@@ -147,6 +153,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [One deletion stops splits under a keyed projection](bugs/deletion-prevents-splits.md)
 - [Deletions scanned every pending signal of the cluster](bugs/deletion-scans-all-pending-signals.md)
 - [A pending build blocked deletions of a type that no build read](bugs/deletion-waits-for-unrelated-build.md)
+- [A deletion waited for an unrelated partition](bugs/deletion-waits-for-unrelated-partition.md)
 - [A deploy that passed a ramp dropped the ramp's fix of an upcaster](bugs/deploy-drops-ramped-converter-fix.md)
 - [A deploy brought back a faulty effect handler](bugs/deploy-reverts-handler-fix.md)
 - [Deterministic logic stored histories that did not replay](bugs/deterministic-logic-does-not-replay.md)
@@ -168,9 +175,12 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A fix in a method of a handler's request was ignored](bugs/fingerprint-omits-decoded-classes.md)
 - [A signal that was applied at feature level 1 was also refunded](bugs/first-level-signal-refused-after-deletion.md)
 - [New code did at level 1 what 0.1.0 cannot handle](bugs/first-level-unchecked-requests.md)
+- [A deploy discards the only JDBC rebuild that can finish](bugs/fix-discards-complete-rebuild.md)
 - [The test of the fleet's schedule failed on a busy machine](bugs/fleet-test-depends-on-time-limit.md)
+- [A former archive that was down during a deletion was not searched again](bugs/former-archive-is-not-searched-again.md)
 - [A former S3 archive prevented setting a directory archive](bugs/former-s3-archive-needed-variables.md)
 - [One full disk blocked drains, joins and deploys](bugs/full-disk-keeps-leading.md)
+- [A full disk stalls a pending build, and the deletions that wait for it](bugs/full-disk-stalls-new-version.md)
 - [A full disk stored a rebuild that it could not finish](bugs/full-disk-stored-rebuild.md)
 - [A restart of all nodes skips the replay check](bugs/full-restart-skips-replay-check.md)
 - [A group whose members had all lost their data started empty](bugs/group-without-logs-starts-empty.md)
@@ -179,9 +189,13 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [`DELETE` with `{"dryRun": true}` deleted](bugs/http-delete-ignores-body.md)
 - [An ID selected another workflow](bugs/id-selects-another-workflow.md)
 - [An idle partition deleted and purged at level 2 after the finalization](bugs/idle-partition-erased-at-second-level.md)
+- [Idle JDBC projections delayed a rebuild past its timeout](bugs/idle-projections-delay-a-rebuild.md)
+- [`import abort --abandon` failed if the importer saved its verification](bugs/import-abandon-races-verification.md)
 - [A resynchronization after `ADD COLUMN` reported a false gap](bugs/import-altered-columns.md)
+- [A bare marker leaves the legacy writers stopped (open)](bugs/import-bare-marker-is-skipped.md)
 - [Cancelling a workflow ended an import's quarantine](bugs/import-cancel-ends-quarantine.md)
 - [A case-insensitive key split an entity over two streams](bugs/import-case-insensitive-key.md)
+- [A change log without a generated column was verified](bugs/import-change-log-generated-column.md)
 - [A change log's case-insensitive key split an entity](bugs/import-change-log-key-spellings.md)
 - [A chunk exhausted the importer's heap](bugs/import-chunk-exhausts-heap.md)
 - [A completed import voids the marker of another log (necessary)](bugs/import-completed-import-voids-marker.md)
@@ -197,6 +211,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A quarantined first row parked nothing](bugs/import-late-insert.md)
 - [Three more ways to cut over at an old marker](bugs/import-late-marker.md)
 - [A linked change log hid an aborted import](bugs/import-linked-log-accepts-void-marker.md)
+- [No command repeated a lost cleanup if every fence was closed](bugs/import-lost-cleanup.md)
 - [A cutover went live at a marker that arrived after the last abort](bugs/import-marker-after-last-abort.md)
 - [Distinct case-sensitive keys refused a marker](bugs/import-marker-case-sensitive-keys.md)
 - [The marker's SQL released the operator's table lock](bugs/import-marker-commits-transaction.md)
@@ -227,6 +242,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [Redelivered lines without a position are stored twice (open)](bugs/import-redelivery-without-position.md)
 - [A resynchronization after a renamed enum value reported a false gap](bugs/import-renamed-enum-value.md)
 - [An unfinished attempt could reopen another cluster's fence](bugs/import-reopens-foreign-fence.md)
+- [`import start` left the fences of a restored dump open](bugs/import-restored-dump-keeps-fences-open.md)
 - [Writes to a restored source were lost, and the import was verified](bugs/import-restored-source.md)
 - [An older importer resumed a newer import](bugs/import-resumed-by-older-importer.md)
 - [The import simulation was not deterministic](bugs/import-simulation-random-ids.md)
@@ -255,16 +271,19 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A JDBC projection that missed a deletion blamed a restore](bugs/jdbc-projection-returns-after-notice-period.md)
 - [A JDBC reader got a new watermark with an old table](bugs/jdbc-reader-gets-new-watermark-with-old-table.md)
 - [A schema that was renamed and put back lost records](bugs/jdbc-renamed-schema-loses-records.md)
+- [JDBC projections are slower than on 0.2.0 (open)](bugs/jdbc-statements-are-planned-each-time.md)
 - [A JDBC projection does not start again for a user that can read a stale catalog](bugs/jdbc-user-with-stale-catalog.md)
 - [A JDBC projection could miss a return to disk snapshots](bugs/jdbc-window-misses-return-to-snapshots.md)
 - [A node with a JVM cache exited at every start](bugs/jvm-cache-initializes-native-class.md)
 - [An effect ran again although its result should have been kept](bugs/kept-effect-result-is-discarded.md)
+- [A kept effect result outlives the fix of its request's `toString`](bugs/kept-result-outlives-request-fix.md)
 - [A new owner lacked a kept effect result above 30 KiB](bugs/large-effect-result-is-not-stored.md)
 - [Large reads delayed another application's large signal](bugs/large-reads-fill-the-queue.md)
 - [Queries of a recursive view took gigabytes of native memory](bugs/large-stacks-exhaust-memory.md)
 - [One large state refused a rollback and every takeover](bugs/large-state-blocks-rollback.md)
 - [A large state could not be reset](bugs/large-state-cannot-be-reset.md)
 - [One application delays another on few cores](bugs/large-states-pause-other-applications.md)
+- [An upload was stored after its stream's deletion](bugs/late-upload-survives-deletion.md)
 - [A library's class prevented the return to 0.1.0](bugs/library-data-type-prevented-return.md)
 - [A node's locale changed replicated state](bugs/locale-diverges-metadata.md)
 - [The log grew without limit while one group had no quorum](bugs/log-grows-without-quorum.md)
@@ -275,6 +294,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [`cluster remove --lost` took a moving group's majority](bugs/lost-node-during-move.md)
 - [Malformed bytes in a command looked like disk damage](bugs/malformed-values-look-like-corruption.md)
 - [One step with many timers stopped every replica](bugs/many-timers-stop-replicas.md)
+- [Memory seemed to keep rising under expiry](bugs/memory-under-expiry.md)
 - [A migration that dropped a set of enum constants or a variant passed](bugs/migration-drops-enum-set-or-variant.md)
 - [A migration that read a field and discarded it passed](bugs/migration-drops-field-it-reads.md)
 - [A migration dropped a field for which no probe was valid](bugs/migration-drops-field-without-probe.md)
@@ -291,7 +311,9 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A migration that listed errors reset a null field](bugs/migration-resets-null-with-error-list.md)
 - [A migration reset a null field that it only validated](bugs/migration-resets-validated-null.md)
 - [A migration under a shadow was not compared](bugs/migration-skips-shadow.md)
+- [A migration stored a field that a takeover had renamed and emptied](bugs/migration-stores-emptied-field.md)
 - [A moved secure local cluster used the original's keys](bugs/moved-secure-cluster.md)
+- [`GET` and `DELETE` refused the body `null`](bugs/null-body-is-refused.md)
 - [A null disabled the check of dropped fields](bugs/null-disables-dropped-field-check.md)
 - [A node of 0.1.0 skipped the checks of migrations and takeovers](bugs/old-node-skips-checks.md)
 - [An older supplier replaced a stream's fixed handler](bugs/older-supplier-replaces-fixed-handler.md)
@@ -307,7 +329,9 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A withdrawn version lost its fallback projector once a higher version started](bugs/passed-version-loses-fallback-projector.md)
 - [`release patch` misses the live JDBC projector during a database outage](bugs/patch-misses-jdbc-projector-during-outage.md)
 - [A patch missed the projector of the live rows](bugs/patch-misses-live-projector.md)
+- [A patch did not last for live tables whose release was retired](bugs/patch-misses-retired-live-projector.md)
 - [`release patch` refused a finding that the original release has too](bugs/patch-refuses-moved-finding.md)
+- [After a pause, the Java client failed a valid signal without a retry](bugs/pause-supersedes-new-call.md)
 - [A paused ramp ignored a handler's hotfix](bugs/paused-ramp-ignored-hotfix.md)
 - [`--ramp 0` moved a version's workflows to an older handler](bugs/paused-ramp-runs-older-handler.md)
 - [A peer's restart made a node use its wrong clock](bugs/peer-restart-selects-wrong-clock.md)
@@ -315,6 +339,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [An unrelated periodic timer refused a reset, and `--exact` dropped it](bugs/periodic-timer-refuses-reset.md)
 - [A plus sign in a filter was read as a space](bugs/plus-in-filter.md)
 - [A purge by a client of 0.2.0 skipped the preparation](bugs/previous-client-skips-purge-preparation.md)
+- [An owner on 0.2.0 replaced kept rows, and no error said so](bugs/previous-owner-replaces-kept-rows.md)
 - [A worker of 0.2.0 ran a paused ramp's handler for an older version](bugs/previous-release-ran-limited-handler.md)
 - [A JDBC projection trusted its memory after its database went back in time](bugs/projection-database-goes-back-in-time.md)
 - [Projection pages were bounded by count, not bytes](bugs/projection-pages-unbounded-in-bytes.md)
@@ -328,6 +353,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A purge kept the report of a reversal during a handoff](bugs/purge-kept-reversal-during-handoff.md)
 - [A purge kept a deleted row in the status of its abandoned import](bugs/purge-kept-row-in-import-status.md)
 - [A purge missed the runs of a failed copy](bugs/purge-missed-orphan-run.md)
+- [A withdrawn projector could not retire beside a running ramp](bugs/ramp-blocks-projector-retirement.md)
 - [A ramping JAR's fix of a shared handler did not run for a type that the ramp added](bugs/ramp-ignores-fix-of-shared-handler.md)
 - [A handler's fix never ran for a stream type that a ramp had added](bugs/ramp-ignores-handler-fix-of-added-type.md)
 - [A handler's fix that was deployed during a ramp never ran](bugs/ramp-ignores-handler-fix.md)
@@ -335,24 +361,32 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A ramp undid a fix of refusal code without `--takeover`](bugs/ramp-undoes-refusal-fix.md)
 - [A read-only backup could be neither verified nor restored](bugs/read-only-backup.md)
 - [A projection rebuild failed while a leadership moved](bugs/rebuild-failed-during-leadership-transfer.md)
+- [A rollback made the withdrawn projector's rows live](bugs/rebuild-keeps-rows-of-withdrawn-release.md)
 - [A rebuild after deletions changed totals silently](bugs/rebuild-omits-deleted-streams.md)
+- [A finished rebuild is repeated after a change of the secret's URL](bugs/rebuild-repeats-after-change-of-url.md)
 - [A finished or withdrawn rebuild was repeated](bugs/rebuild-repeats-for-other-tables.md)
 - [A keyed rebuild stalled while clients appended](bugs/rebuild-stalls-under-appends.md)
+- [The ramp of a rebuilt JAR undid a converter's hotfix](bugs/rebuilt-ramp-lacks-baseline.md)
 - [A refused build blocked deletions and purges](bugs/refused-build-blocks-erasure.md)
 - [A deletion that was finally refused deleted the workflow later](bugs/refused-deletion-executes-later.md)
 - [A deploy that full disks refused stopped every transfer of leadership](bugs/refused-deploy-stopped-transfers.md)
 - [A refused expiry erased a quarantined change](bugs/refused-expiry-erased-quarantine.md)
 - [A partly refused import rollback did not wait for the standbys](bugs/refused-import-rollback-skips-standby.md)
+- [A refused rebuild never ended, and a cancelled one reported success](bugs/refused-rebuild-never-ends.md)
 - [A delayed attempt was stored after its retry had been rejected](bugs/rejected-signal-is-stored-later.md)
 - [`cluster remove` of a dead node waited for a JAR that no node had](bugs/removal-waited-for-lost-jar.md)
+- [`release patch` failed after 0.2.0 had removed a projection](bugs/removed-projection-fails-patch.md)
 - [After an upgrade, the JAR that was already ramping was refused](bugs/renewed-manifest-refused-ramping-release.md)
 - [A reopened workflow never got the refusal of its signal](bugs/reopened-workflow-loses-refusal.md)
 - [A repair discarded the result of a finished effect without notice](bugs/repair-discards-kept-result.md)
 - [A repair under a used request ID reported success](bugs/repair-request-id-reuse.md)
 - [A repeated bulk reset did too much, or too little](bugs/repeated-bulk-reset.md)
+- [A repeated ramp dropped a converter's hotfix](bugs/repeated-ramp-drops-converter-hotfix.md)
+- [A repeated ramp lost its own converter's fix](bugs/repeated-ramp-loses-own-converter-fix.md)
 - [A repeated `cluster remove ADDRESS` failed](bugs/repeated-remove-by-address.md)
 - [One machine's wrong clock outvoted two correct ones](bugs/replaced-node-outvotes-clocks.md)
 - [A replaced projector kept running](bugs/replaced-projector-keeps-running.md)
+- [A second ramp dropped the first ramp's fix of a converter](bugs/replaced-ramp-loses-converter-fix.md)
 - [A timer that its own step replaced fired](bugs/replaced-timer-fires.md)
 - [Replacing the nodes lost the JARs that only a rollback needs](bugs/replacement-loses-rollback-release.md)
 - [The replay after a failover was quadratic in the state](bugs/replay-copies-large-state.md)
@@ -366,7 +400,9 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A reset reversed two signals to one receiver](bugs/reset-reorders-signals.md)
 - [A reset applied timers with equal due times out of start order](bugs/reset-reorders-tied-timers.md)
 - [A reset fired timers out of due order](bugs/reset-reorders-timers.md)
+- [A reset fired a restarted timer again, and paid twice](bugs/reset-repeats-fired-timer.md)
 - [A reset repeated an effect that moved to another step](bugs/reset-repeats-moved-effect.md)
+- [A reset fires a timer whose replacement had another event](bugs/reset-repeats-timer-with-changed-event.md)
 - [The summary of a reset was incomplete](bugs/reset-summary-is-incomplete.md)
 - [After a restart, `projection wait` confirmed a record that the tables lacked](bugs/restart-forgets-refused-schema.md)
 - [A cutover hung after a restore, and a divided bucket blocked deletions](bugs/restore-from-cutover.md)
@@ -381,16 +417,23 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A restore revoked tokens of another key](bugs/restore-revoked-tokens-of-another-key.md)
 - [A restore revoked its own token](bugs/restore-revokes-own-token.md)
 - [A restored cluster's deletion left the original's archived copy](bugs/restored-cluster-misses-later-archive.md)
+- [A refusal stays after the live rows' code returns](bugs/restored-code-keeps-refused-build.md)
 - [A purge kept a deleted row in the status of a restored import](bugs/restored-import-kept-deleted-row.md)
+- [The rows of a restored version ignored every later fix](bugs/restored-version-ignores-projector-fix.md)
 - [A retirement removed the only fallback projector](bugs/retirement-drops-fallback-projector.md)
+- [A retirement dropped a handler's hotfix](bugs/retirement-drops-handler-hotfix.md)
 - [`release retire` reported other code for an identical upcaster](bugs/retirement-refuses-identical-converter.md)
 - [A retirement is refused for an identical projector](bugs/retirement-refuses-identical-projector.md)
 - [A retirement revives a faulty library](bugs/retirement-revives-faulty-library.md)
 - [`release retire` replaced a fixed fallback projector with its faulty predecessor](bugs/retirement-revives-faulty-projector.md)
+- [A retirement revived the faulty projector of a whole projection](bugs/retirement-revives-faulty-whole-projector.md)
+- [`retry-task` on a deleted workflow got `NOT_FOUND`](bugs/retry-task-ignores-deletion.md)
 - [A JDBC projection that returned lacked the streams deleted meanwhile](bugs/returning-tables-omit-deleted-streams.md)
 - [A fix under a withdrawn version number kept the faulty rows](bugs/reused-projection-version-keeps-withdrawn-rows.md)
 - [A reversal dropped the handler of a patched ramp](bugs/reversal-drops-handler-of-patched-ramp.md)
 - [A reversal gave every new stream to a release that had a ramp](bugs/reversal-ends-ramp.md)
+- [A reverted takeover stayed current after a retirement and a rollback](bugs/reversal-needs-retired-release.md)
+- [A reversal replaced the handler of a later ramp](bugs/reversal-replaces-handler-of-later-ramp.md)
 - [A reversal put a withdrawn release back in service](bugs/reversal-resumes-withdrawn-release.md)
 - [A reversal started streams on a version that was rolled back](bugs/reversal-starts-rolled-back-version.md)
 - [A reverted takeover's handler kept running](bugs/reverted-handler-keeps-running.md)
@@ -398,6 +441,9 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A rollback to keyed rows returned partial totals](bugs/rollback-across-storage-change.md)
 - [Aborting a retirement undid a deploy](bugs/rollback-during-retirement.md)
 - [A rollback hid that JDBC tables were incomplete](bugs/rollback-hides-incomplete-tables.md)
+- [A rollback in an outage hides incomplete tables](bugs/rollback-in-outage-hides-incomplete-tables.md)
+- [A rollback keeps a faulty projector's rebuilt rows in some partitions](bugs/rollback-keeps-switched-partitions.md)
+- [A rollback kept the takeover of a parked version](bugs/rollback-keeps-takeover-of-parked-version.md)
 - [A rollback kept the takeover of a reused version number](bugs/rollback-keeps-takeover-of-reused-version.md)
 - [`rollback --to` kept the withdrawn release as a shadow](bugs/rollback-keeps-withdrawn-shadow.md)
 - [`rollback --to` kept the faulty takeover that it withdrew](bugs/rollback-kept-withdrawn-takeover.md)
@@ -424,6 +470,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A second patch skipped the releases that the first had patched](bugs/second-patch-skips-releases.md)
 - [A second ramp made a projection skip emitted events](bugs/second-ramp-skips-emitted-events.md)
 - [The request ID of a signal's cancellation was applied again](bugs/signal-cancellation-ignores-request-id.md)
+- [A single node was reported as under-replicated](bugs/single-node-lacks-replicas.md)
 - [A hung database hid the watermarks, and slow statements never committed](bugs/slow-projection-database.md)
 - [The Java client took a slow transfer for silence](bugs/slow-transfer-counts-as-silence.md)
 - [A split during a refused change of version discarded the live rows](bugs/split-during-refused-version-change.md)
@@ -440,6 +487,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [Requests got another client's mismatch](bugs/start-mismatch-fails-other-requests.md)
 - [The starter packed other libraries than its POM listed](bugs/starter-packs-wrong-libraries.md)
 - [An accepted state could not be queried](bugs/state-exceeds-response.md)
+- [Eight stuck upcaster calls stopped all upcast reads of a worker](bugs/stuck-converters-keep-page-permits.md)
 - [Stuck converters took a thread for each partition](bugs/stuck-converters-take-all-threads.md)
 - [Stuck logic restarted all workers at once](bugs/stuck-logic-restarts-all-workers.md)
 - [Stuck projectors stopped every application](bugs/stuck-projectors-take-all-threads.md)
@@ -454,10 +502,12 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [The test kit lost tasks and accepted lossy migrations](bugs/test-kit-differs-from-cluster.md)
 - [The test kit discarded the outcome that parked a stream](bugs/test-kit-discards-outcomes.md)
 - [The test kit's reset omitted a finished effect](bugs/test-kit-reset-omits-kept-result.md)
+- [A tie of two clocks stored wrong times](bugs/tied-clock-stores-wrong-time.md)
 - [A token could append a delivery ID or snapshots to a plain stream](bugs/token-appends-worker-fields.md)
 - [A deleted sender's ID stayed in a refusal that nothing could delete](bugs/undeletable-refusals.md)
 - [A host name with an underscore hung the client](bugs/underscore-host-hangs-client.md)
 - [Undoing a reset dropped effects and signals](bugs/undone-reset-drops-tasks.md)
+- [A handler's hotfix from before feature level 3 never reached a ramp](bugs/unfinalized-hotfix-misses-ramp.md)
 - [An unlogged table lost its rows without an error](bugs/unlogged-table-lost-rows.md)
 - [One unreadable sector kept a node from starting](bugs/unreadable-sector-stops-node.md)
 - [An unrelated dropped field stopped a projection](bugs/unrelated-dropped-field-stops-projection.md)
@@ -467,11 +517,13 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [After an upgrade, a plan misreported the code of projectors](bugs/upgrade-keeps-stale-fingerprints.md)
 - [An upgrade refused signals between workflows](bugs/upgrade-refuses-internal-deliveries.md)
 - [An archived copy outlived its deletion](bugs/upload-outlived-deletion.md)
+- [`VACUUM FULL` after a harmless change of a column gives a false gap (open)](bugs/vacuum-full-after-column-change-gives-false-gap.md)
 - [A version without a handler of its own got that of another stream type](bugs/version-without-handler-gets-other-type.md)
 - [`projection wait` confirmed a record that a refused schema lacked](bugs/wait-confirms-record-of-refused-schema.md)
 - [The audit and the fault benchmark wait for over 2 s](bugs/waits-after-faults-on-saturated-cores.md)
 - [Slowed takeovers, cutovers and cold nodes wait for over 2 s](bugs/waits-in-takeovers-cutovers-and-cold-nodes.md)
 - [Text files from Windows failed without a cause](bugs/windows-text-files.md)
+- [A withdrawn converter precedes its paused fix](bugs/withdrawn-converter-precedes-paused-fix.md)
 - [A faulty upcaster ran again after it was rolled back or fixed](bugs/withdrawn-converter-supplies-again.md)
 - [An attempt made a withdrawn refusal final](bugs/withdrawn-refusal-became-final.md)
 - [Reads merged withdrawn rows with those of the fix](bugs/withdrawn-rows-mixed-with-fix.md)

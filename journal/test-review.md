@@ -190,3 +190,5 @@ A model that had not written the change read each of these.
 | The ramp baseline of `SupplierSimulation`, the fixture of `ResetPlannerTest` | As strict |
 | `ClusterClockTest` | As strict, except that a tie deliberately stops steps from feature level 3 |
 | The cases `migrations/migration-stores-*`, `upgrades/unfinalized-*`, and `retention/late-*`, `tied-*` and `deletion-*` | The same checks, on the variants that remain open |
+| The cases `checkpoints/restored-*` and `refused-*` | The same checks, on the variants that remain open. The fixed outage with unchanged code has no test |
+| `ProjectionExactnessTest`, in place of two scripts | Weaker: it runs no owner of 0.2.0, and cancels no rebuild by the rollback of a version. Both scripts passed after the fix |

@@ -1010,7 +1010,10 @@ class ProjectionExactnessTest {
 
       await(deploys.rollBackApplication(name));
 
-      assertThat(command.awaitResult(TIMEOUT).exitCode()).isNotZero();
+      CliProcess.Result result = command.awaitResult(TIMEOUT);
+      assertThat(result.exitCode()).isOne();
+      // A slow rollback lets the command give up on the stalled build first.
+      assertThat(result.errorOutput()).containsAnyOf("cancelled the rebuild", "is stalled");
     }
     waitForStatus(status -> !status.getRebuilding() && status.getError().isEmpty());
     // A remaining request would now replace the rows.

@@ -106,14 +106,18 @@ final class RampConverters {
     return result.build();
   }
 
-  /** Another library does not add a hotfix that is in the converter's classes. If the ramp has changed those too, its change is deployed last and counts. */
+  /**
+   * Another library does not add a hotfix that is in the converter's classes. If the ramp has
+   * changed those too, its change is deployed last and counts.
+   */
   private boolean stillLacksHotfix(ByteString release, ByteString earlier, Hotfix change) {
     ConverterCode hotfix = change.getCode();
     ConverterCode own = findCode(release, hotfix).orElse(null);
     ConverterCode earlierCode = findCode(earlier, hotfix).orElse(null);
     return own != null
         && earlierCode != null
-        && (!change.hasBaseline() || own.getFingerprint().equals(change.getBaseline().getFingerprint()))
+        && (!change.hasBaseline()
+            || own.getFingerprint().equals(change.getBaseline().getFingerprint()))
         && own.getFingerprint().equals(earlierCode.getFingerprint())
         && (own.equals(earlierCode) || !own.getFingerprint().equals(hotfix.getFingerprint()));
   }

@@ -108,7 +108,10 @@ final class SupplierComparison {
         .map(effect -> effect.getFingerprint().concat(manifest.getLibraryFingerprint()));
   }
 
-  /** A whole projection returns to the current or a ramping release once no version needs its supplier. */
+  /**
+   * A whole projection returns to the current or a ramping release once no version needs its
+   * supplier.
+   */
   private boolean changesProjector(Supplier supplier) {
     Map<SchemaKey, ByteString> readers = mapEventsToProjectorReleases(current, supplier);
     return mapEventsToProjectorReleases(next, supplier).entrySet().stream()
@@ -116,8 +119,7 @@ final class SupplierComparison {
         .map(Map.Entry::getValue)
         .filter(
             release ->
-                supplier.getKind() != SupplierKind.SUPPLIER_PROJECTOR
-                    || !startsStreams(release))
+                supplier.getKind() != SupplierKind.SUPPLIER_PROJECTOR || !startsStreams(release))
         .anyMatch(
             release ->
                 !findProjectorCode(release, supplier.getName())

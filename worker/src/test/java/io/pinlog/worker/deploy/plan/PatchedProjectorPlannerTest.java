@@ -29,6 +29,11 @@ class PatchedProjectorPlannerTest {
   private static List<Replacement> planReplacements(RolloutRequest request) {
     Deployment deployment = Deployment.newBuilder().addPatchedProjectors(PATCH).build();
     return PatchedProjectorPlanner.planReplacements(
-        deployment, deployment, deployment, request, PATCH.getPatched()::equals, _ -> ReleaseManifest.getDefaultInstance());
+        deployment,
+        deployment,
+        deployment,
+        request,
+        PATCH.getPatched()::equals,
+        _ -> ReleaseManifest.getDefaultInstance());
   }
 }

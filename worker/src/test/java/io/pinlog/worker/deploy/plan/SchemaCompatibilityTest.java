@@ -725,11 +725,33 @@ class SchemaCompatibilityTest {
   @Test
   void retirementReturnsAWholeProjectionToARunningRamp() {
     deployRelease(compileRelease(1, PAID_V1 + PROJECTOR, "", ""));
-    rampRelease(compileRelease(2, PAID_V2 + PROJECTOR.replace("= 1", "= 2"), "", UPCASTER));
+    String emission = "context.emitEvent(new Paid(1));";
+    ReleaseManifest.Builder ramped =
+        compileRelease(
+            2,
+            PAID_V2
+                + PROJECTOR.replace("= 1", "= 2").replace("public Row", UPCASTER + " public Row"),
+            emission,
+            "");
+    rampRelease(ramped);
+    String events =
+        PAID_V2.replace("= 2", "= 3")
+            + "@Schema(name = \"Paid\", version = 2) record PaidV2(long cents) {}";
     String projector = PROJECTOR.replace("= 1", "= 3").replace("left;", "right;");
-    rampRelease(compileRelease(3, PAID_V2 + projector, "", UPCASTER).setRelease(ByteString.copyFromUtf8("r3")));
-    model.startRollback(2, false).completeJobs();
+    rampRelease(
+        compileRelease(
+                3,
+                events
+                    + projector.replace(
+                        "public Row", UPCASTER + UPCASTER.replace("V1", "V2") + " public Row"),
+                emission,
+                "")
+            .setRelease(ByteString.copyFromUtf8("r3")));
+    model.startRollback(0, false).completeJobs();
+    rampRelease(ramped);
+    assertThat(model.state.getDeployment().getProjections(0).getVersion()).isEqualTo(3);
 
+    model.openCountPerVersion = 0;
     assertRetirement("r3", true);
   }
 
