@@ -183,6 +183,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A full disk stalls a pending build, and the deletions that wait for it](bugs/full-disk-stalls-new-version.md)
 - [A full disk stored a rebuild that it could not finish](bugs/full-disk-stored-rebuild.md)
 - [A restart of all nodes skips the replay check](bugs/full-restart-skips-replay-check.md)
+- [A group stayed down in three fault runs](bugs/group-stays-down-in-fault-runs.md)
 - [A group whose members had all lost their data started empty](bugs/group-without-logs-starts-empty.md)
 - [A hotfix missed a ramp whose library was only rebuilt](bugs/hotfix-missed-ramp-with-rebuilt-library.md)
 - [A hotfix misses an unchanged handler of a ramp](bugs/hotfix-misses-unchanged-ramped-handler.md)
@@ -266,6 +267,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [`@Internal` on an interface was ignored](bugs/internal-interface-is-ignored.md)
 - [An interrupted reset left signals finally refused](bugs/interrupted-reset-refuses-signals.md)
 - [An interrupted restore left its own revoked token valid](bugs/interrupted-restore-revived-token.md)
+- [The Java client reports a superseded attempt to its caller](bugs/java-client-reports-superseded-attempt.md)
 - [A JDBC projection never applied a backlog of many statements](bugs/jdbc-page-exceeds-message.md)
 - [A JDBC projection merged keys with unpaired surrogates](bugs/jdbc-projection-merges-unpaired-surrogates.md)
 - [A JDBC projection that missed a deletion blamed a restore](bugs/jdbc-projection-returns-after-notice-period.md)

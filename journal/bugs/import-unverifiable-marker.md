@@ -20,6 +20,7 @@ An imported total that belongs to none of the marker's columns also leaves the c
 
 These tables are ordinary, so their imports need the setting. Without it, the writers stay stopped until the importer is started again; the SQL need not be repeated.
 With it, the missing update itself is still not found. No checksum for the other types was tried.
+The case `connectors/child-rows-stop-cutover.py` shows the stop for a complete log.
 
 ## Test
 

@@ -16,7 +16,7 @@ A ramp inherits a hotfix only if it still has the code that the hotfix replaced.
 
 ## Cost
 
-None.
+A model tester showed the reverse: a ramp that only refactored the converter now precedes its hotfix, as in 0.2.0. Fingerprints cannot tell a fix from a refactoring, so no rule serves both. The case is `promises/repeated-ramp-drops-hotfix-of-refactored-converter.py`.
 
 ## Test
 
