@@ -170,6 +170,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A failover into a rebuild omitted a deleted stream without an error](bugs/failover-into-rebuild-omitted-deleted-stream.md)
 - [A failover waited for the releases of older logic versions](bugs/failover-loads-older-releases.md)
 - [A fallback projector skipped the events that only another one read](bugs/fallback-projector-reads-part-of-a-record.md)
+- [A fault run hung before its checks](bugs/fault-run-waits-for-reused-pid.md)
 - [Exports, keys and deletions did not survive a power failure](bugs/files-never-synced.md)
 - [The first write after the finalization waited for the conversion of all handoffs](bugs/finalization-converts-all-handoffs.md)
 - [A fix in a method of a handler's request was ignored](bugs/fingerprint-omits-decoded-classes.md)

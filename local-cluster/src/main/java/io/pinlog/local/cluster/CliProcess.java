@@ -101,7 +101,10 @@ public final class CliProcess implements AutoCloseable {
 
   @Override
   public void close() {
-    process.destroyForcibly().onExit().join();
+    // After the exit, onExit would wait for another process that has reused the PID.
+    if (process.isAlive()) {
+      process.destroyForcibly().onExit().join();
+    }
     Runtime.getRuntime().removeShutdownHook(shutdownHook);
   }
 }
