@@ -16,7 +16,7 @@ The partition keeps the request until it is met. A live build of keyed rows gets
 
 ## Cost
 
-One write per partition for each JDBC rebuild, and one read for each new owner or retry (not measured). A rollback no longer cancels a rebuild: if a stream was deleted meanwhile, the new build waits with an error for `forgetsDeletedStreams`. Workers of 0.2.0 neither store nor repeat a request.
+One write per partition for each JDBC rebuild, and one read for each new owner or retry (not measured). A rollback no longer cancels a rebuild: if a stream was deleted meanwhile, the new build waits with an error for `forgetsDeletedStreams`. Workers of 0.2.0 neither store nor repeat a request. Below feature level 3, a JDBC request is not repeated either, and the command fails if a rollback has undone it.
 
 ## Test
 
