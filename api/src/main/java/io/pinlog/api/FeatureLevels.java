@@ -20,14 +20,17 @@ public final class FeatureLevels {
   /** The level of the format and state machine changes of release 0.2.0. */
   public static final int SECOND_LEVEL = 2;
 
-  /** The level of every format and state machine change since release 0.2.0. */
+  /** The level of the format and state machine changes of release 0.3.0. */
   public static final int THIRD_LEVEL = 3;
+
+  /** The level of every format and state machine change since release 0.3.0. */
+  public static final int FOURTH_LEVEL = 4;
 
   public static final BuildInfo CURRENT_BUILD =
       BuildInfo.newBuilder()
           .setVersion(readVersion())
           .setMinFeatureLevel(FIRST_LEVEL)
-          .setMaxFeatureLevel(THIRD_LEVEL)
+          .setMaxFeatureLevel(FOURTH_LEVEL)
           .build();
 
   private FeatureLevels() {}
@@ -75,6 +78,16 @@ public final class FeatureLevels {
           ErrorCode.CONFLICT,
           "%s: expected feature level %d, found %d; run `pinlog cluster finalize-upgrade`"
               .formatted(operation, SECOND_LEVEL, level));
+    }
+  }
+
+  /** Throws {@code CONFLICT} if {@code level} is too low for {@code operation}. */
+  public static void requireFourthLevel(int level, String operation) {
+    if (level < FOURTH_LEVEL) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "%s: expected feature level %d, found %d. Upgrade every node and run `pinlog cluster finalize-upgrade`, or return every node to release 0.3.0"
+              .formatted(operation, FOURTH_LEVEL, level));
     }
   }
 

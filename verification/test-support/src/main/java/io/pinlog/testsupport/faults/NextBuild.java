@@ -68,7 +68,8 @@ public final class NextBuild {
         Map.of(
             "api/src/main/java/io/pinlog/api/FeatureLevels.java",
             List.of(
-                new Patch("setMaxFeatureLevel(THIRD_LEVEL)", "setMaxFeatureLevel(SECOND_LEVEL)"))));
+                new Patch(
+                    "setMaxFeatureLevel(FOURTH_LEVEL)", "setMaxFeatureLevel(SECOND_LEVEL)"))));
   }
 
   private static Path compilePatches(Path outputDirectory, Map<String, List<Patch>> patchesByFile)
