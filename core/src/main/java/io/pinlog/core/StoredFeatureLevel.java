@@ -12,14 +12,13 @@ import io.pinlog.core.history.Table;
  * replicated state, so all replicas switch at the same log index, whatever their nodes' maps say.
  */
 public final class StoredFeatureLevel {
-  public static final Table TABLE = new Table(63);
 
   private static final ByteString KEY = ByteString.copyFromUtf8("feature-level");
 
   private StoredFeatureLevel() {}
 
   public static int readLevel(HistoryReader reader) {
-    ByteString value = reader.getValue(TABLE, KEY);
+    ByteString value = reader.getValue(Table.FEATURE_LEVEL, KEY);
     return value == null ? FeatureLevels.FIRST_LEVEL : Math.toIntExact(Keys.decodeLong(value, 0));
   }
 
@@ -27,7 +26,7 @@ public final class StoredFeatureLevel {
   static int raiseLevel(HistoryTransaction transaction, int entryLevel) {
     int storedLevel = readLevel(transaction);
     if (entryLevel > storedLevel) {
-      transaction.putValue(TABLE, KEY, Keys.encodeLong(entryLevel));
+      transaction.putValue(Table.FEATURE_LEVEL, KEY, Keys.encodeLong(entryLevel));
     }
     return Math.max(storedLevel, entryLevel);
   }

@@ -9,14 +9,14 @@ import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
 /**
- * An immutable copy of every entry of {@link Table#QUEUE} below {@code endKey}. An LSM tree keeps a
- * tombstone for each deleted key, so a scan from the front of a queue would otherwise visit every
- * recently deleted entry.
+ * An immutable copy of every entry of {@link Table#DUE_TASKS} below {@code endKey}. An LSM tree
+ * keeps a tombstone for each deleted key, so a scan from the front of a queue would otherwise visit
+ * every recently deleted entry.
  */
 public final class QueueCache {
   private static final int TARGET_ENTRY_COUNT = 4096;
-  private static final byte[] TABLE_START = {(byte) Table.QUEUE.id()};
-  private static final byte[] TABLE_END = {(byte) (Table.QUEUE.id() + 1)};
+  private static final byte[] TABLE_START = {(byte) Table.DUE_TASKS.id()};
+  private static final byte[] TABLE_END = {(byte) (Table.DUE_TASKS.id() + 1)};
 
   public static final QueueCache EMPTY =
       new QueueCache(TreePMap.empty(Arrays::compareUnsigned), TABLE_START);
@@ -63,7 +63,7 @@ public final class QueueCache {
       byte[] scanStart,
       byte[] scanEnd,
       BiPredicate<byte[], byte[]> visitor) {
-    if (scanStart[0] != Table.QUEUE.id() || Arrays.compareUnsigned(scanStart, endKey) >= 0) {
+    if (scanStart[0] != Table.DUE_TASKS.id() || Arrays.compareUnsigned(scanStart, endKey) >= 0) {
       return database.scanRange(scanStart, scanEnd, visitor);
     }
     for (Map.Entry<byte[], byte[]> entry : entries.subMap(scanStart, scanEnd).entrySet()) {

@@ -109,7 +109,7 @@ final class Bucket {
     if (!newState.equals(storedState)) {
       context
           .getTransaction()
-          .putValue(ImportTables.BUCKETS, startKey().build(), newState.toByteString());
+          .putValue(Table.IMPORT_BUCKETS, startKey().build(), newState.toByteString());
     }
     return newState;
   }
@@ -356,10 +356,10 @@ final class Bucket {
     HistoryTransaction transaction = context.getTransaction();
     for (Table table :
         List.of(
-            ImportTables.SLICES,
-            ImportTables.STAGED_CHANGES,
-            ImportTables.STAGED_PARTS,
-            ImportTables.TOTALS)) {
+            Table.IMPORT_SLICES,
+            Table.IMPORT_STAGED_CHANGES,
+            Table.IMPORT_STAGED_PARTS,
+            Table.IMPORT_TOTALS)) {
       transaction.scanPrefix(
           table,
           startKey().build(),
@@ -390,7 +390,7 @@ final class Bucket {
   private static BucketState readState(HistoryReader reader, ImportNamespace namespace, int index) {
     BucketState stored =
         reader.getMessage(
-            ImportTables.BUCKETS,
+            Table.IMPORT_BUCKETS,
             ImportTables.startBucketKey(namespace, index).build(),
             BucketState.parser());
     BucketState state =

@@ -10,6 +10,7 @@ import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.StoredFeatureLevel;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryTransaction;
+import io.pinlog.core.history.Table;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -41,14 +42,14 @@ final class BucketTotals {
       if (StoredFeatureLevel.readLevel(transaction) >= FeatureLevels.SECOND_LEVEL) {
         ByteString key = bucket.startKey().build();
         addDeltas(readTotals(transaction, key));
-        transaction.putValue(ImportTables.TOTALS, key, encodeTotals(deltasById).toByteString());
+        transaction.putValue(Table.IMPORT_TOTALS, key, encodeTotals(deltasById).toByteString());
       }
     }
   }
 
   private static RowTotals readTotals(HistoryReader reader, ByteString key) {
     return Objects.requireNonNullElse(
-        reader.getMessage(ImportTables.TOTALS, key, RowTotals.parser()),
+        reader.getMessage(Table.IMPORT_TOTALS, key, RowTotals.parser()),
         RowTotals.getDefaultInstance());
   }
 

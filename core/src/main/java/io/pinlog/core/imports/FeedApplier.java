@@ -12,6 +12,7 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.history.Table;
 import org.jspecify.annotations.Nullable;
 
 /** Applies each of a bucket's feed records once, in sequence. */
@@ -33,7 +34,7 @@ final class FeedApplier {
   static @Nullable FeedRecord findQuarantinedChange(
       HistoryReader reader, ImportNamespace namespace, int bucket, long index) {
     return reader.getMessage(
-        ImportTables.QUARANTINE,
+        Table.IMPORT_QUARANTINE,
         ImportTables.startBucketKey(namespace, bucket).addLong(index).build(),
         FeedRecord.parser());
   }
@@ -73,7 +74,7 @@ final class FeedApplier {
         }
       }
     }
-    transaction.deletePrefix(ImportTables.QUARANTINE, bucket.startKey().build());
+    transaction.deletePrefix(Table.IMPORT_QUARANTINE, bucket.startKey().build());
     state.clearQuarantinedChangeCount();
   }
 
@@ -152,7 +153,7 @@ final class FeedApplier {
 
   private void quarantineChange(FeedRecord change) {
     transaction.putValue(
-        ImportTables.QUARANTINE,
+        Table.IMPORT_QUARANTINE,
         bucket.startKey().addLong(state.getQuarantinedChangeCount()).build(),
         change.toByteString());
     state.setQuarantinedChangeCount(state.getQuarantinedChangeCount() + 1);

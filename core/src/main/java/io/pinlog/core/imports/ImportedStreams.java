@@ -13,6 +13,7 @@ import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.history.Table;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -47,7 +48,7 @@ public final class ImportedStreams {
         .ifPresent(
             namespace ->
                 transaction.scanPrefix(
-                    ImportTables.QUARANTINE,
+                    Table.IMPORT_QUARANTINE,
                     createBucketKey(namespace, stream),
                     (key, value) -> {
                       FeedRecord change = StoredMessages.parseMessage(FeedRecord.parser(), value);
@@ -59,7 +60,7 @@ public final class ImportedStreams {
                                 .setPosition(change.getPosition())
                                 .setTimeMs(change.getTimeMs())
                                 .build();
-                        transaction.putValue(ImportTables.QUARANTINE, key, erased.toByteString());
+                        transaction.putValue(Table.IMPORT_QUARANTINE, key, erased.toByteString());
                       }
                       return true;
                     }));
@@ -79,7 +80,7 @@ public final class ImportedStreams {
   private static @Nullable BucketState findBucket(
       HistoryReader reader, ImportNamespace namespace, StreamKey stream) {
     return reader.getMessage(
-        ImportTables.BUCKETS, createBucketKey(namespace, stream), BucketState.parser());
+        Table.IMPORT_BUCKETS, createBucketKey(namespace, stream), BucketState.parser());
   }
 
   private static ByteString createBucketKey(ImportNamespace namespace, StreamKey stream) {

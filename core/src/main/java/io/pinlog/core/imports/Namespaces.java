@@ -13,6 +13,7 @@ import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.StoredMessages;
+import io.pinlog.core.history.Table;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +45,7 @@ final class Namespaces {
       checkReplacement(previous, namespace);
     }
     transaction.putValue(
-        ImportTables.NAMESPACES, namespace.getImportNameBytes(), namespace.toByteString());
+        Table.IMPORT_NAMESPACES, namespace.getImportNameBytes(), namespace.toByteString());
     context.raiseConfigurationIndex();
   }
 
@@ -74,7 +75,7 @@ final class Namespaces {
   static List<ImportNamespace> listNamespaces(HistoryReader reader) {
     List<ImportNamespace> namespaces = new ArrayList<>();
     reader.scanRange(
-        ImportTables.NAMESPACES,
+        Table.IMPORT_NAMESPACES,
         ByteString.EMPTY,
         null,
         (_, value) -> namespaces.add(StoredMessages.parseMessage(ImportNamespace.parser(), value)));
@@ -83,7 +84,7 @@ final class Namespaces {
 
   static @Nullable ImportNamespace findNamespace(HistoryReader reader, String importName) {
     return reader.getMessage(
-        ImportTables.NAMESPACES, ByteString.copyFromUtf8(importName), ImportNamespace.parser());
+        Table.IMPORT_NAMESPACES, ByteString.copyFromUtf8(importName), ImportNamespace.parser());
   }
 
   static ImportNamespace getNamespace(HistoryReader reader, String importName) {

@@ -10,6 +10,7 @@ import io.pinlog.api.v1.FeedRecord;
 import io.pinlog.core.StoredFeatureLevel;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.Keys;
+import io.pinlog.core.history.Table;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +50,7 @@ final class RowFingerprints {
     if (change.hasAfterFingerprint()) {
       ByteString key = createKey(change.getAfterFingerprint());
       if (Imports.isSnapshotRow(change.getRequestId())
-          && transaction.getValue(ImportTables.ROW_FINGERPRINTS, key) != null) {
+          && transaction.getValue(Table.IMPORT_ROW_FINGERPRINTS, key) != null) {
         throw createGapError(
             change,
             "expected each row in one snapshot only; the changes between two snapshots are missing");
@@ -69,28 +70,28 @@ final class RowFingerprints {
     ByteString prefix = bucket.startKey().build();
     List<ByteString> keys = new ArrayList<>();
     transaction.scanRange(
-        ImportTables.ROW_FINGERPRINTS,
+        Table.IMPORT_ROW_FINGERPRINTS,
         prefix.concat(cursor),
         Keys.getPrefixEnd(prefix),
         (key, _) -> keys.add(key) && keys.size() < DELETE_PAGE_SIZE);
-    keys.forEach(key -> transaction.deleteValue(ImportTables.ROW_FINGERPRINTS, key));
+    keys.forEach(key -> transaction.deleteValue(Table.IMPORT_ROW_FINGERPRINTS, key));
     return keys.size() < DELETE_PAGE_SIZE
         ? Optional.empty()
         : Optional.of(keys.getLast().substring(prefix.size()));
   }
 
   private long readRowCount(ByteString key) {
-    ByteString value = transaction.getValue(ImportTables.ROW_FINGERPRINTS, key);
+    ByteString value = transaction.getValue(Table.IMPORT_ROW_FINGERPRINTS, key);
     return value == null ? 0 : new BigInteger(value.toByteArray()).longValue();
   }
 
   /** The count is big-endian and as short as possible, so 1 is the byte that the set stores. */
   private void writeRowCount(ByteString key, long rowCount) {
     if (rowCount == 0) {
-      transaction.deleteValue(ImportTables.ROW_FINGERPRINTS, key);
+      transaction.deleteValue(Table.IMPORT_ROW_FINGERPRINTS, key);
     } else {
       transaction.putValue(
-          ImportTables.ROW_FINGERPRINTS,
+          Table.IMPORT_ROW_FINGERPRINTS,
           key,
           ByteString.copyFrom(BigInteger.valueOf(rowCount).toByteArray()));
     }

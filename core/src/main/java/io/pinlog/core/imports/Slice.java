@@ -18,6 +18,7 @@ import io.pinlog.api.v1.TransactionSnapshot;
 import io.pinlog.core.StoredFeatureLevel;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.KeyBuilder;
+import io.pinlog.core.history.Table;
 import java.util.Optional;
 
 /**
@@ -58,7 +59,7 @@ final class Slice {
     this.key = bucket.startKey().addInt(chunk).build();
     this.state =
         requireNonNullElse(
-            transaction.getMessage(ImportTables.SLICES, key, SliceState.parser()),
+            transaction.getMessage(Table.IMPORT_SLICES, key, SliceState.parser()),
             SliceState.getDefaultInstance());
   }
 
@@ -124,7 +125,7 @@ final class Slice {
 
   private SliceState.Builder stagePart(LoadSliceRequest part) {
     transaction.putValue(
-        ImportTables.STAGED_PARTS, createStagedKey(part.getPartIndex()), part.toByteString());
+        Table.IMPORT_STAGED_PARTS, createStagedKey(part.getPartIndex()), part.toByteString());
     SliceState.Builder newState =
         state.toBuilder()
             .setStagedPartCount(Math.max(state.getStagedPartCount(), part.getPartIndex() + 1));
@@ -153,7 +154,7 @@ final class Slice {
       LoadSliceRequest part =
           requireNonNull(
               transaction.getMessage(
-                  ImportTables.STAGED_PARTS, createStagedKey(index), LoadSliceRequest.parser()));
+                  Table.IMPORT_STAGED_PARTS, createStagedKey(index), LoadSliceRequest.parser()));
       appendBaselines(part);
       if (part.getLastPart()) {
         finishPublication(newState.getSnapshot(), newState.getStagedPartCount());
@@ -185,7 +186,7 @@ final class Slice {
               .formatted(chunk, state.getStagedChangeBytes()));
     }
     transaction.putValue(
-        ImportTables.STAGED_CHANGES,
+        Table.IMPORT_STAGED_CHANGES,
         createStagedKey(state.getStagedChangeCount()),
         change.toByteString());
     saveState(
@@ -198,7 +199,7 @@ final class Slice {
     for (int index = 0; index < lastPart.getPartIndex(); index++) {
       LoadSliceRequest part =
           transaction.getMessage(
-              ImportTables.STAGED_PARTS, createStagedKey(index), LoadSliceRequest.parser());
+              Table.IMPORT_STAGED_PARTS, createStagedKey(index), LoadSliceRequest.parser());
       if (part == null || part.getReadId() != lastPart.getReadId()) {
         throw createMissingPartError(index, lastPart);
       }
@@ -210,15 +211,15 @@ final class Slice {
 
   private void finishPublication(TransactionSnapshot snapshot, int stagedPartCount) {
     for (int index = 0; index < stagedPartCount; index++) {
-      transaction.deleteValue(ImportTables.STAGED_PARTS, createStagedKey(index));
+      transaction.deleteValue(Table.IMPORT_STAGED_PARTS, createStagedKey(index));
     }
     for (int index = 0; index < state.getStagedChangeCount(); index++) {
       ByteString stagedKey = createStagedKey(index);
       appendUnlessContained(
           snapshot,
           requireNonNull(
-              transaction.getMessage(ImportTables.STAGED_CHANGES, stagedKey, FeedRecord.parser())));
-      transaction.deleteValue(ImportTables.STAGED_CHANGES, stagedKey);
+              transaction.getMessage(Table.IMPORT_STAGED_CHANGES, stagedKey, FeedRecord.parser())));
+      transaction.deleteValue(Table.IMPORT_STAGED_CHANGES, stagedKey);
     }
     saveState(SliceState.newBuilder().setPhase(SlicePhase.SLICE_LOADED).setSnapshot(snapshot));
     BucketState.Builder bucketState = bucket.getState();
@@ -248,7 +249,7 @@ final class Slice {
   }
 
   private void saveState(SliceState.Builder newState) {
-    transaction.putValue(ImportTables.SLICES, key, newState.build().toByteString());
+    transaction.putValue(Table.IMPORT_SLICES, key, newState.build().toByteString());
   }
 
   private ByteString createStagedKey(int index) {

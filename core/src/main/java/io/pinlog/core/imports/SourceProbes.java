@@ -7,6 +7,7 @@ import io.pinlog.api.v1.SourceProbe;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.KeyBuilder;
 import io.pinlog.core.history.StoredMessages;
+import io.pinlog.core.history.Table;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -20,7 +21,7 @@ final class SourceProbes {
     context
         .getTransaction()
         .putValue(
-            ImportTables.SOURCE_PROBES,
+            Table.IMPORT_SOURCE_PROBES,
             startKey(namespace, context.getPartitionSlots()).addLong(probe.getNodeId()).build(),
             probe.toByteString());
   }
@@ -29,7 +30,7 @@ final class SourceProbes {
       HistoryReader reader, SlotRange partitionSlots, ImportNamespace namespace) {
     List<SourceProbe> probes = new ArrayList<>();
     reader.scanPrefix(
-        ImportTables.SOURCE_PROBES,
+        Table.IMPORT_SOURCE_PROBES,
         startKey(namespace, partitionSlots).build(),
         (_, value) -> probes.add(StoredMessages.parseMessage(SourceProbe.parser(), value)));
     return probes;

@@ -38,11 +38,6 @@ public final class MetadataStateMachine extends HistoryStateMachine {
   static final int RETAINED_RESPONSE_COUNT = 16_384;
 
   private static final int MAX_PAGE_BYTES = 4 << 20;
-  private static final Table COMMAND_HASHES_BY_REQUEST_ID = new Table(43);
-  private static final Table ENTRIES = new Table(48);
-  private static final Table RESPONSES_BY_REQUEST_ID = new Table(49);
-  private static final Table REQUEST_IDS_BY_REVISION = new Table(50);
-  private static final Table COUNTERS = new Table(51);
   private static final ByteString REVISION_KEY = ByteString.copyFromUtf8("revision");
 
   public MetadataStateMachine(HistoryStore store) {
@@ -75,19 +70,19 @@ public final class MetadataStateMachine extends HistoryStateMachine {
     validateCommand(command);
     ByteString requestId = command.getRequestIdBytes();
     Response original =
-        transaction.getMessage(RESPONSES_BY_REQUEST_ID, requestId, Response.parser());
+        transaction.getMessage(Table.METADATA_RESPONSES, requestId, Response.parser());
     if (original != null) {
       checkRetry(transaction, command);
       return original;
     }
     long revision = readRevision(transaction) + 1;
     Response response = compareAndSet(transaction, command, revision);
-    transaction.putValue(COUNTERS, REVISION_KEY, Keys.encodeLong(revision));
-    transaction.putValue(RESPONSES_BY_REQUEST_ID, requestId, response.toByteString());
-    transaction.putValue(REQUEST_IDS_BY_REVISION, Keys.encodeLong(revision), requestId);
+    transaction.putValue(Table.METADATA_COUNTERS, REVISION_KEY, Keys.encodeLong(revision));
+    transaction.putValue(Table.METADATA_RESPONSES, requestId, response.toByteString());
+    transaction.putValue(Table.METADATA_REQUEST_IDS, Keys.encodeLong(revision), requestId);
     if (getFeatureLevel() >= FeatureLevels.SECOND_LEVEL) {
       transaction.putValue(
-          COMMAND_HASHES_BY_REQUEST_ID, requestId, Hashes.computeSha256(command.toByteArray()));
+          Table.METADATA_COMMAND_HASHES, requestId, Hashes.computeSha256(command.toByteArray()));
     }
     deleteResponse(transaction, Keys.encodeLong(revision - RETAINED_RESPONSE_COUNT));
     return response;
@@ -111,7 +106,8 @@ public final class MetadataStateMachine extends HistoryStateMachine {
         MetadataResponse.newBuilder().setRevision(readRevision(view));
     switch (query.getSelectorCase()) {
       case KEY -> {
-        MetadataEntry entry = view.getMessage(ENTRIES, query.getKeyBytes(), MetadataEntry.parser());
+        MetadataEntry entry =
+            view.getMessage(Table.METADATA_ENTRIES, query.getKeyBytes(), MetadataEntry.parser());
         if (entry != null) {
           response.addEntries(entry);
         }
@@ -153,7 +149,8 @@ public final class MetadataStateMachine extends HistoryStateMachine {
       HistoryTransaction transaction, MetadataCommand command, long revision) {
     for (MetadataEntry write : command.getEntriesList()) {
       MetadataEntry stored =
-          transaction.getMessage(ENTRIES, write.getKeyBytes(), MetadataEntry.parser());
+          transaction.getMessage(
+              Table.METADATA_ENTRIES, write.getKeyBytes(), MetadataEntry.parser());
       long storedRevision = stored == null ? 0 : stored.getRevision();
       if (storedRevision != write.getRevision()) {
         return Failures.createResponse(
@@ -170,11 +167,11 @@ public final class MetadataStateMachine extends HistoryStateMachine {
     for (MetadataEntry write : command.getEntriesList()) {
       if (write.hasValue()) {
         transaction.putValue(
-            ENTRIES,
+            Table.METADATA_ENTRIES,
             write.getKeyBytes(),
             write.toBuilder().setRevision(revision).build().toByteString());
       } else {
-        transaction.deleteValue(ENTRIES, write.getKeyBytes());
+        transaction.deleteValue(Table.METADATA_ENTRIES, write.getKeyBytes());
       }
     }
     return Response.newBuilder()
@@ -186,7 +183,7 @@ public final class MetadataStateMachine extends HistoryStateMachine {
    * A command that was applied at feature level 1 has no hash, so any other counts as its retry.
    */
   private static void checkRetry(HistoryReader reader, MetadataCommand command) {
-    ByteString hash = reader.getValue(COMMAND_HASHES_BY_REQUEST_ID, command.getRequestIdBytes());
+    ByteString hash = reader.getValue(Table.METADATA_COMMAND_HASHES, command.getRequestIdBytes());
     if (hash != null && !hash.equals(Hashes.computeSha256(command.toByteArray()))) {
       throw new PinlogException(
           ErrorCode.CONFLICT,
@@ -196,13 +193,13 @@ public final class MetadataStateMachine extends HistoryStateMachine {
   }
 
   private void deleteResponse(HistoryTransaction transaction, ByteString revisionKey) {
-    ByteString requestId = transaction.getValue(REQUEST_IDS_BY_REVISION, revisionKey);
+    ByteString requestId = transaction.getValue(Table.METADATA_REQUEST_IDS, revisionKey);
     if (requestId != null) {
       if (getFeatureLevel() >= FeatureLevels.SECOND_LEVEL) {
-        transaction.deleteValue(COMMAND_HASHES_BY_REQUEST_ID, requestId);
+        transaction.deleteValue(Table.METADATA_COMMAND_HASHES, requestId);
       }
-      transaction.deleteValue(RESPONSES_BY_REQUEST_ID, requestId);
-      transaction.deleteValue(REQUEST_IDS_BY_REVISION, revisionKey);
+      transaction.deleteValue(Table.METADATA_RESPONSES, requestId);
+      transaction.deleteValue(Table.METADATA_REQUEST_IDS, revisionKey);
     }
   }
 
@@ -221,7 +218,7 @@ public final class MetadataStateMachine extends HistoryStateMachine {
     AtomicLong pageBytes = new AtomicLong();
     boolean complete =
         view.scanRange(
-            ENTRIES,
+            Table.METADATA_ENTRIES,
             query.getAfterKey().isEmpty() ? prefix : Keys.getSuccessor(query.getAfterKeyBytes()),
             Keys.getPrefixEnd(prefix),
             (key, value) -> {
@@ -238,7 +235,7 @@ public final class MetadataStateMachine extends HistoryStateMachine {
   }
 
   private static long readRevision(HistoryReader reader) {
-    ByteString value = reader.getValue(COUNTERS, REVISION_KEY);
+    ByteString value = reader.getValue(Table.METADATA_COUNTERS, REVISION_KEY);
     return value == null ? 0 : Keys.decodeLong(value, 0);
   }
 

@@ -23,6 +23,7 @@ import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.history.Table;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -113,13 +114,13 @@ final class Catalog {
 
   /** Returns the catalog that {@code reader} sees, which is {@code cached} if revisions match. */
   static Catalog loadCatalog(HistoryReader reader, Catalog cached) {
-    ByteString revision = reader.getValue(Tables.CATALOG, REVISION_KEY);
+    ByteString revision = reader.getValue(Table.CATALOG, REVISION_KEY);
     if (revision != null
         && Keys.decodeLong(revision, 0) == cached.stored.getRevision()
         && reader.getSlots().equals(cached.storeSlots)) {
       return cached;
     }
-    StoredCatalog stored = reader.getMessage(Tables.CATALOG, CONTENT_KEY, StoredCatalog.parser());
+    StoredCatalog stored = reader.getMessage(Table.CATALOG, CONTENT_KEY, StoredCatalog.parser());
     return stored == null
         ? EMPTY
         : new Catalog(restrictCatalog(stored, reader.getSlots()), reader.getSlots());
@@ -158,8 +159,8 @@ final class Catalog {
   }
 
   void saveCatalog(HistoryTransaction transaction) {
-    transaction.putValue(Tables.CATALOG, CONTENT_KEY, stored.toByteString());
-    transaction.putValue(Tables.CATALOG, REVISION_KEY, Keys.encodeLong(stored.getRevision()));
+    transaction.putValue(Table.CATALOG, CONTENT_KEY, stored.toByteString());
+    transaction.putValue(Table.CATALOG, REVISION_KEY, Keys.encodeLong(stored.getRevision()));
   }
 
   StoredCatalog getStored() {

@@ -22,6 +22,7 @@ import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.history.StreamStates;
+import io.pinlog.core.history.Table;
 import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -56,13 +57,13 @@ final class ClosedStreams {
       long closeTimeMs,
       long lastLogIndex) {
     state.setCloseTimeMs(Math.max(1, closeTimeMs)).setLastLogIndex(lastLogIndex);
-    transaction.putValue(Tables.CLOSE_TIMES, createKey(stream, state), ByteString.EMPTY);
+    transaction.putValue(Table.CLOSE_TIMES, createKey(stream, state), ByteString.EMPTY);
   }
 
   static void removeFromIndex(
       HistoryTransaction transaction, StreamKey stream, StreamState.Builder state) {
     if (state.getCloseTimeMs() > 0) {
-      transaction.deleteValue(Tables.CLOSE_TIMES, createKey(stream, state));
+      transaction.deleteValue(Table.CLOSE_TIMES, createKey(stream, state));
       state.clearCloseTimeMs().clearLastLogIndex();
     }
   }
@@ -103,7 +104,7 @@ final class ClosedStreams {
     ClosedStreamCursor start = request.getStart();
     if (request.getSource() == ClosedStreamSource.CLOSE_TIME_INDEX) {
       view.scanRange(
-          Tables.CLOSE_TIMES,
+          Table.CLOSE_TIMES,
           RetentionTables.createKey(type, start.getCloseTimeMs(), start.getStreamId()),
           Keys.getPrefixEnd(
               RetentionTables.createKey(

@@ -19,6 +19,7 @@ import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.history.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -47,7 +48,7 @@ final class DeletionNotices {
             .setTombstone(tombstone)
             .build();
     context.transaction.putValue(
-        Tables.DELETION_NOTICES,
+        Table.DELETION_NOTICES,
         RetentionTables.createKey(stream.getStreamType(), context.logIndex, stream.getStreamId()),
         notice.toByteString());
     RetentionTables.updateType(
@@ -83,7 +84,7 @@ final class DeletionNotices {
             .toList();
     for (StreamChange notice : trimmed) {
       transaction.deleteValue(
-          Tables.DELETION_NOTICES,
+          Table.DELETION_NOTICES,
           RetentionTables.createKey(
               streamType, notice.getRecord().getLogIndex(), notice.getStreamId()));
     }
@@ -186,7 +187,7 @@ final class DeletionNotices {
       int maxCount) {
     List<StreamChange> notices = new ArrayList<>();
     reader.scanRange(
-        Tables.DELETION_NOTICES,
+        Table.DELETION_NOTICES,
         startKey,
         Keys.getPrefixEnd(RetentionTables.createKey(streamType, maxLogIndex, "")),
         (key, value) -> {

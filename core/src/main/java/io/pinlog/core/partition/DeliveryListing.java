@@ -14,6 +14,7 @@ import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.history.Table;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -40,7 +41,7 @@ final class DeliveryListing {
             .orElse(ByteString.EMPTY);
     boolean complete =
         view.scanRange(
-            request.getRefused() ? Tables.REFUSED_DELIVERIES : Tables.TASKS,
+            request.getRefused() ? Table.REFUSED_DELIVERIES : Table.TASKS,
             Collections.max(
                 List.of(prefix, request.getCursor()),
                 ByteString.unsignedLexicographicalComparator()),

@@ -19,6 +19,7 @@ import io.pinlog.core.history.KeyBuilder;
 import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.history.Table;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,7 @@ final class DeliveryOutcomes {
   static void checkApplicable(HistoryReader reader, StreamKey receiver, DeliveryId id) {
     DeliveryId last =
         reader.getMessage(
-            Tables.LAST_DELIVERIES, startKey(receiver, id).build(), DeliveryId.parser());
+            Table.LAST_DELIVERIES, startKey(receiver, id).build(), DeliveryId.parser());
     Delivery refusal = findRefusal(reader, receiver, id);
     if (refusal != null && Deliveries.canWithdrawRefusal(refusal)) {
       throw new PinlogException(
@@ -58,7 +59,7 @@ final class DeliveryOutcomes {
   /** Called for each stored record with a delivery ID, so a restore rebuilds the table. */
   static void markApplied(HistoryTransaction transaction, StreamKey receiver, DeliveryId id) {
     transaction.putValue(
-        Tables.LAST_DELIVERIES,
+        Table.LAST_DELIVERIES,
         startKey(receiver, id).build(),
         id.toBuilder().clearSenderId().build().toByteString());
   }
@@ -85,7 +86,7 @@ final class DeliveryOutcomes {
       refusal.setLogIndex(context.logIndex);
     }
     context.transaction.putValue(
-        Tables.REFUSED_DELIVERIES,
+        Table.REFUSED_DELIVERIES,
         createRefusalKey(receiver, delivery.getId()),
         refusal.build().toByteString());
     return refusal.build();
@@ -99,7 +100,7 @@ final class DeliveryOutcomes {
         && Deliveries.canWithdrawRefusal(stored)
         && stored.getLogIndex() == refusal.getLogIndex()) {
       transaction.deleteValue(
-          Tables.REFUSED_DELIVERIES, createRefusalKey(receiver, refusal.getId()));
+          Table.REFUSED_DELIVERIES, createRefusalKey(receiver, refusal.getId()));
     }
   }
 
@@ -109,11 +110,11 @@ final class DeliveryOutcomes {
    */
   static void deleteFirstLevelRefusals(HistoryTransaction transaction, StreamKey receiver) {
     transaction.scanPrefix(
-        Tables.VALUES,
+        Table.VALUES,
         createFirstLevelPrefix(receiver),
         (key, value) -> {
           if (isRefusalBy(receiver, value)) {
-            transaction.deleteValue(Tables.VALUES, key);
+            transaction.deleteValue(Table.VALUES, key);
           }
           return true;
         });
@@ -122,7 +123,7 @@ final class DeliveryOutcomes {
   /** Deletes the refusals by deleted receivers, which an expiry at level 2 has kept. */
   static void deleteOrphanedFirstLevelRefusals(HistoryTransaction transaction) {
     transaction.scanPrefix(
-        Tables.VALUES,
+        Table.VALUES,
         new KeyBuilder().addString(Deliveries.FIRST_LEVEL_REFUSAL_TABLE).build(),
         (key, value) -> {
           StreamKey receiver = parseReceiver(value);
@@ -131,16 +132,16 @@ final class DeliveryOutcomes {
               && key.startsWith(createFirstLevelPrefix(receiver))
               && Slots.containsSlot(transaction.getSlots(), receiver.getSlot())
               && transaction.getTombstone(receiver) != null) {
-            transaction.deleteValue(Tables.VALUES, key);
+            transaction.deleteValue(Table.VALUES, key);
           }
           return true;
         });
   }
 
   static boolean hasRefusals(HistoryReader reader, StreamKey receiver) {
-    return !reader.scanPrefix(Tables.REFUSED_DELIVERIES, receiver.toBytes(), (_, _) -> false)
+    return !reader.scanPrefix(Table.REFUSED_DELIVERIES, receiver.toBytes(), (_, _) -> false)
         || !reader.scanPrefix(
-            Tables.VALUES,
+            Table.VALUES,
             createFirstLevelPrefix(receiver),
             (_, value) -> !isRefusalBy(receiver, value));
   }
@@ -150,7 +151,7 @@ final class DeliveryOutcomes {
       HistoryReader reader, StreamKey receiver, String afterSenderId, int maxCount) {
     List<DeliveryId> ids = new ArrayList<>();
     reader.scanRange(
-        Tables.LAST_DELIVERIES,
+        Table.LAST_DELIVERIES,
         Keys.getSuccessor(receiver.startKey().addString(afterSenderId).build()),
         Keys.getPrefixEnd(receiver.toBytes()),
         (key, value) -> {
@@ -212,7 +213,7 @@ final class DeliveryOutcomes {
   private static @Nullable Delivery findRefusal(
       HistoryReader reader, StreamKey receiver, DeliveryId id) {
     return reader.getMessage(
-        Tables.REFUSED_DELIVERIES, createRefusalKey(receiver, id), Delivery.parser());
+        Table.REFUSED_DELIVERIES, createRefusalKey(receiver, id), Delivery.parser());
   }
 
   private static ByteString createRefusalKey(StreamKey receiver, DeliveryId id) {

@@ -17,6 +17,7 @@ import io.pinlog.api.v1.StoredStream;
 import io.pinlog.api.v1.StreamTypeOwnership;
 import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.history.Table;
 import java.util.List;
 
 /** Applies one compare-and-set of ownership. */
@@ -80,7 +81,7 @@ final class Handoff {
     ByteString key = HandoffKeys.createKey(context.featureLevel, slot, request);
     HandoffRequest identity = request.toBuilder().clearExpectedEpoch().build();
     StoredHandoff original =
-        context.transaction.getMessage(Tables.HANDOFFS, key, StoredHandoff.parser());
+        context.transaction.getMessage(Table.HANDOFFS, key, StoredHandoff.parser());
     if (original == null) {
       original = HandoffKeys.findUnconvertedHandoff(context.transaction, slot, request);
     }
@@ -88,7 +89,7 @@ final class Handoff {
       change.run();
       replaceOldestRequest(key);
       context.transaction.putValue(
-          Tables.HANDOFFS,
+          Table.HANDOFFS,
           key,
           StoredHandoff.newBuilder()
               .setRequest(identity)
@@ -112,11 +113,11 @@ final class Handoff {
   private void replaceOldestRequest(ByteString key) {
     ByteString ringKey =
         Keys.encodeLong(Statistics.countHandoff(context.transaction) % RETAINED_REQUEST_COUNT);
-    ByteString oldestKey = context.transaction.getValue(Tables.HANDOFF_RING, ringKey);
+    ByteString oldestKey = context.transaction.getValue(Table.HANDOFF_RING, ringKey);
     if (oldestKey != null) {
-      context.transaction.deleteValue(Tables.HANDOFFS, oldestKey);
+      context.transaction.deleteValue(Table.HANDOFFS, oldestKey);
     }
-    context.transaction.putValue(Tables.HANDOFF_RING, ringKey, key);
+    context.transaction.putValue(Table.HANDOFF_RING, ringKey, key);
   }
 
   private void handOffApplication(SlotRange slots) {

@@ -14,6 +14,7 @@ import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.KeyBuilder;
 import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.history.Table;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -45,7 +46,7 @@ final class HandoffKeys {
       HistoryReader reader, int slot, HandoffRequest request) {
     return isConverting(reader)
         ? reader.getMessage(
-            Tables.HANDOFFS,
+            Table.HANDOFFS,
             createKey(FeatureLevels.SECOND_LEVEL, slot, request),
             StoredHandoff.parser())
         : null;
@@ -54,17 +55,17 @@ final class HandoffKeys {
   /** Deletes the handoffs of {@code stream}. Needs feature level 3. */
   static void deleteHandoffs(HistoryTransaction transaction, StreamKey stream) {
     transaction.deletePrefix(
-        Tables.HANDOFFS, createStreamPrefix(stream.getSlot(), stream.getStreamId()));
+        Table.HANDOFFS, createStreamPrefix(stream.getSlot(), stream.getStreamId()));
     if (isConverting(transaction)) {
       HandoffRequest scope = HandoffRequest.newBuilder().setStreamId(stream.getStreamId()).build();
-      transaction.deletePrefix(Tables.HANDOFFS, createPlainPrefix(stream.getSlot(), scope).build());
+      transaction.deletePrefix(Table.HANDOFFS, createPlainPrefix(stream.getSlot(), scope).build());
     }
   }
 
   static boolean hasUnconvertedKeys(HistoryReader reader) {
     // The first handoff takes index 1 of the ring, and below level 3 no index is ever freed.
     return StoredFeatureLevel.readLevel(reader) < FeatureLevels.THIRD_LEVEL
-        ? reader.getValue(Tables.HANDOFF_RING, Keys.encodeLong(1)) != null
+        ? reader.getValue(Table.HANDOFF_RING, Keys.encodeLong(1)) != null
         : isConverting(reader);
   }
 
@@ -74,26 +75,26 @@ final class HandoffKeys {
   }
 
   static void continueConversion(HistoryTransaction transaction) {
-    ByteString cursor = transaction.getValue(Tables.CATALOG, CURSOR_KEY);
+    ByteString cursor = transaction.getValue(Table.CATALOG, CURSOR_KEY);
     if (cursor != null) {
-      transaction.deleteValue(Tables.CATALOG, CURSOR_KEY);
+      transaction.deleteValue(Table.CATALOG, CURSOR_KEY);
       convertBatch(transaction, cursor);
     }
   }
 
   private static boolean isConverting(HistoryReader reader) {
-    return reader.getValue(Tables.CATALOG, CURSOR_KEY) != null;
+    return reader.getValue(Table.CATALOG, CURSOR_KEY) != null;
   }
 
   private static void convertBatch(HistoryTransaction transaction, ByteString firstRingKey) {
     Map<ByteString, ByteString> batch = new LinkedHashMap<>();
     transaction.scanRange(
-        Tables.HANDOFF_RING,
+        Table.HANDOFF_RING,
         firstRingKey,
         null,
         (ringKey, key) -> {
           if (batch.size() == CONVERSION_BATCH_COUNT) {
-            transaction.putValue(Tables.CATALOG, CURSOR_KEY, ringKey);
+            transaction.putValue(Table.CATALOG, CURSOR_KEY, ringKey);
             return false;
           }
           batch.put(ringKey, key);
@@ -108,17 +109,17 @@ final class HandoffKeys {
     int slot = Keys.decodeSlot(key, 0);
     StoredHandoff handoff =
         Slots.containsSlot(transaction.getSlots(), slot)
-            ? transaction.getMessage(Tables.HANDOFFS, key, StoredHandoff.parser())
+            ? transaction.getMessage(Table.HANDOFFS, key, StoredHandoff.parser())
             : null;
     if (handoff == null) {
-      transaction.deleteValue(Tables.HANDOFF_RING, ringKey);
+      transaction.deleteValue(Table.HANDOFF_RING, ringKey);
     } else if (handoff.getRequest().hasStreamId()) {
       HandoffRequest request = handoff.getRequest();
       ByteString newKey = createKey(FeatureLevels.THIRD_LEVEL, slot, request);
-      transaction.deleteValue(Tables.HANDOFFS, key);
-      transaction.putValue(Tables.HANDOFF_RING, ringKey, newKey);
+      transaction.deleteValue(Table.HANDOFFS, key);
+      transaction.putValue(Table.HANDOFF_RING, ringKey, newKey);
       if (transaction.getTombstone(new StreamKey(request.getStreamId())) == null) {
-        transaction.putValue(Tables.HANDOFFS, newKey, handoff.toByteString());
+        transaction.putValue(Table.HANDOFFS, newKey, handoff.toByteString());
       }
     }
   }

@@ -31,7 +31,7 @@ import io.pinlog.core.history.HistoryStore;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.StreamKey;
-import io.pinlog.core.imports.ImportBackup;
+import io.pinlog.core.history.Table;
 import io.pinlog.core.imports.ImportHandler;
 import io.pinlog.core.imports.ImportStateMachine;
 import io.pinlog.core.placement.PartitionSplits;
@@ -136,7 +136,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
         index,
         descriptor,
         transaction -> {
-          transaction.putValue(Tables.CATALOG, LAST_SPLIT_KEY, split.toByteString());
+          transaction.putValue(Table.CATALOG, LAST_SPLIT_KEY, split.toByteString());
           transaction.restrictSlots(Splits.getLowerHalf(appliedSlots));
         });
   }
@@ -227,7 +227,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
   }
 
   private Catalog loadCachedState(HistoryReader reader) {
-    lastSplit = reader.getMessage(Tables.CATALOG, LAST_SPLIT_KEY, SplitOrigin.parser());
+    lastSplit = reader.getMessage(Table.CATALOG, LAST_SPLIT_KEY, SplitOrigin.parser());
     return Catalog.loadCatalog(reader, Catalog.EMPTY);
   }
 
@@ -403,8 +403,8 @@ public final class PartitionStateMachine extends HistoryStateMachine {
               .setLastDeletionIndex(DeletionNotices.getLastDeletionIndex(view))
               .build();
       case READ_DELETION_ENTRIES ->
-          ImportBackup.readEntries(
-              view, RetentionTables.BACKUP_TABLES, query.getReadDeletionEntries());
+          TableBackup.readEntries(
+              view, Table.listTables(Table.Backup.FULL_ONLY), query.getReadDeletionEntries());
       case READ_IMPORT_ENTRIES -> {
         // Every backup begins with this query, and no restore sends it.
         if (query.getClientFeatureLevel() < FeatureLevels.THIRD_LEVEL) {
@@ -412,7 +412,8 @@ public final class PartitionStateMachine extends HistoryStateMachine {
               ErrorCode.UNKNOWN_VERSION,
               "Expected `pinlog backup create` of release 0.3.0 or later, found an older one, whose backup would be incomplete");
         }
-        yield ImportBackup.readEntries(view, query.getReadImportEntries());
+        yield TableBackup.readEntries(
+            view, Table.listTables(Table.Backup.COPIED), query.getReadImportEntries());
       }
       default ->
           throw createRefusal(

@@ -14,6 +14,7 @@ import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.history.Table;
 import io.pinlog.core.replica.CorruptDataException;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -56,7 +57,7 @@ final class PendingTasks implements Tasks.Listener {
     // The first task that is not due ends the scan, even if it is of a skipped type.
     ByteString maxDueKey = Keys.encodeLong(request.getMaxDueTimeMs());
     view.scanRange(
-        Tables.DUE_TASKS,
+        Table.DUE_TASKS,
         startKey,
         Keys.getPrefixEnd(
             Keys.encodeLong(
@@ -73,7 +74,7 @@ final class PendingTasks implements Tasks.Listener {
             response.setCursor(dueKey);
             return false;
           }
-          Task task = view.getMessage(Tables.TASKS, dueKey.substring(Long.BYTES), Task.parser());
+          Task task = view.getMessage(Table.TASKS, dueKey.substring(Long.BYTES), Task.parser());
           if (task == null) {
             throw new CorruptDataException(
                 "Expected a task for the due index key "
@@ -105,11 +106,11 @@ final class PendingTasks implements Tasks.Listener {
   static void recordAttempts(
       HistoryTransaction transaction, StreamKey stream, RecordAttemptsRequest request) {
     ByteString key = createTaskKey(stream, request.getTaskId());
-    Task task = transaction.getMessage(Tables.TASKS, key, Task.parser());
+    Task task = transaction.getMessage(Table.TASKS, key, Task.parser());
     if (task != null
         && task.getAttempts().getFailedCount() < request.getAttempts().getFailedCount()) {
       transaction.putValue(
-          Tables.TASKS,
+          Table.TASKS,
           key,
           task.toBuilder().setAttempts(request.getAttempts()).build().toByteString());
     }
@@ -125,7 +126,7 @@ final class PendingTasks implements Tasks.Listener {
   }
 
   boolean containsTask(String taskId) {
-    return transaction.getValue(Tables.TASKS, createTaskKey(taskId)) != null;
+    return transaction.getValue(Table.TASKS, createTaskKey(taskId)) != null;
   }
 
   @Override
@@ -137,7 +138,7 @@ final class PendingTasks implements Tasks.Listener {
       // A stream that exceeded the limit at an earlier feature level can still replace a timer.
       checkTaskCount(taskCount < previousCount ? putCount : Math.max(putCount, taskCount + 1));
     }
-    transaction.putValue(Tables.TASKS, createTaskKey(task.getTaskId()), task.toByteString());
+    transaction.putValue(Table.TASKS, createTaskKey(task.getTaskId()), task.toByteString());
     scheduleTask(task);
     taskCount++;
   }
@@ -147,7 +148,7 @@ final class PendingTasks implements Tasks.Listener {
     Task task =
         taskCount == 0
             ? null
-            : transaction.getMessage(Tables.TASKS, createTaskKey(taskId), Task.parser());
+            : transaction.getMessage(Table.TASKS, createTaskKey(taskId), Task.parser());
     if (task != null) {
       removeTask(task);
     }
@@ -179,23 +180,23 @@ final class PendingTasks implements Tasks.Listener {
   }
 
   private void removeTask(Task task) {
-    transaction.deleteValue(Tables.TASKS, createTaskKey(task.getTaskId()));
+    transaction.deleteValue(Table.TASKS, createTaskKey(task.getTaskId()));
     unscheduleTask(task);
     taskCount--;
   }
 
   private void scheduleTask(Task task) {
-    transaction.putValue(Tables.DUE_TASKS, createDueKey(task), ByteString.EMPTY);
+    transaction.putValue(Table.DUE_TASKS, createDueKey(task), ByteString.EMPTY);
   }
 
   private void unscheduleTask(Task task) {
-    transaction.deleteValue(Tables.DUE_TASKS, createDueKey(task));
+    transaction.deleteValue(Table.DUE_TASKS, createDueKey(task));
   }
 
   private void visitTasks(String taskIdPrefix, Consumer<Task> visitor) {
     if (taskCount > 0) {
       transaction.scanPrefix(
-          Tables.TASKS,
+          Table.TASKS,
           createTaskKey(taskIdPrefix),
           (key, value) -> {
             visitor.accept(StoredMessages.parseMessage(Task.parser(), value));

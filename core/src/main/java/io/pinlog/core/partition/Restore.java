@@ -17,11 +17,9 @@ import io.pinlog.api.v1.StoredCatalog;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
-import io.pinlog.api.v1.TableEntry;
 import io.pinlog.core.command.EncodedRecord;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.history.Table;
-import io.pinlog.core.imports.ImportBackup;
 import java.util.List;
 import java.util.function.IntPredicate;
 
@@ -97,17 +95,9 @@ final class Restore {
     }
     batch.getImportEntriesList().stream()
         .filter(entry -> included.test(Table.getSlot(entry.getTableId(), entry.getKey())))
-        .forEach(entry -> loadEntry(context, entry));
+        .forEach(entry -> TableBackup.restoreEntry(context, entry));
     if (context.featureLevel >= FeatureLevels.THIRD_LEVEL) {
       WorkerStateBackup.loadBatch(context, batch);
-    }
-  }
-
-  private static void loadEntry(CommandContext context, TableEntry entry) {
-    RestoredValues.checkValue(entry, context.featureLevel);
-    if (context.featureLevel < FeatureLevels.SECOND_LEVEL
-        || !RetentionTables.restoreEntry(context.transaction, entry)) {
-      ImportBackup.restoreEntry(context.transaction, entry);
     }
   }
 

@@ -2,7 +2,6 @@ package io.pinlog.core.partition;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.StoredRetention;
-import io.pinlog.api.v1.TableEntry;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.KeyBuilder;
@@ -10,18 +9,13 @@ import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.history.Table;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 
 /** Encodes the tables of close times, deletion notices and per-type retention state. */
 final class RetentionTables {
-  /** What a full backup copies, in order of ID. An increment needs only the notices. */
-  static final List<Table> BACKUP_TABLES =
-      List.of(Table.TOMBSTONES, Tables.DELETION_NOTICES, Tables.RETENTION);
 
   private RetentionTables() {}
 
@@ -41,7 +35,7 @@ final class RetentionTables {
   static Map<String, StoredRetention> readTypes(HistoryReader reader) {
     Map<String, StoredRetention> types = new TreeMap<>();
     reader.scanPrefix(
-        Tables.RETENTION,
+        Table.RETENTION,
         ByteString.EMPTY,
         (key, value) -> {
           types.put(
@@ -54,7 +48,7 @@ final class RetentionTables {
   static StoredRetention getType(HistoryReader reader, String streamType) {
     return Objects.requireNonNullElse(
         reader.getMessage(
-            Tables.RETENTION, ByteString.copyFromUtf8(streamType), StoredRetention.parser()),
+            Table.RETENTION, ByteString.copyFromUtf8(streamType), StoredRetention.parser()),
         StoredRetention.getDefaultInstance());
   }
 
@@ -63,23 +57,8 @@ final class RetentionTables {
       String streamType,
       UnaryOperator<StoredRetention.Builder> update) {
     transaction.putValue(
-        Tables.RETENTION,
+        Table.RETENTION,
         ByteString.copyFromUtf8(streamType),
         update.apply(getType(transaction, streamType).toBuilder()).build().toByteString());
-  }
-
-  /** Returns false if {@code entry} is not of one of {@link #BACKUP_TABLES}. */
-  static boolean restoreEntry(HistoryTransaction transaction, TableEntry entry) {
-    Optional<Table> table =
-        BACKUP_TABLES.stream().filter(candidate -> candidate.id() == entry.getTableId()).findAny();
-    table.ifPresent(found -> transaction.putValue(found, entry.getKey(), entry.getValue()));
-    if (entry.getTableId() == Tables.RETENTION.id()) {
-      // The backup may hold notices that were trimmed while it ran.
-      updateType(
-          transaction,
-          entry.getKey().toStringUtf8(),
-          StoredRetention.Builder::clearFirstNoticeIndex);
-    }
-    return table.isPresent();
   }
 }

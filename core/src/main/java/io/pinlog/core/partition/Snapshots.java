@@ -20,6 +20,7 @@ import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.history.StreamStates;
+import io.pinlog.core.history.Table;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -51,7 +52,7 @@ final class Snapshots {
     Snapshot existing = isAtHead ? null : findInTable(transaction, stream, snapshot.getRelease());
     if (existing == null || existing.getPosition() <= position) {
       transaction.putValue(
-          Tables.SNAPSHOTS, createKey(stream, snapshot.getRelease()), snapshot.toByteString());
+          Table.SNAPSHOTS, createKey(stream, snapshot.getRelease()), snapshot.toByteString());
     }
   }
 
@@ -64,7 +65,7 @@ final class Snapshots {
     for (Snapshot.Builder entry :
         HeadSnapshots.decodeEntries(head.getHeadSnapshots(), nextEntries)) {
       transaction.putValue(
-          Tables.SNAPSHOTS,
+          Table.SNAPSHOTS,
           createKey(stream, entry.getRelease()),
           entry
               .setStreamId(stream.getStreamId())
@@ -84,7 +85,7 @@ final class Snapshots {
 
   private static @Nullable Snapshot findInTable(
       HistoryReader reader, StreamKey stream, ByteString release) {
-    return reader.getMessage(Tables.SNAPSHOTS, createKey(stream, release), Snapshot.parser());
+    return reader.getMessage(Table.SNAPSHOTS, createKey(stream, release), Snapshot.parser());
   }
 
   static ListUnusedSnapshotsResponse listUnusedSnapshots(
@@ -92,7 +93,7 @@ final class Snapshots {
     ListUnusedSnapshotsResponse.Builder page = ListUnusedSnapshotsResponse.newBuilder();
     AtomicLong examinedBytes = new AtomicLong();
     reader.scanRange(
-        Tables.SNAPSHOTS,
+        Table.SNAPSHOTS,
         request.getCursor(),
         null,
         (key, value) -> {
@@ -128,7 +129,7 @@ final class Snapshots {
   static void deleteSnapshots(CommandContext context, DeleteSnapshotsRequest request) {
     for (SnapshotKey key : request.getKeysList()) {
       StreamKey stream = new StreamKey(key.getStreamId());
-      context.transaction.deleteValue(Tables.SNAPSHOTS, createKey(stream, key.getRelease()));
+      context.transaction.deleteValue(Table.SNAPSHOTS, createKey(stream, key.getRelease()));
       if (Slots.containsSlot(context.slots, stream.getSlot())) {
         deleteFromHead(context.transaction, stream, key.getRelease());
       }

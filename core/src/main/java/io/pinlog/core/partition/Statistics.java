@@ -46,12 +46,12 @@ final class Statistics {
   private Statistics() {}
 
   static long getStaleAppendCount(HistoryReader reader, SlotRange slots) {
-    return getCounter(reader, Tables.STALE_APPEND_COUNTS, Keys.encodeSlot(slots.getStart()));
+    return getCounter(reader, Table.STALE_APPEND_COUNTS, Keys.encodeSlot(slots.getStart()));
   }
 
   static void countStaleAppend(CommandContext context) {
     incrementCounter(
-        context.transaction, Tables.STALE_APPEND_COUNTS, Keys.encodeSlot(context.slots.getStart()));
+        context.transaction, Table.STALE_APPEND_COUNTS, Keys.encodeSlot(context.slots.getStart()));
   }
 
   static long getRefusedDeliveryCount(HistoryReader reader, SlotRange slots) {
@@ -67,7 +67,7 @@ final class Statistics {
 
   /** Returns the number of handoffs, including this one. */
   static long countHandoff(HistoryTransaction transaction) {
-    return incrementCounter(transaction, Tables.CATALOG, HANDOFFS_KEY);
+    return incrementCounter(transaction, Table.CATALOG, HANDOFFS_KEY);
   }
 
   private static long getCounter(HistoryReader reader, Table table, ByteString key) {
@@ -87,7 +87,7 @@ final class Statistics {
     Map<ByteString, VersionCount> counts =
         new TreeMap<>(ByteString.unsignedLexicographicalComparator());
     reader.scanRange(
-        hasCoarseCounts(slots) ? Tables.COARSE_VERSION_COUNTS : Tables.FINE_VERSION_COUNTS,
+        hasCoarseCounts(slots) ? Table.COARSE_VERSION_COUNTS : Table.FINE_VERSION_COUNTS,
         Keys.encodeSlot(slots.getStart()),
         Keys.encodeSlot(slots.getEnd()),
         (key, value) -> {
@@ -118,7 +118,7 @@ final class Statistics {
     List<Integer> versions = new ArrayList<>();
     if (state.getMigrated()) {
       context.transaction.scanPrefix(
-          Tables.PREVIOUS_PINS,
+          Table.PREVIOUS_PINS,
           stream.toBytes(),
           (_, pin) ->
               versions.add(StoredMessages.parseMessage(Pin.parser(), pin).getLogicVersion()));
@@ -148,10 +148,10 @@ final class Statistics {
             .build();
     int slot = stream.getSlot();
     int fineSlot = Math.max(slot - slot % Splits.MIN_SLOT_COUNT, context.slots.getStart());
-    addToBlock(context.transaction, Tables.FINE_VERSION_COUNTS, fineSlot, change);
+    addToBlock(context.transaction, Table.FINE_VERSION_COUNTS, fineSlot, change);
     if (hasCoarseCounts(context.slots)) {
       int coarseSlot = slot - slot % COARSE_SLOT_COUNT;
-      addToBlock(context.transaction, Tables.COARSE_VERSION_COUNTS, coarseSlot, change);
+      addToBlock(context.transaction, Table.COARSE_VERSION_COUNTS, coarseSlot, change);
     }
   }
 

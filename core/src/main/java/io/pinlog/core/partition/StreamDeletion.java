@@ -29,13 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Replaces a stream, and every entry that belongs to it, with a tombstone. */
 final class StreamDeletion {
-  /** The tables whose keys start with a stream's key, except for the tasks. */
-  private static final List<Table> STREAM_TABLES =
-      List.of(
-          Tables.SNAPSHOTS,
-          Tables.PREVIOUS_PINS,
-          Tables.LAST_DELIVERIES,
-          Tables.REFUSED_DELIVERIES);
+  private static final List<Table> STREAM_TABLES = Table.listTables(Table.Deletion.STREAM_PREFIX);
 
   private StreamDeletion() {}
 

@@ -23,6 +23,7 @@ import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.history.StreamStates;
+import io.pinlog.core.history.Table;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +62,7 @@ final class StreamWriter {
     List<Pin> pins = new ArrayList<>(List.of(state.getHead().getPin()));
     if (position < state.getPinPosition()) {
       reader.scanRange(
-          Tables.PREVIOUS_PINS,
+          Table.PREVIOUS_PINS,
           stream.startKey().addLong(position + 1).build(),
           Keys.getPrefixEnd(stream.toBytes()),
           (key, value) -> {
@@ -144,7 +145,7 @@ final class StreamWriter {
     Pin pin = resolvePin(encoded);
     if (Tasks.replacesState(kind)) {
       context.transaction.putValue(
-          Tables.PREVIOUS_PINS,
+          Table.PREVIOUS_PINS,
           stream.startKey().addLong(position).build(),
           state.getPin().toByteString());
       state.setOwnership(Ownership.newBuilder().setEpoch(epoch)).setPinPosition(position);

@@ -9,6 +9,7 @@ import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.history.Table;
 
 /** Reads the pending tasks of one stream. */
 final class TaskListing {
@@ -20,7 +21,7 @@ final class TaskListing {
     PageLimit limit = new PageLimit(request.getMaxTaskCount());
     if (page.getTaskCount() > 0) {
       view.scanRange(
-          Tables.TASKS,
+          Table.TASKS,
           PendingTasks.createTaskKey(stream, request.getFirstTaskId()),
           Keys.getPrefixEnd(stream.toBytes()),
           (_, value) -> {
@@ -43,7 +44,7 @@ final class TaskListing {
     }
     StreamKey stream = new StreamKey(state.getHead().getStreamId());
     return !view.scanRange(
-        Tables.TASKS,
+        Table.TASKS,
         stream.toBytes(),
         PendingTasks.createTaskKey(stream, Tasks.TIMER_ID_PREFIX),
         (_, value) -> !StoredMessages.parseMessage(Task.parser(), value).hasAttempts());

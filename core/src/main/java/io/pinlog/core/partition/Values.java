@@ -15,6 +15,7 @@ import io.pinlog.api.v1.WriteValuesRequest;
 import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.KeyBuilder;
 import io.pinlog.core.history.Keys;
+import io.pinlog.core.history.Table;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeSet;
@@ -30,7 +31,7 @@ final class Values {
     for (KeyValue expected : request.getExpectedEntriesList()) {
       checkOwner(context, request, expected.getSlot());
       ByteString stored =
-          context.transaction.getValue(Tables.VALUES, createKey(request.getTable(), expected));
+          context.transaction.getValue(Table.VALUES, createKey(request.getTable(), expected));
       ByteString expectedValue = expected.hasValue() ? expected.getValue() : null;
       if (!Objects.equals(stored, expectedValue)) {
         throw createRefusal(
@@ -46,9 +47,9 @@ final class Values {
     for (KeyValue entry : request.getEntriesList()) {
       ByteString key = createKey(request.getTable(), entry);
       if (entry.hasValue()) {
-        context.transaction.putValue(Tables.VALUES, key, entry.getValue());
+        context.transaction.putValue(Table.VALUES, key, entry.getValue());
       } else {
-        context.transaction.deleteValue(Tables.VALUES, key);
+        context.transaction.deleteValue(Table.VALUES, key);
       }
     }
   }
@@ -82,7 +83,7 @@ final class Values {
           return true;
         };
     if (request.getKeysCount() == 0) {
-      view.scanRange(Tables.VALUES, startKey, Keys.getPrefixEnd(prefix), visitor);
+      view.scanRange(Table.VALUES, startKey, Keys.getPrefixEnd(prefix), visitor);
       return response.build();
     }
     TreeSet<ByteString> keys = new TreeSet<>(ByteString.unsignedLexicographicalComparator());
@@ -91,7 +92,7 @@ final class Values {
       keys.add(createKey(request.getTable(), entry));
     }
     for (ByteString key : keys.tailSet(startKey)) {
-      ByteString value = view.getValue(Tables.VALUES, key);
+      ByteString value = view.getValue(Table.VALUES, key);
       if (value != null && !visitor.test(key, value)) {
         break;
       }

@@ -16,7 +16,7 @@ import io.pinlog.api.v1.Task;
 import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.StreamKey;
-import io.pinlog.core.imports.ImportBackup;
+import io.pinlog.core.history.Table;
 import java.util.List;
 
 /**
@@ -29,9 +29,9 @@ final class WorkerStateBackup {
   /** The pages of tasks precede those of refusals. A page may be empty although another follows. */
   static BackupResponse readPage(HistoryView view, SlotRange slots, TableEntry start) {
     BackupResponse.Builder page = BackupResponse.newBuilder();
-    TableEntry.Builder nextValue = TableEntry.newBuilder().setTableId(Tables.VALUES.id());
-    if (start.getTableId() != Tables.VALUES.id()) {
-      BackupResponse tasks = ImportBackup.readEntries(view, List.of(Tables.TASKS), start);
+    TableEntry.Builder nextValue = TableEntry.newBuilder().setTableId(Table.VALUES.id());
+    if (start.getTableId() != Table.VALUES.id()) {
+      BackupResponse tasks = TableBackup.readEntries(view, List.of(Table.TASKS), start);
       tasks.getImportEntriesList().stream()
           .map(entry -> StoredMessages.parseMessage(Task.parser(), entry.getValue()))
           .filter(Task::hasAttempts)
@@ -73,7 +73,7 @@ final class WorkerStateBackup {
     for (KeyValue refusal : batch.getFirstLevelRefusalsList()) {
       if (Slots.containsSlot(context.slots, refusal.getSlot())) {
         ByteString key = Values.createKey(Deliveries.FIRST_LEVEL_REFUSAL_TABLE, refusal);
-        context.transaction.putValue(Tables.VALUES, key, refusal.getValue());
+        context.transaction.putValue(Table.VALUES, key, refusal.getValue());
       }
     }
   }

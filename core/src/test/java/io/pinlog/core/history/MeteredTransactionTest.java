@@ -20,14 +20,14 @@ class MeteredTransactionTest {
     byte[] key = new byte[4_096];
     long writeCount = MeteredTransaction.MAX_ENTRY_BYTES / key.length + 10_000;
     for (int index = 0; index < writeCount; index++) {
-      transaction.deleteValue(Table.QUEUE, ByteString.copyFrom(key));
+      transaction.deleteValue(Table.DUE_TASKS, ByteString.copyFrom(key));
     }
 
     assertThatThrownBy(
             () -> {
               for (int index = 0; index < writeCount; index++) {
                 transaction.deleteValue(
-                    Table.QUEUE, ByteString.copyFrom(ByteBuffer.wrap(key).putInt(0, index)));
+                    Table.DUE_TASKS, ByteString.copyFrom(ByteBuffer.wrap(key).putInt(0, index)));
               }
             })
         .isInstanceOf(PinlogException.class);
@@ -42,14 +42,14 @@ class MeteredTransactionTest {
                 HistoryTransaction.class, (_, method, _) -> calls.add(method.getName())));
     ByteString value = ByteString.copyFrom(new byte[1 << 20]);
     for (int index = 1; index < MeteredTransaction.MAX_ENTRY_BYTES >> 20; index++) {
-      transaction.putValue(Table.QUEUE, ByteString.EMPTY, value);
+      transaction.putValue(Table.DUE_TASKS, ByteString.EMPTY, value);
     }
     transaction.rollbackToSavepoint();
     calls.clear();
 
-    assertThatThrownBy(() -> transaction.putValue(Table.QUEUE, ByteString.EMPTY, value))
+    assertThatThrownBy(() -> transaction.putValue(Table.DUE_TASKS, ByteString.EMPTY, value))
         .isInstanceOf(PinlogException.class);
-    assertThatThrownBy(() -> transaction.deleteValue(Table.QUEUE, ByteString.EMPTY))
+    assertThatThrownBy(() -> transaction.deleteValue(Table.DUE_TASKS, ByteString.EMPTY))
         .isInstanceOf(PinlogException.class);
 
     assertThat(calls).isEmpty();

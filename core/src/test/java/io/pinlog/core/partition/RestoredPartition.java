@@ -80,11 +80,11 @@ final class RestoredPartition extends PartitionFixture {
     assertThat(listStreams(this)).isEqualTo(listStreams(source));
     for (Table table :
         List.of(
-            Tables.DUE_TASKS,
-            Tables.TASKS,
-            Tables.PREVIOUS_PINS,
-            Tables.FINE_VERSION_COUNTS,
-            Tables.COARSE_VERSION_COUNTS)) {
+            Table.DUE_TASKS,
+            Table.TASKS,
+            Table.PREVIOUS_PINS,
+            Table.FINE_VERSION_COUNTS,
+            Table.COARSE_VERSION_COUNTS)) {
       assertThat(readTable(this, table)).as("%s", table).isEqualTo(readTable(source, table));
     }
   }

@@ -43,11 +43,11 @@ import io.pinlog.api.v1.WriteValuesRequest;
 import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.Table;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -106,7 +106,7 @@ class StreamDeletionTest extends PartitionFixture {
                 .getFailure()
                 .getReason())
         .isEqualTo("WORKFLOW_DELETED");
-    assertThat(listTablesThatName(CLAIM)).containsExactly(Tables.DELETION_NOTICES);
+    assertThat(listTablesThatName(CLAIM)).containsExactly(Table.DELETION_NOTICES);
     assertThat(getPartitionState().getVersionCountsList())
         .hasSize(2)
         .allMatch(
@@ -253,20 +253,20 @@ class StreamDeletionTest extends PartitionFixture {
     List.of("log/a", "log/b", "log/kept").forEach(createStream);
     deleteStream("log/a");
     assertThat(listTablesThatName("log/a"))
-        .containsExactly(Tables.HANDOFFS, Tables.DELETION_NOTICES, Tables.HANDOFF_RING);
+        .containsExactly(Table.HANDOFFS, Table.DELETION_NOTICES, Table.HANDOFF_RING);
 
     raiseFeatureLevel(FeatureLevels.THIRD_LEVEL);
     List.of("log/c", "log/late").forEach(createStream);
     deleteStream("log/b");
     deleteStream("log/c");
     for (String streamId : List.of("log/a", "log/b", "log/c")) {
-      assertThat(listTablesThatName(streamId)).containsExactly(Tables.DELETION_NOTICES);
+      assertThat(listTablesThatName(streamId)).containsExactly(Table.DELETION_NOTICES);
     }
     for (String streamId : List.of("log/kept", "log/late")) {
       assertThat(applySuccessfully(handoffs.get(streamId)).getHandoff().getEpoch())
           .isEqualTo(epochs.get(streamId));
       // Both halves of a split keep the ring, and only one of them would see the deletion.
-      assertThat(listTablesThatName(streamId)).containsExactly(Tables.HANDOFFS);
+      assertThat(listTablesThatName(streamId)).containsExactly(Table.HANDOFFS);
     }
   }
 
@@ -292,7 +292,7 @@ class StreamDeletionTest extends PartitionFixture {
     raiseFeatureLevel(FeatureLevels.THIRD_LEVEL);
     deleteStream("log/late");
     assertThat(listTablesThatName("log/late"))
-        .containsExactly(Tables.DELETION_NOTICES, Tables.HANDOFF_RING);
+        .containsExactly(Table.DELETION_NOTICES, Table.HANDOFF_RING);
     var added = createHandoff("other", typeEpoch).setStreamId("log/added");
     epochs.put(createRequest(added), handOff(added));
     for (int batchCount = 1; batchCount <= 3; batchCount++) {
@@ -304,9 +304,9 @@ class StreamDeletionTest extends PartitionFixture {
       applySuccessfully(createDeletion(DeleteStreamsCommand.newBuilder()));
     }
 
-    assertThat(listTablesThatName("log/early")).containsExactly(Tables.DELETION_NOTICES);
-    assertThat(listTablesThatName("log/late")).containsExactly(Tables.DELETION_NOTICES);
-    assertThat(listTablesThatName("-kept")).containsExactly(Tables.HANDOFFS);
+    assertThat(listTablesThatName("log/early")).containsExactly(Table.DELETION_NOTICES);
+    assertThat(listTablesThatName("log/late")).containsExactly(Table.DELETION_NOTICES);
+    assertThat(listTablesThatName("-kept")).containsExactly(Table.HANDOFFS);
   }
 
   private boolean hasUnconvertedHandoffs() {
@@ -319,7 +319,7 @@ class StreamDeletionTest extends PartitionFixture {
     raiseFeatureLevel();
     applySuccessfully(DeliveryOutcomesTest.createRefusal(CLAIM, 1, "reason"));
     deleteStream(CLAIM);
-    assertThat(listTablesThatName("shipment/1")).containsExactly(Tables.REFUSED_DELIVERIES);
+    assertThat(listTablesThatName("shipment/1")).containsExactly(Table.REFUSED_DELIVERIES);
 
     raiseFeatureLevel(FeatureLevels.THIRD_LEVEL);
     deleteStream(CLAIM);
@@ -490,8 +490,7 @@ class StreamDeletionTest extends PartitionFixture {
 
   private List<Table> listTablesThatName(String streamId) {
     try (HistoryView view = store.openView()) {
-      return IntStream.rangeClosed(Table.TOMBSTONES.id(), 63)
-          .mapToObj(Table::new)
+      return Arrays.stream(Table.values())
           .filter(
               table ->
                   !view.scanPrefix(

@@ -44,7 +44,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HistoryStoreDifferentialTest {
   private static final Comparator<ByteString> KEY_ORDER =
       ByteString.unsignedLexicographicalComparator();
-  private static final List<Table> TABLES = List.of(Table.QUEUE, new Table(17), new Table(63));
+  private static final List<Table> TABLES =
+      List.of(Table.DUE_TASKS, Table.TASKS, Table.FEATURE_LEVEL);
   private static final byte[] KEY_BYTES = {0, 1, 127, -128, -1};
   private static final List<StreamKey> STREAMS =
       IntStream.range(0, 80)
@@ -407,7 +408,9 @@ class HistoryStoreDifferentialTest {
 
   private ByteString createKey(Table table, Model state) {
     ByteString prefix =
-        table.equals(Table.QUEUE) && random.nextBoolean() ? Keys.encodeLong(0) : ByteString.EMPTY;
+        table.equals(Table.DUE_TASKS) && random.nextBoolean()
+            ? Keys.encodeLong(0)
+            : ByteString.EMPTY;
     ByteString key = prefix.concat(createBytes());
     return state.containsSlot(Table.getSlot(table.id(), key)) ? key : createKey(table, state);
   }

@@ -117,7 +117,7 @@ class RocksDbDamageTest {
       assertThat(computeHash(store)).isEqualTo(computeHash(peer));
 
       HistoryTransaction transaction = store.beginTransaction();
-      transaction.putValue(new Table(63), ByteString.EMPTY, ByteString.EMPTY);
+      transaction.putValue(Table.FEATURE_LEVEL, ByteString.EMPTY, ByteString.EMPTY);
       transaction.commit(store.getAppliedIndex(), ByteString.EMPTY);
       assertThat(computeHash(store)).isNotEqualTo(computeHash(peer));
     }

@@ -184,7 +184,7 @@ final class RunTransaction extends RunReader implements HistoryTransaction {
     NavigableMap<byte[], byte @Nullable []> writes = new TreeMap<>(Arrays::compareUnsigned);
     for (QueueWrite write : isQueueCacheValid() ? queueWrites : List.<QueueWrite>of()) {
       writes.put(
-          RunKeys.createKey(Table.QUEUE.id(), write.key()),
+          RunKeys.createKey(Table.DUE_TASKS.id(), write.key()),
           write.value() == null ? null : write.value().toByteArray());
     }
     QueueCache base = isQueueCacheValid() ? commit.queueCache() : QueueCache.EMPTY;
@@ -264,7 +264,7 @@ final class RunTransaction extends RunReader implements HistoryTransaction {
     checkOpen();
     byte[] bytes = RunKeys.createKey(table.id(), key);
     memtable.values.addValue(memtable.keys.internKey(bytes, hashKey(bytes)), value);
-    if (table.id() == Table.QUEUE.id()) {
+    if (table.id() == Table.DUE_TASKS.id()) {
       queueWriteBytes += bytes.length;
       if (queueWriteBytes <= MAX_QUEUE_WRITE_BYTES) {
         queueWrites.add(new QueueWrite(key, value));

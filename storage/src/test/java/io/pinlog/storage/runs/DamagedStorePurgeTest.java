@@ -82,7 +82,7 @@ class DamagedStorePurgeTest {
     transaction.appendRecord(
         new StreamKey("claim/new"), StreamRecord.newBuilder().setLogIndex(LAST_INDEX + 1).build());
     for (int slot = 0; slot < Slots.COUNT; slot += 1024) {
-      transaction.deleteValue(new Table(18), Keys.encodeSlot(slot));
+      transaction.deleteValue(Table.SNAPSHOTS, Keys.encodeSlot(slot));
     }
     transaction.commit(LAST_INDEX + 1, ByteString.EMPTY);
     damageStateRuns();

@@ -68,7 +68,8 @@ class LargeEntryTest {
 
     HistoryTransaction transaction = store.beginTransaction();
     for (long index = 0; index < keyCount; index++) {
-      transaction.putValue(Table.QUEUE, Keys.encodeLong(index).concat(suffix), ByteString.EMPTY);
+      transaction.putValue(
+          Table.DUE_TASKS, Keys.encodeLong(index).concat(suffix), ByteString.EMPTY);
     }
     assertThat(getDirectBytes() - initialBytes).isLessThan(2 * BUDGET_BYTES);
     transaction.commit(2, ByteString.EMPTY);
@@ -76,7 +77,8 @@ class LargeEntryTest {
 
     List<Long> keys = new ArrayList<>();
     try (HistoryView view = store.openView()) {
-      view.scanPrefix(Table.QUEUE, ByteString.EMPTY, (key, _) -> keys.add(Keys.decodeLong(key, 0)));
+      view.scanPrefix(
+          Table.DUE_TASKS, ByteString.EMPTY, (key, _) -> keys.add(Keys.decodeLong(key, 0)));
     }
     assertThat(keys).isEqualTo(LongStream.range(0, keyCount).boxed().toList());
     assertThat(store.getDurableIndex()).isEqualTo(2);

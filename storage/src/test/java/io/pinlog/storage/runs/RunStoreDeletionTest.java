@@ -35,7 +35,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class RunStoreDeletionTest {
   private static final StoreOptions OPTIONS =
       new StoreOptions(256 << 10, 64 << 10, 8 << 10, /* blockBytes= */ 256, /* recordFanIn= */ 8);
-  private static final Table SNAPSHOTS = new Table(18);
+  private static final Table SNAPSHOTS = Table.SNAPSHOTS;
   private static final int RECORDS_PER_STREAM = 6;
   private static final ByteString TOMBSTONE = ByteString.copyFrom(new byte[12]);
 

@@ -24,7 +24,7 @@ import java.util.stream.LongStream;
 final class StoreFixture implements BackgroundExecutor {
   static final StoreOptions OPTIONS =
       new StoreOptions(16 << 10, 8 << 10, 2 << 10, /* blockBytes= */ 32, /* recordFanIn= */ 3);
-  static final Table TABLE = new Table(63);
+  static final Table TABLE = Table.FEATURE_LEVEL;
   static final int STREAM_COUNT = 7;
   private static final long MAX_PAUSE_NANOS = Duration.ofSeconds(10).toNanos();
 

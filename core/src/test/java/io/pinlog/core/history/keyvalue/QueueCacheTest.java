@@ -60,6 +60,6 @@ class QueueCacheTest {
   }
 
   private static byte[] createKey(long dueTime) {
-    return KeyLayout.createKey(Table.QUEUE.id(), Keys.encodeLong(dueTime));
+    return KeyLayout.createKey(Table.DUE_TASKS.id(), Keys.encodeLong(dueTime));
   }
 }

@@ -161,7 +161,7 @@ final class ScrubTest {
                     })
                 .openStore(getStoreDirectory(node))) {
       HistoryTransaction transaction = store.beginTransaction();
-      transaction.putValue(new Table(63), ByteString.EMPTY, ByteString.copyFromUtf8(value));
+      transaction.putValue(Table.FEATURE_LEVEL, ByteString.EMPTY, ByteString.copyFromUtf8(value));
       transaction.commit(store.getAppliedIndex(), store.getDescriptor());
     }
     node.start();
