@@ -79,6 +79,10 @@ public final class Deployments {
   public static Set<ByteString> getReferencedReleases(Deployment deployment) {
     Set<ByteString> releases = new LinkedHashSet<>();
     releases.add(deployment.getCurrentRelease());
+    deployment
+        .getBindingTable()
+        .getBindingsList()
+        .forEach(entry -> releases.add(entry.getRelease()));
     deployment.getSuppliersList().forEach(supplier -> releases.add(supplier.getRelease()));
     deployment.getPatchedProjectorsList().forEach(entry -> releases.add(entry.getPatched()));
     deployment

@@ -6,6 +6,8 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.HandlerRequest;
 import io.pinlog.api.v1.HandlerResponse;
@@ -14,7 +16,9 @@ import io.pinlog.api.v1.Task;
 import io.pinlog.engine.EffectDefinition;
 import io.pinlog.engine.Inputs;
 import io.pinlog.engine.Release;
+import io.pinlog.engine.check.Bindings;
 import io.pinlog.engine.check.ReleaseChecks;
+import io.pinlog.engine.check.SchemaKey;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.handler.HandlerExecutor;
 import io.pinlog.worker.handler.HandlerExecutors;
@@ -93,7 +97,18 @@ public final class EffectRunner {
   }
 
   Optional<Handler> findHandler(TaskContext context, Task task) {
-    return HandlerSelection.findHandler(releases, context, task);
+    Decision decision = task.getDecision();
+    return new Bindings(context.deployment(), id -> releases.getRelease(id).getManifest())
+        .findHandler(
+            StreamIds.getType(task.getStreamId()),
+            context.assignment(),
+            decision.getName(),
+            new SchemaKey(
+                decision.getPayload().getType(), decision.getPayload().getSchemaVersion()))
+        .map(
+            id ->
+                new Handler(
+                    id, releases.getRelease(id).findEffect(decision.getName()).orElseThrow()));
   }
 
   /**
