@@ -82,6 +82,10 @@ final class ReleaseHistoryCommand extends ClientCommand {
           "shadow mismatch: "
               + request.getShadowMismatch().getDescription().lines().findFirst().orElse("");
       case ASSIGN_SUPPLIERS -> "cluster upgrade";
+      case CHANGE_BUILD ->
+          "projection %s (%s)"
+              .formatted(
+                  request.getChangeBuild().getProjection(), request.getChangeBuild().getAction());
       case OPERATION_NOT_SET -> "unknown";
     };
   }

@@ -196,7 +196,7 @@ final class AccessPolicy {
       case INSPECT_RELEASE -> forAnyScope(ROLE_DEPLOY);
       case ROLLOUT ->
           switch (request.getRollout().getOperationCase()) {
-            case DEPLOY, ROLLBACK, FINALIZE_TAKEOVER, PATCH, RETIREMENT ->
+            case DEPLOY, ROLLBACK, FINALIZE_TAKEOVER, PATCH, RETIREMENT, CHANGE_BUILD ->
                 forApplication(ROLE_DEPLOY, request.getRollout().getApplication());
             default -> NODE_ONLY;
           };

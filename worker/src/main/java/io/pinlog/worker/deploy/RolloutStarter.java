@@ -191,7 +191,7 @@ final class RolloutStarter {
           RollbackPlanner.planShadowWithdrawal(
                   state, repository.listGenerations(application), catalog::getManifest)
               .orElseGet(() -> DeployPlanner.planFinalization(state));
-      case ASSIGN_SUPPLIERS -> DeployPlanner.planNoChange(state);
+      case ASSIGN_SUPPLIERS, CHANGE_BUILD -> DeployPlanner.planNoChange(state);
       case OPERATION_NOT_SET ->
           throw new PinlogException(
               ErrorCode.INVALID_ARGUMENT, "The rollout request has no known operation");

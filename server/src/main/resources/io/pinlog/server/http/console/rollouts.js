@@ -21,6 +21,7 @@ const OPERATION_LABELS = {
   finalizeTakeover: "Finalization",
   assignSuppliers: "Cluster upgrade",
   shadowMismatch: "Automatic rollback",
+  changeBuild: "Projection build",
   patch: "Patch",
   retirement: "Retirement",
 };
