@@ -99,6 +99,7 @@ public final class RequestValidator {
       case WITHDRAW_REFUSAL -> validateDelivery(command.getWithdrawRefusal());
       case RECORD_ATTEMPTS -> validateAttempts(command.getRecordAttempts());
       case RETENTION -> RetentionPolicies.validateCommand(command.getRetention());
+      case WRITE_ROWS -> RowFragments.validateCommand(command.getWriteRows());
       case WRITE_VALUES -> validateWriteValues(command.getWriteValues());
       case OPERATION_NOT_SET -> throw checker.createException("a known operation", "none");
     }
@@ -158,6 +159,7 @@ public final class RequestValidator {
           checker.checkSlots(query.getListStreams().getSlots());
         }
       }
+      case ROWS -> RowFragments.validateQuery(query.getRows());
       case READ_VALUES ->
           validateEntries(query.getReadValues().getTable(), query.getReadValues().getKeysList());
       case READ_CHANGES -> {

@@ -47,6 +47,8 @@ import io.pinlog.api.v1.ReadValuesResponse;
 import io.pinlog.api.v1.RecordAttemptsRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RetentionRequest;
+import io.pinlog.api.v1.RowsQuery;
+import io.pinlog.api.v1.RowsResponse;
 import io.pinlog.api.v1.SetParkingRequest;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.Snapshot;
@@ -58,6 +60,7 @@ import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
 import io.pinlog.api.v1.TaskPage;
+import io.pinlog.api.v1.WriteRowsCommand;
 import io.pinlog.api.v1.WriteValuesRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -325,6 +328,15 @@ public final class StoreClient {
         targetGroup(groupId),
         StoreQuery.newBuilder().setListDueTasks(request),
         StoreResponse::getListDueTasks);
+  }
+
+  public CompletableFuture<Empty> writeRows(int groupId, WriteRowsCommand command) {
+    return executeCommand(targetGroup(groupId), StoreCommand.newBuilder().setWriteRows(command));
+  }
+
+  public CompletableFuture<RowsResponse> queryRows(int groupId, RowsQuery query) {
+    return executeQuery(
+        targetGroup(groupId), StoreQuery.newBuilder().setRows(query), StoreResponse::getRows);
   }
 
   public CompletableFuture<ReadValuesResponse> readValues(int groupId, ReadValuesRequest request) {

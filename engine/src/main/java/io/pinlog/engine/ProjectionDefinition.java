@@ -227,6 +227,17 @@ public final class ProjectionDefinition {
         () -> rowCodec.encodeJson(createProjector().mergeRows(decodeRow(left), decodeRow(right))));
   }
 
+  /** Combines the fragments of a row, of which there must be at least one. */
+  public ByteString mergeRows(List<ByteString> fragments) {
+    return UserCode.callLogic(
+        () ->
+            rowCodec.encodeJson(
+                fragments.stream()
+                    .map(this::decodeRow)
+                    .reduce(createProjector()::mergeRows)
+                    .orElseThrow()));
+  }
+
   /** Returns the statements that create a JDBC projector's tables. */
   public List<SqlStatement> createSchemaStatements() {
     return collectStatements("createTables", JdbcProjector::createTables);

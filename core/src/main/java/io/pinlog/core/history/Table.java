@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * lists the keys and values.
  *
  * <p>An ID and its {@link Split} are part of the disk format. IDs below 15 are internal to the
- * store, and those from 64 to 127 need feature level 4.
+ * store, and those from 64 to 126 need feature level 4.
  */
 @SuppressWarnings("ImmutableEnumChecker") // Protobuf parsers are stateless.
 public enum Table {
@@ -79,6 +79,10 @@ public enum Table {
   METADATA_COUNTERS(51, Split.SHARED, Backup.DROPPED, Deletion.NONE),
   RETENTION(52, Split.SHARED, Backup.FULL_ONLY, Deletion.NONE, StoredRetention.parser()),
   FEATURE_LEVEL(63, Split.SHARED, Backup.DROPPED, Deletion.NONE),
+
+  /** A row has a fragment for each slot range, and a read scans them together. */
+  PROJECTION_ROWS(80, Split.SLOT_LAST, Backup.CUSTOM, Deletion.NONE),
+  PROJECTION_CHECKPOINTS(81, Split.SHARED, Backup.CUSTOM, Deletion.NONE),
   ;
 
   /** Where a key has the slot that selects its half. */
@@ -87,6 +91,7 @@ public enum Table {
     SLOT_AFTER_LONG,
     SLOT_AFTER_STRING,
     SLOT_AFTER_STRING_AND_LONG,
+    SLOT_LAST,
     /** The keys have no slot, and both halves keep them. */
     SHARED
   }
@@ -116,7 +121,7 @@ public enum Table {
   public static final int NO_SLOT = -1;
 
   private static final int FIRST_FOURTH_LEVEL_ID = 64;
-  private static final @Nullable Table[] TABLES_BY_ID = new Table[Byte.MAX_VALUE + 1];
+  private static final @Nullable Table[] TABLES_BY_ID = new Table[Byte.MAX_VALUE];
 
   static {
     for (Table table : values()) {
@@ -182,6 +187,7 @@ public enum Table {
           case SLOT_AFTER_LONG -> Long.BYTES;
           case SLOT_AFTER_STRING -> skipString(key);
           case SLOT_AFTER_STRING_AND_LONG -> skipString(key) + Long.BYTES;
+          case SLOT_LAST -> Math.max(0, key.size() - Short.BYTES);
           case SHARED -> key.size();
         };
     return offset + Short.BYTES > key.size() ? NO_SLOT : Keys.decodeSlot(key, offset);

@@ -118,7 +118,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
           && Splits.computeChildId(childSlots) == childId
           && !loadCatalog(view).getStored().getRestoring()
           && importHandler.canSplit(view, childSlots)
-          && !RetentionCommands.hasRowsOfDeletedStreams(view, loadCatalog(view));
+          && KeyedRows.canSplit(view, loadCatalog(view));
     }
   }
 
@@ -320,6 +320,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
               resolveStream(slots, request, command.getRecordAttempts().getStreamId()),
               command.getRecordAttempts());
       case RETENTION -> RetentionCommands.applyCommand(context, command.getRetention(), response);
+      case WRITE_ROWS -> KeyedRows.writeRows(context, command.getWriteRows());
       case WRITE_VALUES -> Values.writeValues(context, command.getWriteValues());
       case OPERATION_NOT_SET ->
           throw new IllegalStateException("A command without an operation passed validation");
@@ -373,6 +374,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
       case LIST_DELIVERIES ->
           response.setListDeliveries(
               new DeliveryListing(query.getListDeliveries()).readPage(view, slots));
+      case ROWS -> response.setRows(KeyedRows.answerQuery(view, slots, query.getRows()));
       case READ_VALUES ->
           response.setReadValues(Values.readValues(view, slots, query.getReadValues()));
       case READ_CHANGES ->

@@ -74,17 +74,6 @@ final class RetentionCommands {
         .orElseGet(() -> RetentionPolicy.newBuilder().setStreamType(streamType).build());
   }
 
-  /**
-   * Returns whether a split, which rebuilds keyed rows from the records, would lose part of them.
-   */
-  static boolean hasRowsOfDeletedStreams(HistoryView view, Catalog catalog) {
-    return listRowRetainingProjections(catalog).stream()
-        .anyMatch(
-            projection ->
-                RetentionTables.getType(view, projection.getStreamType()).getLastDeletionIndex()
-                    > 0);
-  }
-
   /** Returns each archive that {@code catalog} has used, or that one of its policies would use. */
   static List<ArchiveLocation> listArchiveKeys(StoredCatalog catalog) {
     return Stream.concat(

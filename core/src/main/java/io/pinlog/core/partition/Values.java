@@ -27,9 +27,13 @@ final class Values {
   private Values() {}
 
   static void writeValues(CommandContext context, WriteValuesRequest request) {
-    request.getEntriesList().forEach(entry -> checkOwner(context, request, entry.getSlot()));
+    request
+        .getEntriesList()
+        .forEach(
+            entry ->
+                checkOwner(context, request.getApplication(), request.getOwner(), entry.getSlot()));
     for (KeyValue expected : request.getExpectedEntriesList()) {
-      checkOwner(context, request, expected.getSlot());
+      checkOwner(context, request.getApplication(), request.getOwner(), expected.getSlot());
       ByteString stored =
           context.transaction.getValue(Table.VALUES, createKey(request.getTable(), expected));
       ByteString expectedValue = expected.hasValue() ? expected.getValue() : null;
@@ -100,19 +104,18 @@ final class Values {
     return response.build();
   }
 
-  private static void checkOwner(CommandContext context, WriteValuesRequest request, int slot) {
+  static void checkOwner(CommandContext context, String application, String writer, int slot) {
     checkSlot(context.slots, slot);
-    List<RangeOwnership> ranges =
-        context.getCatalog().getApplication(request.getApplication()).getRangesList();
+    List<RangeOwnership> ranges = context.getCatalog().getApplication(application).getRangesList();
     String owner = OwnershipRanges.getOwnership(ranges, slot).getOwner();
-    if (!owner.equals(request.getOwner())) {
+    if (!owner.equals(writer)) {
       throw createRefusal(
           ErrorCode.STALE_EPOCH,
           "Application %s, slot %d: expected owner \"%s\", found \"%s\"",
-          request.getApplication(),
+          application,
           slot,
           owner,
-          request.getOwner());
+          writer);
     }
   }
 

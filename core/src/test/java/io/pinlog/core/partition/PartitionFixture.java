@@ -11,6 +11,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestValidator;
 import io.pinlog.api.Slots;
+import io.pinlog.api.Splits;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
@@ -34,12 +35,15 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SetParkingRequest;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StoreResponse;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.core.history.keyvalue.InMemoryHistoryStore;
+import io.pinlog.raft.Checkpoint;
+import io.pinlog.raft.Configuration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -213,6 +217,22 @@ abstract class PartitionFixture {
         RequestBatch.newBuilder().setFormatVersion(Protocol.FORMAT_VERSION).setFeatureLevel(level);
     machine.applyCommand(machine.getAppliedIndex() + 1, entry.build().toByteArray());
     machine.finishBatch();
+  }
+
+  /** Returns the child. */
+  PartitionStateMachine splitPartition() {
+    SlotRange childSlots = Splits.getUpperHalf(machine.getSlots());
+    PartitionStateMachine child = new PartitionStateMachine(new InMemoryHistoryStore(), childSlots);
+    long index = machine.getAppliedIndex() + 1;
+    child.copyState(machine, index, createDescriptor());
+    machine.applySplit(index, createDescriptor(), Splits.computeChildId(childSlots));
+    return child;
+  }
+
+  byte[] createDescriptor() {
+    return new Checkpoint(
+            machine.getAppliedIndex() + 1, 1, Configuration.ofVoters(List.of(1L, 2L, 3L)))
+        .toBytes();
   }
 
   StoreResponse applySuccessfully(Request request) {

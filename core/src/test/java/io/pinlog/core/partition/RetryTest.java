@@ -130,6 +130,10 @@ class RetryTest extends PartitionFixture {
             .setRecordCount(2);
         yield createRequest(command);
       }
+      case WRITE_ROWS -> {
+        raiseFeatureLevel(FeatureLevels.FOURTH_LEVEL);
+        yield KeyedRowsTest.createWrite("", "first", /* isDivided= */ true, List.of("all"), 0);
+      }
       case WRITE_VALUES ->
           createRequest(
               StoreCommand.newBuilder()

@@ -16,9 +16,6 @@ import io.pinlog.api.v1.RangeOwnership;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.VersionCount;
-import io.pinlog.core.history.keyvalue.InMemoryHistoryStore;
-import io.pinlog.raft.Checkpoint;
-import io.pinlog.raft.Configuration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -145,18 +142,4 @@ class SplitStateTest extends PartitionFixture {
   }
 
   /** Returns the child. */
-  private PartitionStateMachine splitPartition() {
-    SlotRange childSlots = Splits.getUpperHalf(machine.getSlots());
-    PartitionStateMachine child = new PartitionStateMachine(new InMemoryHistoryStore(), childSlots);
-    long index = machine.getAppliedIndex() + 1;
-    child.copyState(machine, index, createDescriptor());
-    machine.applySplit(index, createDescriptor(), Splits.computeChildId(childSlots));
-    return child;
-  }
-
-  private byte[] createDescriptor() {
-    return new Checkpoint(
-            machine.getAppliedIndex() + 1, 1, Configuration.ofVoters(List.of(1L, 2L, 3L)))
-        .toBytes();
-  }
 }

@@ -8,6 +8,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.KeyValue;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.RowFragment;
 import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.WriteValuesRequest;
 import java.util.ArrayList;
@@ -28,6 +29,7 @@ public final class FullDiskPolicy {
     return store.hasAppend()
         || store.hasPutSnapshots()
         || (store.hasWriteValues() && addsValues(store.getWriteValues()))
+        || store.getWriteRows().getFragmentsList().stream().anyMatch(RowFragment::hasValue)
         || command.getRestoreCommand().hasLoad()
         || command.getImportCommand().hasAppendFeed()
         || command.getImportCommand().hasLoadSlice();

@@ -26,6 +26,7 @@ public interface LocalGroup {
     return switch (query.getStoreQuery().getOperationCase()) {
       case READ_HISTORIES, LIST_STREAMS, LIST_DELIVERIES, READ_CHANGES, LIST_UNUSED_SNAPSHOTS ->
           true;
+      case ROWS -> query.getStoreQuery().getRows().getReadRows().hasRows();
       case RETENTION -> query.getStoreQuery().getRetention().hasListClosedStreams();
       default -> query.hasBackupQuery();
     };

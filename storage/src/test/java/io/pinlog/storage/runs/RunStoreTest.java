@@ -15,6 +15,7 @@ import io.pinlog.core.history.HistoryStore;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.history.Table;
 import io.pinlog.core.replica.StateExport;
 import io.pinlog.core.replica.StateImport;
 import io.pinlog.storage.runs.file.RequestIds;
@@ -27,8 +28,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -74,6 +77,23 @@ class RunStoreTest {
       assertThat(assertConsistent(reopened)).isEqualTo(10_000);
     }
     assertThat(large.fatalErrors).isEmpty();
+  }
+
+  @Test
+  void flushesAndHashesEveryTable() {
+    ByteString key = ByteString.copyFrom(new byte[16]);
+    Set<ByteString> hashes = new HashSet<>();
+    for (Table table : Table.values()) {
+      HistoryTransaction transaction = store.beginTransaction();
+      transaction.putValue(table, key, key);
+      transaction.commit(store.getAppliedIndex() + 1, ByteString.EMPTY);
+      store.requestFlush();
+      fixture.runTasks();
+      try (HistoryView view = store.openView()) {
+        assertThat(view.getValue(table, key)).as("%s", table).isEqualTo(key);
+        assertThat(hashes.add(view.computeHash(_ -> {}))).as("%s", table).isTrue();
+      }
+    }
   }
 
   @Test

@@ -35,20 +35,29 @@ final class RowBatch {
     private static final long serialVersionUID = 1;
   }
 
-  /** Passes the stored rows among {@code keys} to {@code visitor}, as they arrive. */
+  /** The stored rows of one build. */
   interface RowReader {
-    void readRows(Set<String> keys, BiConsumer<String, ByteString> visitor);
+    /** Returns the slot of the fragments that the records of {@code streamId} use. */
+    int computeSlot(String streamId);
+
+    /** Passes the stored fragments among {@code keys} to {@code visitor}, as they arrive. */
+    void readFragments(Set<RowKey> keys, BiConsumer<RowKey, ByteString> visitor);
   }
 
   /** One execution of one record. An empty value is an absent or deleted row. */
   private final class Attempt implements RowStore {
-    final Set<String> missingKeys = new HashSet<>();
-    final Map<String, Optional<ByteString>> writtenRows = new HashMap<>();
+    final Set<RowKey> missingKeys = new HashSet<>();
+    final Map<RowKey, Optional<ByteString>> writtenRows = new HashMap<>();
+    private final int slot;
+
+    Attempt(int slot) {
+      this.slot = slot;
+    }
 
     @Override
-    public @Nullable ByteString getRow(String key) {
-      Optional<ByteString> row =
-          (changedRows.containsKey(checkKey(key)) ? changedRows : loadedRows).get(key);
+    public @Nullable ByteString getRow(String rowKey) {
+      RowKey key = new RowKey(checkKey(rowKey), slot);
+      Optional<ByteString> row = (changedRows.containsKey(key) ? changedRows : loadedRows).get(key);
       if (row == null) {
         missingKeys.add(key);
         return null;
@@ -58,18 +67,18 @@ final class RowBatch {
 
     @Override
     public void putRow(String key, ByteString json) {
-      writtenRows.put(checkKey(key), Optional.of(json));
+      writtenRows.put(new RowKey(checkKey(key), slot), Optional.of(json));
     }
 
     @Override
     public void deleteRow(String key) {
-      writtenRows.put(checkKey(key), Optional.empty());
+      writtenRows.put(new RowKey(checkKey(key), slot), Optional.empty());
     }
   }
 
   private final WorkerContext context;
-  private final Map<String, Optional<ByteString>> loadedRows = new HashMap<>();
-  private final Map<String, Optional<ByteString>> changedRows = new HashMap<>();
+  private final Map<RowKey, Optional<ByteString>> loadedRows = new HashMap<>();
+  private final Map<RowKey, Optional<ByteString>> changedRows = new HashMap<>();
   private final List<ProjectionStep> steps;
   private final RowReader reader;
   private long readBytes;
@@ -86,9 +95,9 @@ final class RowBatch {
    *
    * @throws PageSizeException as soon as a limit is passed, so that no page exhausts the heap
    */
-  Map<String, Optional<ByteString>> applySteps() {
+  Map<RowKey, Optional<ByteString>> applySteps() {
     // A first pass finds most keys, so that they take one round trip instead of one each.
-    Set<String> keys = new HashSet<>();
+    Set<RowKey> keys = new HashSet<>();
     steps.forEach(step -> addKeys(runAttempt(step), keys));
     loadRows(keys);
     for (ProjectionStep step : steps) {
@@ -110,18 +119,18 @@ final class RowBatch {
     return changedBytes < TARGET_COMMIT_BYTES / 2 && readBytes < MAX_READ_BYTES / 2;
   }
 
-  private void addKeys(Attempt attempt, Set<String> keys) {
-    for (String key : attempt.missingKeys) {
+  private void addKeys(Attempt attempt, Set<RowKey> keys) {
+    for (RowKey key : attempt.missingKeys) {
       if (keys.add(key)) {
-        readBytes += key.length() + KEY_OVERHEAD_BYTES;
+        readBytes += key.key().length() + KEY_OVERHEAD_BYTES;
       }
     }
     checkSize();
   }
 
-  private void changeRow(String key, Optional<ByteString> row) {
+  private void changeRow(RowKey key, Optional<ByteString> row) {
     Optional<ByteString> previous = changedRows.put(key, row);
-    changedBytes += getSize(row) + (previous == null ? key.length() : -getSize(previous));
+    changedBytes += getSize(row) + (previous == null ? key.key().length() : -getSize(previous));
   }
 
   private static int getSize(Optional<ByteString> row) {
@@ -135,7 +144,7 @@ final class RowBatch {
   }
 
   private Attempt runAttempt(ProjectionStep step) {
-    Attempt attempt = new Attempt();
+    Attempt attempt = new Attempt(reader.computeSlot(step.streamId()));
     try {
       return context.runProjector(
           step.projector().getReleaseId(),
@@ -151,10 +160,10 @@ final class RowBatch {
     }
   }
 
-  private void loadRows(Set<String> keys) {
+  private void loadRows(Set<RowKey> keys) {
     if (!keys.isEmpty()) {
       keys.forEach(key -> loadedRows.put(key, Optional.empty()));
-      reader.readRows(
+      reader.readFragments(
           keys,
           (key, row) -> {
             loadedRows.put(key, Optional.of(row));

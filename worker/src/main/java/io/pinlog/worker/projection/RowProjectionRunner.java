@@ -341,10 +341,11 @@ final class RowProjectionRunner extends ProjectionRunner {
         new RowBatch(
             context,
             createSteps(build.build(), changes),
-            (keys, visitor) -> tables.readRows(buildId, keys, visitor));
-    Map<String, Optional<ByteString>> rows;
+            new RowTables(context, ownership, manifest.getName())
+                .createReader(RowTables.getRowSet(build)));
+    Map<String, Optional<ByteString>> rows = new HashMap<>();
     try {
-      rows = batch.applySteps();
+      batch.applySteps().forEach((key, row) -> rows.put(key.key(), row));
     } catch (RowBatch.PageSizeException _) {
       pageRecordCounts.put(buildId, changes.size() / 2);
       loop.wakeUp();

@@ -22,7 +22,7 @@ final class KeyLayout {
   static final int REQUEST_IDS = 3;
   static final int CHANGES = 4;
   static final int SLOTS = 5;
-  static final int TABLE_COUNT = 64;
+  static final int TABLE_COUNT = Byte.MAX_VALUE;
 
   static final Comparator<byte[]> KEY_ORDER = Arrays::compareUnsigned;
 

@@ -18,7 +18,7 @@ import net.jpountz.xxhash.XXHashFactory;
  */
 public final class RunKeys {
   public static final int STREAM_TABLE = 1;
-  public static final int TABLE_COUNT = 64;
+  public static final int TABLE_COUNT = Byte.MAX_VALUE;
   public static final int MAX_KEY_BYTES = 32_000;
 
   /** A table ID, a slot, a terminator and a position. */
