@@ -6,6 +6,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.RetentionCommand;
 import io.pinlog.api.v1.RetentionPolicy;
+import io.pinlog.api.v1.StoredRetentionOrBuilder;
 import io.pinlog.api.v1.Tombstone;
 import java.time.Duration;
 
@@ -26,6 +27,13 @@ public final class RetentionPolicies {
   private static final long MAX_PERIOD_MS = Duration.ofDays(36_500).toMillis();
 
   private RetentionPolicies() {}
+
+  /** Returns whether streams were deleted that {@code has_unarchived_deletions} does not cover. */
+  public static boolean hasUntrackedDeletions(StoredRetentionOrBuilder type) {
+    return type.hasHasUntrackedDeletions()
+        ? type.getHasUntrackedDeletions()
+        : type.getLastDeletionIndex() > 0;
+  }
 
   /** Returns false for a removed policy. */
   public static boolean isActive(RetentionPolicy policy) {

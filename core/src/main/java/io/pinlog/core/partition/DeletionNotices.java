@@ -3,6 +3,7 @@ package io.pinlog.core.partition;
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RetentionPolicies;
 import io.pinlog.api.v1.ErrorCode;
@@ -54,7 +55,15 @@ final class DeletionNotices {
     RetentionTables.updateType(
         context.transaction,
         stream.getStreamType(),
-        type -> type.setLastDeletionIndex(Math.max(type.getLastDeletionIndex(), context.logIndex)));
+        type -> {
+          if (context.featureLevel >= FeatureLevels.FOURTH_LEVEL) {
+            type.setHasUntrackedDeletions(RetentionPolicies.hasUntrackedDeletions(type));
+            if (tombstone.getRecordCount() > 0 && tombstone.getArchiveNumber() == 0) {
+              type.setHasUnarchivedDeletions(true);
+            }
+          }
+          return type.setLastDeletionIndex(Math.max(type.getLastDeletionIndex(), context.logIndex));
+        });
   }
 
   static long getLastDeletionIndex(HistoryReader reader) {

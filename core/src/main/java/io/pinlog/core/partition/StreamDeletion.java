@@ -106,7 +106,8 @@ final class StreamDeletion {
                 .setArchiveNumber(command.hasConfigurationIndex() ? command.getArchiveNumber() : 0)
                 .setArchiveHash(target.getArchiveHash())
                 .build();
-        removeStream(context, stream, tombstone, command.getTimeMs());
+        removeStream(
+            context, stream, addLastLogIndex(context, stream, tombstone), command.getTimeMs());
       }
       StreamInspection.Builder result = results.addStreamsBuilder();
       result.getHeadBuilder().setStreamId(target.getStreamId());
@@ -137,8 +138,23 @@ final class StreamDeletion {
       HandoffKeys.deleteHandoffs(transaction, stream);
     }
     STREAM_TABLES.forEach(table -> transaction.deletePrefix(table, stream.toBytes()));
-    transaction.deleteStream(stream, tombstone.toByteString());
+    transaction.deleteStream(
+        stream, tombstone.toBuilder().clearLastLogIndex().build().toByteString());
     DeletionNotices.addNotice(context, stream, tombstone, timeMs);
+  }
+
+  private static Tombstone addLastLogIndex(
+      CommandContext context, StreamKey stream, Tombstone tombstone) {
+    if (context.featureLevel < FeatureLevels.FOURTH_LEVEL) {
+      return tombstone;
+    }
+    long recordCount = context.transaction.getStream(stream).getHead().getNextPosition();
+    return tombstone.toBuilder()
+        .setLastLogIndex(
+            recordCount == 0
+                ? 0
+                : context.transaction.getRecord(stream, recordCount - 1).getLogIndex())
+        .build();
   }
 
   private static boolean canDelete(

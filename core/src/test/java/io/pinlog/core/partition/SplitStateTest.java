@@ -140,6 +140,4 @@ class SplitStateTest extends PartitionFixture {
         .extracting(RangeOwnership::getSlots)
         .containsExactly(machine.getSlots());
   }
-
-  /** Returns the child. */
 }
