@@ -1,13 +1,8 @@
 package io.pinlog.importer.config;
 
-import static java.util.stream.Collectors.joining;
-
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.StreamReadFeature;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.dataformat.yaml.YAMLMapper;
 import com.google.common.collect.Maps;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
@@ -25,11 +20,7 @@ import org.postgresql.Driver;
 
 /** Reads the configuration file, and the JSON form in which the cluster stores its mapping. */
 public final class ConfigurationParser {
-  private static final ObjectMapper YAML =
-      YAMLMapper.builder()
-          .enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION)
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-          .build();
+
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Pattern URL_CREDENTIALS = Pattern.compile("(?i)//[^?]*@|password=");
 
@@ -42,12 +33,9 @@ public final class ConfigurationParser {
   public static ImportConfiguration parseFile(Path file) throws IOException {
     try {
       return parseConfiguration(
-          new Section("", YAML.readTree(Files.readAllBytes(file))), file.toAbsolutePath());
-    } catch (JsonProcessingException e) {
-      String line = e.getLocation() == null ? "" : ", line " + e.getLocation().getLineNr();
-      throw new PinlogException(
-          ErrorCode.INVALID_ARGUMENT,
-          "%s%s: expected YAML in UTF-8: %s".formatted(file, line, describeSyntaxError(e)));
+          new Section("", YamlDocument.parseDocument(Files.readAllBytes(file))),
+          file.toAbsolutePath());
+
     } catch (IllegalArgumentException | PinlogException e) {
       throw new PinlogException(ErrorCode.INVALID_ARGUMENT, file + ": " + e.getMessage(), e);
     }
@@ -199,14 +187,5 @@ public final class ConfigurationParser {
 
   private static String resolvePath(Path file, String path) {
     return file.resolveSibling(path).normalize().toString();
-  }
-
-  /** Omits the indented excerpts of the file, which could show a misplaced password. */
-  private static String describeSyntaxError(JsonProcessingException error) {
-    return error
-        .getOriginalMessage()
-        .lines()
-        .filter(line -> !line.startsWith(" "))
-        .collect(joining("; "));
   }
 }

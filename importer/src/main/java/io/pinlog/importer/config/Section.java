@@ -2,11 +2,17 @@ package io.pinlog.importer.config;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 
 /** One YAML mapping. Its errors name the setting's full path. */
 final class Section {
+  /** Excludes leading zeros, which YAML 1.1 reads as octal and YAML 1.2 as decimal. */
+  private static final Pattern NUMBER =
+      Pattern.compile("[-+]?(0|[1-9][0-9_]{0,20})(\\.[0-9]{0,20})?([eE]\\+?[0-9])?");
+
   private final String path;
   private final JsonNode node;
 
@@ -66,26 +72,28 @@ final class Section {
   }
 
   int getInteger(String name, int defaultValue, int minimum, int maximum) {
-    JsonNode value = node.path(name);
-    if (isAbsent(value)) {
+    if (!hasSetting(name)) {
       return defaultValue;
     }
-    if (!value.canConvertToExactIntegral()
-        || !value.canConvertToInt()
-        || value.asInt() < minimum
-        || value.asInt() > maximum) {
+    String text = getText(name);
+    double value =
+        NUMBER.matcher(text).matches() ? Double.parseDouble(text.replace("_", "")) : Double.NaN;
+    if (value != Math.rint(value) || value < minimum || value > maximum) {
       throw createError(
-          name, "expected an integer from %d to %d, found %s".formatted(minimum, maximum, value));
+          name, "expected an integer from %d to %d, found %s".formatted(minimum, maximum, text));
     }
-    return value.asInt();
+    return (int) value;
   }
 
   boolean getBoolean(String name, boolean defaultValue) {
-    JsonNode value = node.path(name);
-    if (!isAbsent(value) && !value.isBoolean()) {
-      throw createError(name, "expected true or false, found " + value);
+    if (!hasSetting(name)) {
+      return defaultValue;
     }
-    return value.asBoolean(defaultValue);
+    return switch (getText(name).toLowerCase(Locale.ROOT)) {
+      case "true", "yes", "on" -> true;
+      case "false", "no", "off" -> false;
+      default -> throw createError(name, "expected true or false, found " + getText(name));
+    };
   }
 
   IllegalArgumentException createError(String name, String message) {

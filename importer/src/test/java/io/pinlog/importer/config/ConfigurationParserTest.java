@@ -45,6 +45,30 @@ final class ConfigurationParserTest {
     }
   }
 
+  @Test
+  void aliasesAndMergeKeysHaveTheValuesOfTheirAnchors() throws IOException {
+    String tables =
+        """
+          - &items {name: items, streamKey: &id claim_id}
+          - {name: payments, streamKey: *id}
+          - {<<: [*items, {streamKey: other}], name: notes}
+        """;
+    assertThat(parseText(YAML + tables).mapping().tables())
+        .containsExactly(
+            new ImportMapping.Table("claims", List.of("id")),
+            new ImportMapping.Table("items", List.of("claim_id")),
+            new ImportMapping.Table("payments", List.of("claim_id")),
+            new ImportMapping.Table("notes", List.of("claim_id")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"no", "ON", "True", "010", "0x1F", "1_0", "1.10", "1e3", "2027-01-09"})
+  void nameThatResemblesAnotherTypeKeepsItsSpelling(String name) throws IOException {
+    String yaml = YAML.replace("claims, streamKey: id", name + ", streamKey: " + name);
+    assertThat(parseText(yaml).mapping().tables())
+        .containsExactly(new ImportMapping.Table(name, List.of(name)));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -59,7 +83,14 @@ final class ConfigurationParserTest {
       claim/legacy:  | claim/                                | expected TYPE/PREFIX
       type: postgres | type: oracle                          | expected postgres or changelog
       streamKey: id  | streamKey: []                         | tables[0].streamKey
-      user: importer | type: changelog                       | Duplicate field
+      user: importer | type: changelog                       | line 6: found the duplicate key type
+      streamKey: id  | streamKey: *id                        | undefined alias id
+      streamKey: id  | streamKey: &key [*key]                | no alias inside its own anchor
+      streamKey: id  | streamKey: !!binary aWQ=              | expected no YAML tag
+      streamKey: id  | streamKey: !ENV KEY                   | expected no YAML tag
+      streamKey: id  | <<: id                                | expected a mapping after the merge key
+      tables:        | ---NEWLINEtables:                     | expected a single document
+      tables:        | copy: {connections: 010}NEWLINEtables: | copy.connections: expected an integer from 1 to 64, found 010
       tables:        | copy: {connections: 0}NEWLINEtables:  | copy.connections: expected an integer from 1 to 64, found 0
       """)
   void errorNamesTheCauseAndNoPassword(String original, String replacement, String messagePart) {
