@@ -1,10 +1,13 @@
 package io.pinlog.api;
 
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.FieldChangeKind;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.StreamHead;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -14,6 +17,8 @@ public final class FieldChanges {
   public static final String ROOT_PATH = ".";
 
   private static final int MAX_REPORTED_COUNT = 100;
+
+  private static final Pattern PATH_PATTERN = Pattern.compile("\\.|[^.]++(?:\\.[^.]++){0,999}+");
 
   private FieldChanges() {}
 
@@ -27,21 +32,32 @@ public final class FieldChanges {
   /** Returns the changes, other than added fields, that none of {@code acceptedPaths} covers. */
   public static List<FieldChange> listUnaccepted(
       List<FieldChange> changes, List<String> acceptedPaths) {
-    return changes.stream()
-        .filter(change -> change.getKind() != FieldChangeKind.FIELD_ADDED)
-        .filter(
-            change ->
-                acceptedPaths.stream()
-                    .noneMatch(path -> coversPath(path.strip(), change.getPath())))
-        .toList();
+    return changes.stream().filter(change -> !isAccepted(change, acceptedPaths)).toList();
   }
 
-  /** Returns the fields that a migration drops, and that none of {@code droppedPaths} covers. */
-  public static List<FieldChange> listUnacceptedDrops(
-      List<FieldChange> changes, List<String> droppedPaths) {
-    return listUnaccepted(changes, droppedPaths).stream()
-        .filter(change -> change.getKind() == FieldChangeKind.FIELD_DROPPED)
-        .toList();
+  /** Returns whether {@code change} adds a field, or one of {@code acceptedPaths} covers it. */
+  public static boolean isAccepted(FieldChange change, List<String> acceptedPaths) {
+    return change.getKind() == FieldChangeKind.FIELD_ADDED
+        || acceptedPaths.stream().anyMatch(path -> coversPath(path.strip(), change.getPath()));
+  }
+
+  /** Returns the changes of a migration that its operator has not named. */
+  public static List<FieldChange> listUnnamed(List<FieldChange> changes) {
+    return changes.stream().filter(FieldChange::getUnnamed).toList();
+  }
+
+  /** Throws {@code INVALID_ARGUMENT} unless the keys and values of {@code moves} are paths. */
+  public static void validateMoves(Map<String, String> moves) {
+    moves.forEach(
+        (oldPath, newPath) -> {
+          if (!PATH_PATTERN.matcher(oldPath).matches()
+              || !PATH_PATTERN.matcher(newPath).matches()) {
+            throw new PinlogException(
+                ErrorCode.INVALID_ARGUMENT,
+                "--move: expected two field paths, such as items.price=lines.cents, found \"%.200s=%.200s\""
+                    .formatted(oldPath, newPath));
+          }
+        });
   }
 
   /** Adds {@code change} to the entry of {@code progress} that has the same path and kind. */
@@ -80,12 +96,15 @@ public final class FieldChanges {
     return changes.stream()
         .limit(MAX_REPORTED_COUNT)
         .map(FieldChange::getPath)
+        .distinct()
         .collect(Collectors.joining(","));
   }
 
   public static String describeValues(FieldChange change) {
-    return Stream.of(change.getOldValue(), change.getNewValue())
-        .map(value -> value.isEmpty() ? "absent" : value)
-        .collect(Collectors.joining(" -> "));
+    String values =
+        Stream.of(change.getOldValue(), change.getNewValue())
+            .map(value -> value.isEmpty() ? "absent" : value)
+            .collect(Collectors.joining(" -> "));
+    return change.getMove().isEmpty() ? values : values + " under the move " + change.getMove();
   }
 }

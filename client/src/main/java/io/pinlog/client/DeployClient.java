@@ -262,9 +262,12 @@ public final class DeployClient {
     String streamId = job.getReplay().getStreamId();
     return runOnThread(
         () -> {
-          checkFilterSupported(job.getMigration());
           if (job.hasMigration()) {
-            requireComparingNodes("A migration");
+            // A worker of release 0.3.0 would accept changes that the job does not name.
+            FeatureLevels.requireFourthLevel(
+                FeatureLevels.getActiveLevel(
+                    Futures.await(new ClusterClient(client).getClusterMap())),
+                "A migration");
           }
           List<GroupInfo> partitions =
               Futures.await(new ClusterClient(client).listPartitions()).stream()
@@ -283,18 +286,6 @@ public final class DeployClient {
           } while (!progress.getFinished());
           return progress;
         });
-  }
-
-  /** A node of release 0.1.0 would ignore the filter, and migrate every stream. */
-  private void checkFilterSupported(MigrationJob job) {
-    if (job.getStreamIdsCount() > 0
-        || !job.getStreamIdPrefix().isEmpty()
-        || job.getParkedOnly()
-        || job.getFailingOnly()) {
-      FeatureLevels.requireSecondLevel(
-          FeatureLevels.getActiveLevel(Futures.await(new ClusterClient(client).getClusterMap())),
-          "Migration with a filter");
-    }
   }
 
   /**

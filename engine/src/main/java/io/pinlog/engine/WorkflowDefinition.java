@@ -28,7 +28,6 @@ import io.pinlog.sdk.Migration;
 import io.pinlog.sdk.Upcaster;
 import io.pinlog.sdk.Workflow;
 import java.lang.reflect.Constructor;
-import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -306,10 +305,6 @@ public final class WorkflowDefinition {
     MigrationRange migration = getMigration(fromVersion);
     Object oldState = requireNonNull(migration.source().decodeJson(stateJson));
     return stateCodec.encodePayload(migration.converter().convertValue(oldState));
-  }
-
-  Method getMigrationMethod(int fromVersion) {
-    return getMigration(fromVersion).converter().method();
   }
 
   private MigrationRange getMigration(int fromVersion) {

@@ -129,7 +129,7 @@ class FreightTest {
     tester.sendSignal("claim/1", new FiledV1("1", "Acme", 500));
     tester.deployRelease(
         Release.fromClasses(ClaimLogicV2.class, PayoutHandler.class, ClaimTotals.class));
-    tester.migrateWorkflow("claim/1", 2);
+    tester.migrateWorkflow("claim/1", 2, List.of(), Map.of(".", "claim"));
     tester.sendSignal("claim/1", new Approved(500, "ann"));
     tester.runDueTasks();
 
@@ -183,8 +183,8 @@ class FreightTest {
       tester.sendSignal(streamId, new FiledV1("1", "Acme", 5_000_000));
     }
     tester.deployRelease(Release.fromClasses(ClaimLogicV2.class, PayoutHandler.class));
-    tester.migrateWorkflow("claim/1", 2);
-    tester.migrateWorkflow("claim/2", 2);
+    tester.migrateWorkflow("claim/1", 2, List.of(), Map.of(".", "claim"));
+    tester.migrateWorkflow("claim/2", 2, List.of(), Map.of(".", "claim"));
     tester.sendSignal("claim/1", new Approved(5_000_000, "ann"));
     tester.sendSignal("claim/1", new Approved(5_000_000, "ann"));
     assertThat(getClaim().status).isEqualTo(ClaimStatus.OPEN);

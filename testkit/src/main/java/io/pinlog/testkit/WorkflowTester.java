@@ -28,6 +28,7 @@ import io.pinlog.engine.EffectDefinition;
 import io.pinlog.engine.EventConverter;
 import io.pinlog.engine.Inputs;
 import io.pinlog.engine.LogMessage;
+import io.pinlog.engine.MigrationDiff;
 import io.pinlog.engine.ProjectionDefinition;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.ResetPlanner;
@@ -36,7 +37,6 @@ import io.pinlog.engine.RowStore;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
-import io.pinlog.engine.check.MigrationChecks;
 import io.pinlog.engine.check.ReleaseChecks;
 import io.pinlog.engine.json.Codecs;
 import io.pinlog.sdk.NonRetryableException;
@@ -169,26 +169,37 @@ public final class WorkflowTester implements AutoCloseable {
     commitStep(executeInput(streamId, Inputs.createImportCompleted(timeMs)));
   }
 
-  /** Migrates a workflow to a logic version of the current release. It must drop no field. */
+  /** Migrates a workflow to a logic version of the current release. It may only add fields. */
   public void migrateWorkflow(String streamId, int logicVersion) {
     migrateWorkflow(streamId, logicVersion, List.of());
   }
 
-  /** Like {@code pinlog workflow migrate} with {@code --drop-field} for {@code droppedFields}. */
-  public void migrateWorkflow(String streamId, int logicVersion, List<String> droppedFields) {
+  /** Like {@code pinlog workflow migrate} with {@code --accept-change}. */
+  public void migrateWorkflow(String streamId, int logicVersion, List<String> acceptedFields) {
+    migrateWorkflow(streamId, logicVersion, acceptedFields, Map.of());
+  }
+
+  /** Also with {@code --move OLD=NEW} for each entry of {@code movedFields}. */
+  public void migrateWorkflow(
+      String streamId,
+      int logicVersion,
+      List<String> acceptedFields,
+      Map<String, String> movedFields) {
+    FieldChanges.validateMoves(movedFields);
     WorkflowDefinition target =
         releases.getFirst().getWorkflow(StreamIds.getType(streamId), logicVersion);
     WorkflowInstance source = getInstance(streamId);
     StepResult.Accepted migration =
         source.migrateTo(target, createRequestId(), timeMs).requireAccepted();
-    List<FieldChange> drops =
-        FieldChanges.listUnacceptedDrops(
-            MigrationChecks.compareMigration(source, migration.instance()), droppedFields);
-    if (!drops.isEmpty()) {
+    List<FieldChange> unnamed =
+        FieldChanges.listUnnamed(
+            new MigrationDiff(source, migration.instance())
+                .listChanges(acceptedFields, movedFields));
+    if (!unnamed.isEmpty()) {
       throw new PinlogException(
           ErrorCode.CONFLICT,
-          "Stream %s: the migration drops %s. If that is intended, name it in droppedFields"
-              .formatted(streamId, FieldChanges.describeChanges(drops)));
+          "Stream %s: the migration changes %s. If that is intended, name each in acceptedFields or movedFields"
+              .formatted(streamId, FieldChanges.describeChanges(unnamed)));
     }
     commitStep(migration);
   }

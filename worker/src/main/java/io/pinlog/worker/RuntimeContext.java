@@ -9,12 +9,12 @@ import io.pinlog.api.RequestValidator;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.VersionRelease;
 import io.pinlog.client.Futures;
+import io.pinlog.engine.MigrationDiff;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.deploy.job.Waits;
@@ -301,7 +301,7 @@ final class RuntimeContext implements WorkerContext {
       Set<Integer> sourceVersions,
       int targetVersion,
       boolean dryRun,
-      Consumer<List<FieldChange>> changeCheck) {
+      Consumer<MigrationDiff> changeCheck) {
     return Futures.await(
         streams.migrateStream(
             partitions.getPartitionOfSlot(Slots.computeSlot(streamId)),

@@ -142,7 +142,7 @@ class ShadowTest extends WorkerTestBase {
   }
 
   @Test
-  void migrationCommitsOnlyIfARenamedFieldOutsideTheViewKeepsItsValue() {
+  void migrationThatCannotReadTheShadowStateWaitsForFinalization() {
     ByteString original = compileWithHiddenField("cents", "100 * balance");
     partition.deployVersions(assignVersion(1, original));
     worker.sendDeposit(STREAM, 7);
@@ -160,10 +160,13 @@ class ShadowTest extends WorkerTestBase {
     assertThatThrownBy(this::migrateStream).hasMessageContaining("finalize");
     assertThat(partition.readRecords(STREAM)).hasSize(1);
 
+    // The values agree, but only the takeover's layout can be migrated.
+    ByteString renamed = compileWithHiddenField("renamed", "100 * balance");
     partition.deployVersions(
-        assignVersion(1, compileWithHiddenField("renamed", "100 * balance"))
-            .setShadowRelease(original),
-        assignVersion(2, target));
+        assignVersion(1, renamed).setShadowRelease(original), assignVersion(2, target));
+    assertThatThrownBy(this::migrateStream).hasMessageContaining("finalize");
+
+    partition.deployVersions(assignVersion(1, renamed), assignVersion(2, target));
     migrateStream();
     assertThat(worker.getBalance(STREAM)).isEqualTo(700);
   }

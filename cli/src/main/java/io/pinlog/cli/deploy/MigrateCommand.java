@@ -4,9 +4,11 @@ import static io.pinlog.client.Futures.await;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.pinlog.api.FieldChanges;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.MigrationJob;
 import io.pinlog.cli.FilterOptions;
@@ -17,11 +19,14 @@ import io.pinlog.server.http.ApiJson;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -43,7 +48,8 @@ public final class MigrateCommand extends ProgressCommand {
       long failureCount,
       boolean dryRun,
       JsonNode failures,
-      JsonNode fieldChanges) {}
+      JsonNode fieldChanges,
+      List<String> missingFlags) {}
 
   @Parameters(paramLabel = "TYPE", description = "The stream type.")
   private String streamType = "";
@@ -63,11 +69,19 @@ public final class MigrateCommand extends ProgressCommand {
   private int targetVersion;
 
   @Option(
-      names = "--drop-field",
+      names = {"--accept-change", "--drop-field"},
       split = ",",
       paramLabel = "FIELD",
-      description = "Let the migration discard this field of the old state, such as items.note.")
-  private List<String> droppedFields = new ArrayList<>();
+      description =
+          "Let the migration change or remove this field of the old state, such as items.note.")
+  private List<String> acceptedFields = new ArrayList<>();
+
+  @Option(
+      names = "--move",
+      split = ",",
+      paramLabel = "OLD=NEW",
+      description = "Require that the value of field OLD is now in field NEW, such as items=lines.")
+  private List<String> moves = new ArrayList<>();
 
   @Option(names = "--ids-from", paramLabel = "FILE", description = StreamIdFile.OPTION_DESCRIPTION)
   private @Nullable Path idFile;
@@ -107,7 +121,8 @@ public final class MigrateCommand extends ProgressCommand {
             .setMaxSourceVersion(
                 Integer.parseInt(Objects.requireNonNullElse(range.group(2), range.group(1))))
             .setTargetVersion(targetVersion)
-            .addAllDroppedFields(droppedFields)
+            .addAllAcceptedFields(acceptedFields)
+            .putAllMovedFields(parseMoves())
             .addAllStreamIds(idFile == null ? List.of() : readStreamIds(client, idFile))
             .setStreamIdPrefix(prefix)
             .setParkedOnly(parked)
@@ -119,25 +134,46 @@ public final class MigrateCommand extends ProgressCommand {
             new DeployClient(client)
                 .migrateStreams(job, progress -> printJobProgress("Migrating", progress)));
     long migratedCount = result.getStreamCount() - result.getFailureCount();
+    List<FieldChange> unnamed = FieldChanges.listUnnamed(result.getFieldChangesList());
+    List<String> missingFlags =
+        unnamed.isEmpty() ? List.of() : List.of("--accept-change", FieldChanges.joinPaths(unnamed));
     printResult(
         new Result(
             migratedCount,
             result.getFailureCount(),
             dryRun,
             ApiJson.formatMessage(result).path("failures"),
-            ApiJson.formatMessage(result).path("fieldChanges")),
+            ApiJson.formatMessage(result).path("fieldChanges"),
+            missingFlags),
         "%s %,d %s streams to version %d."
                 .formatted(
                     dryRun ? "Would migrate" : "Migrated", migratedCount, streamType, targetVersion)
             + result.getFieldChangesList().stream()
                 .map(change -> "\n  " + RolloutText.formatFieldChange("State", change))
-                .collect(Collectors.joining()));
+                .collect(Collectors.joining())
+            + (missingFlags.isEmpty()
+                ? ""
+                : "\nIf these changes are intended, add: %s\nFor a renamed field, pass --move OLD=NEW instead, which checks that it keeps its value."
+                    .formatted(String.join(" ", missingFlags))));
     if (job.getStreamIdsCount() > result.getStreamCount()) {
       printProgress(
           "%,d of the listed workflows do not exist, are closed, or do not match --from and the filters."
               .formatted(job.getStreamIdsCount() - result.getStreamCount()));
     }
     requireNoFailures(result);
+  }
+
+  private Map<String, String> parseMoves() {
+    Map<String, String> newPaths = new HashMap<>();
+    for (String move : moves) {
+      List<String> paths = Stream.of(move.split("=", -1)).map(String::strip).toList();
+      if (paths.size() != 2 || newPaths.put(paths.getFirst(), paths.getLast()) != null) {
+        throw new PinlogException(
+            ErrorCode.INVALID_ARGUMENT,
+            "--move: expected OLD=NEW, once for each field OLD, found " + move);
+      }
+    }
+    return newPaths;
   }
 
   private List<String> readStreamIds(PinlogClient client, Path file) throws IOException {

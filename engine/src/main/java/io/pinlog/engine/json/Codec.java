@@ -1,7 +1,6 @@
 package io.pinlog.engine.json;
 
 import com.google.protobuf.ByteString;
-import io.pinlog.sdk.JsonValue;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
@@ -115,24 +114,6 @@ public abstract class Codec {
    */
   @Nullable Codec findChild(String name) {
     return null;
-  }
-
-  /**
-   * For a type that is written as a string but admits only some: returns texts other than {@code
-   * text}, most of which it admits.
-   */
-  List<String> listOtherTexts(String text) {
-    return List.of();
-  }
-
-  /** For a sealed type: returns a sample of each variant. */
-  List<JsonValue> listSampleVariants() {
-    return List.of();
-  }
-
-  /** Returns a sample, whose parts below {@code maxDepth} containers and objects are empty. */
-  JsonValue createSampleJson(int maxDepth) {
-    return SampleValues.listScalars(this).stream().findFirst().orElse(JsonValue.NULL);
   }
 
   /** Returns whether the names in the JSON object are data instead of field names. */

@@ -1,7 +1,6 @@
 package io.pinlog.engine.json;
 
 import com.fasterxml.jackson.core.JsonToken;
-import io.pinlog.sdk.JsonValue;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -98,12 +97,6 @@ final class CollectionCodec extends Codec {
   @Override
   Codec findChild(String name) {
     return element;
-  }
-
-  @Override
-  JsonValue createSampleJson(int maxDepth) {
-    return JsonValue.of(
-        maxDepth == 0 ? List.of() : List.of(element.createSampleJson(maxDepth - 1)));
   }
 
   @Override

@@ -1,19 +1,17 @@
 package io.pinlog.engine.json;
 
 import com.google.common.base.Ascii;
+import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import io.pinlog.api.FieldChanges;
 import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.FieldChangeKind;
 import io.pinlog.sdk.JsonValue;
-import java.math.BigDecimal;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
-import java.util.regex.Pattern;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +20,7 @@ import org.jspecify.annotations.Nullable;
  * @param codec the type at this position; null if the enclosing type has no such field
  */
 public record JsonField(String path, @Nullable Codec codec) {
-  /** Represents a null, an empty list or an empty map in {@link #listUnpairedScalars}. */
-  public static final String EMPTY_VALUE = "\0empty";
-
   private static final int MAX_VALUE_LENGTH = 100;
-  private static final Pattern DECIMAL_PATTERN =
-      Pattern.compile("-?\\d{1,40}(\\.\\d{1,40})?([eE][-+]?\\d{1,3})?");
 
   public static JsonField createRoot(Codec codec) {
     return new JsonField(FieldChanges.ROOT_PATH, codec);
@@ -35,187 +28,128 @@ public record JsonField(String path, @Nullable Codec codec) {
 
   /** Returns the first difference at each path. Only {@code oldValue} must have this type. */
   public List<FieldChange> compareValues(JsonValue oldValue, JsonValue newValue) {
-    Map<String, FieldChange> changes = new TreeMap<>();
-    collectChanges(oldValue, newValue, changes);
-    return List.copyOf(changes.values());
+    return comparePath(oldValue, FieldChanges.ROOT_PATH, newValue, List.of());
   }
 
   /**
-   * Returns whether {@code value} and {@code otherValue}, which has the type of {@code other},
-   * differ in a field or variant that both types declare. An absent one counts as null. Values of
-   * different JSON types are not compared.
+   * Compares the part of {@code oldValue} at {@code oldPath}, except for {@code skippedPaths}, with
+   * {@code selection}, which is a result of {@link #selectPath}.
    */
-  public boolean differInCommonField(JsonValue value, JsonField other, JsonValue otherValue) {
-    if (codec == null || other.codec() == null) {
-      return false;
-    }
-    if (!matchesShallowly(value, otherValue)) {
-      return value.isNull() || otherValue.isNull() || areComparable(value, otherValue);
-    }
-    if (value.isObject()) {
-      for (String name : Sets.union(value.asMap().keySet(), otherValue.asMap().keySet())) {
-        if (getChild(name)
-            .differInCommonField(
-                value.asMap().getOrDefault(name, JsonValue.NULL),
-                other.getChild(name),
-                otherValue.asMap().getOrDefault(name, JsonValue.NULL))) {
-          return true;
-        }
-      }
-    } else if (value.isArray()) {
-      for (int index = 0; index < value.asList().size(); index++) {
-        if (getElement()
-            .differInCommonField(
-                value.asList().get(index), other.getElement(), otherValue.asList().get(index))) {
-          return true;
-        }
-      }
-    }
-    return false;
-  }
-
-  /** Like {@link #listScalars}, but only of the fields that {@code other} lacks or has retyped. */
-  public Set<String> listUnpairedScalars(JsonValue value, JsonField other, JsonValue otherValue) {
-    Set<String> scalars = new HashSet<>();
-    collectUnpairedScalars(value, other, otherValue, scalars);
-    return scalars;
-  }
-
-  /** Returns the scalars and map keys as texts that are equal for 1, 1.0 and "1". */
-  public Set<String> listScalars(JsonValue value) {
-    Set<String> scalars = new HashSet<>();
-    collectScalars(value, scalars);
-    return scalars;
-  }
-
-  private void collectUnpairedScalars(
-      JsonValue value, JsonField other, JsonValue otherValue, Set<String> scalars) {
-    if (other.codec() == null || !areComparable(value, otherValue)) {
-      collectScalars(value, scalars);
-      if (value.isNull()
-          || (value.isArray() && value.asList().isEmpty())
-          || (value.isObject() && isMap() && value.asMap().isEmpty())) {
-        scalars.add(EMPTY_VALUE);
-      }
-    } else if (value.isObject()) {
-      value
-          .asMap()
-          .forEach(
-              (name, field) ->
-                  getChild(name)
-                      .collectUnpairedScalars(
-                          field,
-                          other.getChild(name),
-                          otherValue.asMap().getOrDefault(name, JsonValue.NULL),
-                          scalars));
-    } else if (value.isArray()) {
-      int elementCount = Math.min(value.asList().size(), otherValue.asList().size());
-      for (int index = 0; index < elementCount; index++) {
-        getElement()
-            .collectUnpairedScalars(
-                value.asList().get(index),
-                other.getElement(),
-                otherValue.asList().get(index),
-                scalars);
-      }
-    }
-  }
-
-  private void collectScalars(JsonValue value, Set<String> scalars) {
-    if (value.isObject()) {
-      value.asMap().forEach((name, field) -> getChild(name).collectScalars(field, scalars));
-      if (isMap()) {
-        value.asMap().keySet().forEach(key -> scalars.add(normalizeScalar(key)));
-      }
-    } else if (value.isArray()) {
-      value.asList().forEach(element -> getElement().collectScalars(element, scalars));
-    } else if (!value.isNull()) {
-      scalars.add(
-          normalizeScalar(
-              value.isString() ? value.asString() : JsonValueCodec.INSTANCE.formatJson(value)));
-    }
-  }
-
-  private static String normalizeScalar(String text) {
-    return DECIMAL_PATTERN.matcher(text).matches()
-        ? new BigDecimal(text).stripTrailingZeros().toString()
-        : text;
-  }
-
-  private static boolean areComparable(JsonValue left, JsonValue right) {
-    return left.isObject() == right.isObject()
-        && left.isArray() == right.isArray()
-        && left.isString() == right.isString();
-  }
-
-  /** Replaces each string, number and boolean by a function of its field and value. */
-  public JsonValue replaceScalars(
-      JsonValue value, BiFunction<JsonField, JsonValue, JsonValue> replacer) {
-    return replaceValues(
-        value,
-        (field, part) ->
-            part.isArray() || part.isObject() || part.isNull()
-                ? part
-                : replacer.apply(field, part));
-  }
-
-  /** Replaces each value by a function of its field and value, a container after its parts. */
-  public JsonValue replaceValues(
-      JsonValue value, BiFunction<JsonField, JsonValue, JsonValue> replacer) {
-    if (value.isArray()) {
-      JsonField element = getElement();
-      return replacer.apply(
-          this,
-          JsonValue.of(
-              value.asList().stream().map(item -> element.replaceValues(item, replacer)).toList()));
-    }
-    if (value.isObject()) {
-      Map<String, JsonValue> fields = new TreeMap<>(value.asMap());
-      fields.replaceAll((name, field) -> getChild(name).replaceValues(field, replacer));
-      return replacer.apply(this, JsonValue.of(fields));
-    }
-    return replacer.apply(this, value);
-  }
-
-  /** Returns values of this type. A constructor may refuse some. */
-  public List<JsonValue> listSamples() {
-    return SampleValues.listSamples(codec);
-  }
-
-  /** Returns one value for each variant if this is a sealed type. Not every value is valid. */
-  public List<JsonValue> listSampleVariants() {
-    return codec == null ? List.of() : codec.listSampleVariants();
+  public List<FieldChange> comparePath(
+      JsonValue oldValue, String oldPath, JsonValue selection, List<String> skippedPaths) {
+    Comparison comparison = new Comparison(oldPath, skippedPaths);
+    comparison.descendPath(this, oldValue, splitPath(oldPath), selection);
+    return List.copyOf(comparison.changesByPath.values());
   }
 
   /**
-   * Returns another enum constant, time or UUID for each {@code index}, and {@code value} once
-   * there are no more.
+   * Returns the part of {@code value} at {@code selectedPath}, inside the lists and maps that the
+   * path passes through. An absent part is null.
    */
-  public JsonValue getOtherValue(JsonValue value, int index) {
-    List<String> texts =
-        codec == null || value.isNumber() || value.isBoolean()
-            ? List.of()
-            : codec.listOtherTexts(value.asString());
-    return index < texts.size() ? JsonValue.of(texts.get(index)) : value;
+  public JsonValue selectPath(JsonValue value, String selectedPath) {
+    return selectNames(value, splitPath(selectedPath));
   }
 
-  private void collectChanges(
-      @Nullable JsonValue oldValue,
-      @Nullable JsonValue newValue,
-      Map<String, FieldChange> changes) {
-    if (oldValue == null || newValue == null || !matchesShallowly(oldValue, newValue)) {
-      changes.computeIfAbsent(path, key -> createChange(oldValue, newValue));
-    } else if (oldValue.isObject()) {
-      for (String name : Sets.union(oldValue.asMap().keySet(), newValue.asMap().keySet())) {
-        getChild(name)
-            .collectChanges(oldValue.asMap().get(name), newValue.asMap().get(name), changes);
-      }
-    } else if (oldValue.isArray()) {
-      JsonField element = getElement();
-      for (int index = 0; index < oldValue.asList().size(); index++) {
-        element.collectChanges(oldValue.asList().get(index), newValue.asList().get(index), changes);
+  private JsonValue selectNames(JsonValue value, List<String> names) {
+    if (names.isEmpty()) {
+      return value;
+    } else if (value.isArray()) {
+      return JsonValue.of(
+          value.asList().stream().map(item -> getElement().selectNames(item, names)).toList());
+    } else if (isContainer(value)) {
+      return JsonValue.of(
+          Maps.transformValues(value.asMap(), item -> getElement().selectNames(item, names)));
+    }
+    return getChild(names.get(0))
+        .selectNames(getFieldOrNull(value, names.get(0)), names.subList(1, names.size()));
+  }
+
+  private static final class Comparison {
+    private final String comparedPath;
+    private final List<String> skippedPaths;
+    private final Map<String, FieldChange> changesByPath = new TreeMap<>();
+
+    Comparison(String comparedPath, List<String> skippedPaths) {
+      this.comparedPath = comparedPath;
+      this.skippedPaths = skippedPaths;
+    }
+
+    void descendPath(JsonField field, JsonValue value, List<String> names, JsonValue selection) {
+      if (names.isEmpty()) {
+        collectChanges(field, value, selection);
+      } else if (!field.isContainer(value)) {
+        descendPath(
+            field.getChild(names.get(0)),
+            getFieldOrNull(value, names.get(0)),
+            names.subList(1, names.size()),
+            selection);
+      } else if (field.matchesShallowly(value, selection)) {
+        forEachPair(
+            value, selection, (item, other) -> descendPath(field.getElement(), item, names, other));
+      } else {
+        changesByPath.computeIfAbsent(
+            comparedPath,
+            path ->
+                new JsonField(path, field.codec())
+                    .createChange(field.selectNames(value, names), selection));
       }
     }
+
+    private void collectChanges(
+        JsonField field, @Nullable JsonValue oldValue, @Nullable JsonValue newValue) {
+      if (skippedPaths.contains(field.path())) {
+        return;
+      }
+      if (oldValue != null && newValue == null && isDecomposed(field, oldValue)) {
+        collectRemovedParts(field, oldValue);
+      } else if (oldValue == null
+          || newValue == null
+          || !field.matchesShallowly(oldValue, newValue)) {
+        changesByPath.computeIfAbsent(field.path(), key -> field.createChange(oldValue, newValue));
+      } else if (field.isContainer(oldValue)) {
+        forEachPair(
+            oldValue, newValue, (item, other) -> collectChanges(field.getElement(), item, other));
+      } else if (oldValue.isObject()) {
+        for (String name : Sets.union(oldValue.asMap().keySet(), newValue.asMap().keySet())) {
+          collectChanges(
+              field.getChild(name), oldValue.asMap().get(name), newValue.asMap().get(name));
+        }
+      }
+    }
+
+    /** Naming such a field as a whole would also accept the loss of its other parts. */
+    private boolean isDecomposed(JsonField field, JsonValue value) {
+      return (value.isObject() || value.isArray() || value.isNull())
+          && skippedPaths.stream().anyMatch(path -> FieldChanges.coversPath(field.path(), path));
+    }
+
+    private void collectRemovedParts(JsonField field, JsonValue value) {
+      if (value.isArray()) {
+        value.asList().forEach(item -> collectChanges(field.getElement(), item, null));
+      } else if (value.isObject()) {
+        value.asMap().forEach((name, part) -> collectChanges(field.getChild(name), part, null));
+      }
+    }
+  }
+
+  /** Requires two lists of one size, or two maps with the same keys. */
+  private static void forEachPair(
+      JsonValue left, JsonValue right, BiConsumer<JsonValue, JsonValue> action) {
+    if (left.isArray()) {
+      for (int index = 0; index < left.asList().size(); index++) {
+        action.accept(left.asList().get(index), right.asList().get(index));
+      }
+    } else {
+      left.asMap().forEach((key, item) -> action.accept(item, getFieldOrNull(right, key)));
+    }
+  }
+
+  private static JsonValue getFieldOrNull(JsonValue value, String name) {
+    return value.isObject() ? value.asMap().getOrDefault(name, JsonValue.NULL) : JsonValue.NULL;
+  }
+
+  private static List<String> splitPath(String path) {
+    return path.equals(FieldChanges.ROOT_PATH) ? List.of() : Splitter.on('.').splitToList(path);
   }
 
   /**
@@ -246,13 +180,17 @@ public record JsonField(String path, @Nullable Codec codec) {
   }
 
   /** Returns the start of the JSON text, or an empty string for an absent value. */
-  public static String abbreviateValue(@Nullable JsonValue value) {
+  private static String abbreviateValue(@Nullable JsonValue value) {
     return value == null
         ? ""
         : Ascii.truncate(JsonValueCodec.INSTANCE.formatJson(value), MAX_VALUE_LENGTH, "...");
   }
 
-  public boolean isMap() {
+  private boolean isContainer(JsonValue value) {
+    return value.isArray() || (value.isObject() && isMap());
+  }
+
+  private boolean isMap() {
     return codec != null && codec.isMap();
   }
 
@@ -260,7 +198,7 @@ public record JsonField(String path, @Nullable Codec codec) {
     return new JsonField(path, codec == null ? null : codec.findChild(""));
   }
 
-  public JsonField getChild(String name) {
+  private JsonField getChild(String name) {
     return isMap()
         ? getElement()
         : new JsonField(

@@ -1,7 +1,6 @@
 package io.pinlog.engine.json;
 
 import com.fasterxml.jackson.core.JsonToken;
-import io.pinlog.sdk.JsonValue;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -88,18 +87,6 @@ final class MapCodec extends Codec {
   @Override
   boolean isMap() {
     return true;
-  }
-
-  @Override
-  JsonValue createSampleJson(int maxDepth) {
-    if (maxDepth == 0) {
-      return JsonValue.of(Map.of());
-    }
-    JsonValue key = keyCodec.createSampleJson(0);
-    return JsonValue.of(
-        Map.of(
-            key.isString() ? key.asString() : JsonValueCodec.INSTANCE.formatJson(key),
-            valueCodec.createSampleJson(maxDepth - 1)));
   }
 
   @Override

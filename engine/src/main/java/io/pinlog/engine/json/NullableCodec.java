@@ -1,7 +1,6 @@
 package io.pinlog.engine.json;
 
 import com.fasterxml.jackson.core.JsonToken;
-import io.pinlog.sdk.JsonValue;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -51,21 +50,6 @@ final class NullableCodec extends Codec {
   @Override
   @Nullable Codec findChild(String name) {
     return delegate.findChild(name);
-  }
-
-  @Override
-  List<String> listOtherTexts(String text) {
-    return delegate.listOtherTexts(text);
-  }
-
-  @Override
-  List<JsonValue> listSampleVariants() {
-    return delegate.listSampleVariants();
-  }
-
-  @Override
-  JsonValue createSampleJson(int maxDepth) {
-    return delegate.createSampleJson(maxDepth);
   }
 
   @Override

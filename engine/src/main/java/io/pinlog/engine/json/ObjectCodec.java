@@ -3,7 +3,6 @@ package io.pinlog.engine.json;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonToken;
-import io.pinlog.sdk.JsonValue;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -256,18 +255,6 @@ final class ObjectCodec extends Codec {
   @Nullable Codec findChild(String name) {
     Property property = propertiesByName.get(name);
     return property == null ? null : property.codec();
-  }
-
-  @Override
-  JsonValue createSampleJson(int maxDepth) {
-    return maxDepth == 0
-        ? JsonValue.NULL
-        : JsonValue.of(
-            properties.stream()
-                .collect(
-                    Collectors.toMap(
-                        Property::name,
-                        property -> property.codec().createSampleJson(maxDepth - 1))));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.pinlog.engine.json;
 
-import io.pinlog.sdk.JsonValue;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -44,21 +43,6 @@ final class OptionalCodec extends Codec {
   @Override
   @Nullable Codec findChild(String name) {
     return content.findChild(name);
-  }
-
-  @Override
-  List<String> listOtherTexts(String text) {
-    return content.listOtherTexts(text);
-  }
-
-  @Override
-  List<JsonValue> listSampleVariants() {
-    return content.listSampleVariants();
-  }
-
-  @Override
-  JsonValue createSampleJson(int maxDepth) {
-    return content.createSampleJson(maxDepth);
   }
 
   @Override

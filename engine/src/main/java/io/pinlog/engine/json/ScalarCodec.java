@@ -24,7 +24,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable value that is one JSON token, and can therefore also be a map key. */
@@ -50,8 +49,6 @@ final class ScalarCodec extends Codec {
   private final Syntax syntax;
   private final Function<String, Object> textParser;
   private final Function<Object, String> formatter;
-  // All the constants of an enum, or some currencies.
-  private final List<String> constantNames;
   // Not 0 for the types that are read without an intermediate string.
   private final int integerBitCount;
 
@@ -64,16 +61,6 @@ final class ScalarCodec extends Codec {
       Syntax syntax,
       Function<String, Object> textParser,
       Function<Object, String> formatter) {
-    this(shape, syntax, textParser, formatter, List.of());
-  }
-
-  private ScalarCodec(
-      String shape,
-      Syntax syntax,
-      Function<String, Object> textParser,
-      Function<Object, String> formatter,
-      List<String> constantNames) {
-    this.constantNames = constantNames;
     this.shape = shape;
     this.syntax = syntax;
     this.textParser = textParser;
@@ -148,13 +135,7 @@ final class ScalarCodec extends Codec {
             text -> requireFixedZone(ZonedDateTime.parse(text)),
             value -> requireFixedZone((ZonedDateTime) value).toString()));
     codecs.put(
-        Currency.class,
-        new ScalarCodec(
-            "ISO 4217 currency",
-            Syntax.STRING,
-            Currency::getInstance,
-            Object::toString,
-            List.of("EUR", "USD", "JPY")));
+        Currency.class, new ScalarCodec("ISO 4217 currency", Syntax.STRING, Currency::getInstance));
     return Map.copyOf(codecs);
   }
 
@@ -171,8 +152,7 @@ final class ScalarCodec extends Codec {
         "enum" + constants.keySet(),
         Syntax.STRING,
         createLookup(constants),
-        value -> ((Enum<?>) value).name(),
-        List.copyOf(constants.keySet()));
+        value -> ((Enum<?>) value).name());
   }
 
   private static Function<String, Object> createLookup(Map<String, Object> values) {
@@ -276,22 +256,6 @@ final class ScalarCodec extends Codec {
     } else {
       writer.writeLiteral(formatText(value));
     }
-  }
-
-  /** Returns the other constants, or {@code text} with each of its digits changed in turn. */
-  @Override
-  List<String> listOtherTexts(String text) {
-    if (!constantNames.isEmpty() || shape.equals("string")) {
-      return constantNames.stream().filter(name -> !name.equals(text)).toList();
-    }
-    return IntStream.range(0, text.length())
-        .filter(index -> Character.isDigit(text.charAt(index)))
-        .mapToObj(
-            index ->
-                text.substring(0, index)
-                    + (text.charAt(index) == '1' ? '2' : '1')
-                    + text.substring(index + 1))
-        .toList();
   }
 
   /** Enums sort by name, so that reordering their constants changes nothing. */

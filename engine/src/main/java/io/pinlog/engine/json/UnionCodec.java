@@ -3,7 +3,6 @@ package io.pinlog.engine.json;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonToken;
-import io.pinlog.sdk.JsonValue;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -90,24 +89,6 @@ final class UnionCodec extends Codec {
   @Override
   @Nullable Codec findChild(String name) {
     return codecsByName.get(name);
-  }
-
-  @Override
-  List<JsonValue> listSampleVariants() {
-    return codecsByName.entrySet().stream()
-        .map(variant -> createSampleVariant(variant, SampleValues.MAX_DEPTH))
-        .toList();
-  }
-
-  @Override
-  JsonValue createSampleJson(int maxDepth) {
-    return maxDepth == 0
-        ? JsonValue.NULL
-        : createSampleVariant(codecsByName.entrySet().iterator().next(), maxDepth);
-  }
-
-  private static JsonValue createSampleVariant(Map.Entry<String, Codec> variant, int maxDepth) {
-    return JsonValue.of(Map.of(variant.getKey(), variant.getValue().createSampleJson(maxDepth)));
   }
 
   @Override

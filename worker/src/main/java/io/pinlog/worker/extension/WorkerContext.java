@@ -3,11 +3,11 @@ package io.pinlog.worker.extension;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.Assignment;
-import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.VersionRelease;
+import io.pinlog.engine.MigrationDiff;
 import io.pinlog.engine.Release;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.handler.HandlerExecutor;
@@ -152,8 +152,7 @@ public interface WorkerContext {
    * Returns false if the stream is closed or is not on one of {@code sourceVersions}.
    *
    * @param dryRun runs the migration function, but stores nothing
-   * @param changeCheck gets the state's changes before they are stored, and may refuse them by
-   *     throwing
+   * @param changeCheck gets both states before the new one is stored, and may refuse it by throwing
    */
   boolean migrateStream(
       String streamId,
@@ -161,5 +160,5 @@ public interface WorkerContext {
       Set<Integer> sourceVersions,
       int targetVersion,
       boolean dryRun,
-      Consumer<List<FieldChange>> changeCheck);
+      Consumer<MigrationDiff> changeCheck);
 }

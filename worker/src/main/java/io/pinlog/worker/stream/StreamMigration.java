@@ -4,15 +4,13 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.VersionAssignment;
-import io.pinlog.engine.StateComparison;
+import io.pinlog.engine.MigrationDiff;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
-import io.pinlog.engine.check.MigrationChecks;
 import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.LogicWatchdog;
 import java.util.List;
@@ -28,7 +26,7 @@ final class StreamMigration {
   private final Set<Integer> sourceVersions;
   private final int targetVersion;
   private final boolean dryRun;
-  private final Consumer<List<FieldChange>> changeCheck;
+  private final Consumer<MigrationDiff> changeCheck;
   private boolean importIncomplete;
 
   StreamMigration(
@@ -36,7 +34,7 @@ final class StreamMigration {
       Set<Integer> sourceVersions,
       int targetVersion,
       boolean dryRun,
-      Consumer<List<FieldChange>> changeCheck) {
+      Consumer<MigrationDiff> changeCheck) {
     this.requestId = requestId;
     this.sourceVersions = sourceVersions;
     this.targetVersion = targetVersion;
@@ -106,8 +104,7 @@ final class StreamMigration {
           case StepResult.Refused refused -> throw new PinlogException(refused.failure());
         };
     StreamRecord record = migration.record();
-    changeCheck.accept(
-        watchdog.runLogic(() -> MigrationChecks.compareMigration(source, migration.instance())));
+    changeCheck.accept(watchdog.runLogic(() -> new MigrationDiff(source, migration.instance())));
     checkSourceShadow(session, source, migration);
     if (!target.getShadowRelease().isEmpty()) {
       WorkflowDefinition shadow =
@@ -128,8 +125,8 @@ final class StreamMigration {
   }
 
   /**
-   * A view may omit a field that a takeover computes wrongly, and the migration would store it. A
-   * takeover may change the state's layout, so only a changed or a lost value is evidence.
+   * A view may omit a field that a takeover computes wrongly, and the migration would store it. The
+   * two states may have different layouts, so only their migrations can be compared.
    */
   private void checkSourceShadow(
       StreamSession session, WorkflowInstance source, StepResult.Accepted migration) {
@@ -143,12 +140,6 @@ final class StreamMigration {
     }
     LogicWatchdog watchdog = session.services.watchdog();
     WorkflowInstance shadow = state.getInstance();
-    if (!watchdog.runLogic(
-        () ->
-            StateComparison.differInCommonField(shadow, source)
-                || StateComparison.differInReplacedField(shadow, source))) {
-      return;
-    }
     WorkflowInstance found = migration.instance();
     StreamRecord record = migration.record();
     switch (watchdog.runLogic(

@@ -8,7 +8,6 @@ import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.Failure;
-import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.Parking;
 import io.pinlog.api.v1.PendingTask;
@@ -23,6 +22,7 @@ import io.pinlog.api.v1.Task;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.StoreClient;
 import io.pinlog.engine.Inputs;
+import io.pinlog.engine.MigrationDiff;
 import io.pinlog.worker.link.StoreLink;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.LogicWatchdog;
@@ -202,7 +202,7 @@ public final class StreamService {
       Set<Integer> sourceVersions,
       int targetVersion,
       boolean dryRun,
-      Consumer<List<FieldChange>> changeCheck) {
+      Consumer<MigrationDiff> changeCheck) {
     var migration =
         new StreamMigration(requestId, sourceVersions, targetVersion, dryRun, changeCheck);
     return submitAction(partition, streamId, migration::migrateStream)

@@ -87,7 +87,7 @@ final class Rollouts {
             .setMinSourceVersion(1)
             .setMaxSourceVersion(targetVersion - 1)
             .setTargetVersion(targetVersion)
-            .addDroppedFields("foldedBy")
+            .addAcceptedFields("foldedBy")
             .build();
     probeAction(
         Check.ROLLOUT_COMPLETES,

@@ -1,6 +1,7 @@
 package io.pinlog.simulator.workflow;
 
 import io.pinlog.api.Deployments;
+import io.pinlog.api.FieldChanges;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
@@ -125,7 +126,8 @@ final class ReleaseOperator {
         .setStreamType(ReleaseVariant.APPLICATION)
         .setMinSourceVersion(1)
         .setMaxSourceVersion(1)
-        .setTargetVersion(2);
+        .setTargetVersion(2)
+        .addAcceptedFields(FieldChanges.ROOT_PATH);
     JobPoller poller =
         new JobPoller(
             executor, job.build(), Futures.await(new ClusterClient(executor).listPartitions()));

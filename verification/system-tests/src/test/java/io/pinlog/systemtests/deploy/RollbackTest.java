@@ -168,10 +168,14 @@ class RollbackTest {
 
     CliProcess.Result dryRun = runMigration.apply("--dry-run");
     assertThat(dryRun.exitCode()).isNotZero();
-    assertThat(dryRun.output()).contains("State field value: dropped in 30 streams", "(1 -> 0)");
+    assertThat(dryRun.output())
+        .contains(
+            "State field value: changed in 30 streams", "(1 -> 0)", "add: --accept-change value");
     assertThat(await(application.migrateStreams(1, 2)).getFailureCount()).isEqualTo(30);
     assertThat(application.readTotal("0")).isEqualTo(1);
 
+    assertThat(runMigration.apply("--move=value=total").output())
+        .contains("Migrated 0 ", "1 -> null under the move value=total");
     assertThat(runMigration.apply("--drop-field=value").requireSuccess().output())
         .contains("Migrated 30 ");
     assertThat(application.readTotal("0")).isZero();

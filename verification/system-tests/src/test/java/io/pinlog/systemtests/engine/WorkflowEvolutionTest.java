@@ -246,6 +246,7 @@ class WorkflowEvolutionTest {
             .setMinSourceVersion(1)
             .setMaxSourceVersion(1)
             .setTargetVersion(2)
+            .putMovedFields(".", type.equals("claim") ? "claim" : ".")
             .build();
     JobProgress progress =
         Futures.await(new DeployClient(CLUSTER.getClient()).migrateStreams(job, _ -> {}));

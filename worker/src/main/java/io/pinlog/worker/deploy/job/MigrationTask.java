@@ -24,12 +24,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 
 /** Migrates the open streams of a range of logic versions. */
 final class MigrationTask implements StreamTask {
   private final WorkerContext context;
   private final MigrationJob job;
   private final Set<String> streamIds;
+  private final List<String> acceptedPaths;
   private final Set<Integer> sourceVersions = new HashSet<>();
 
   /** The same after a failover, so that the job recognizes the streams that it has migrated. */
@@ -43,6 +45,10 @@ final class MigrationTask implements StreamTask {
     this.context = context;
     this.job = job;
     streamIds = Set.copyOf(job.getStreamIdsList());
+    acceptedPaths =
+        Stream.concat(job.getAcceptedFieldsList().stream(), job.getDroppedFieldsList().stream())
+            .toList();
+    FieldChanges.validateMoves(job.getMovedFieldsMap());
   }
 
   void migrateStreams(StreamScan scan) {
@@ -113,15 +119,17 @@ final class MigrationTask implements StreamTask {
               sourceVersions,
               job.getTargetVersion(),
               job.getDryRun(),
-              changes -> {
+              diff -> {
+                List<FieldChange> changes =
+                    diff.listChanges(acceptedPaths, job.getMovedFieldsMap());
                 fieldChanges.set(changes);
-                refuseDroppedFields(streamId, changes);
+                refuseUnnamedChanges(streamId, changes);
               })) {
         return StreamResult.createSuccess(1).withFieldChanges(requireNonNull(fieldChanges.get()));
       }
     } catch (PinlogException e) {
       List<FieldChange> changes = requireNonNull(fieldChanges.get());
-      if (listUnacceptedDrops(changes).isEmpty()) {
+      if (FieldChanges.listUnnamed(changes).isEmpty()) {
         throw e;
       }
       return StreamResult.createFailure(e.getFailure()).withFieldChanges(changes);
@@ -134,19 +142,17 @@ final class MigrationTask implements StreamTask {
     return StreamResult.createSuccess(migrated ? 1 : 0);
   }
 
-  private void refuseDroppedFields(String streamId, List<FieldChange> changes) {
-    List<FieldChange> drops = listUnacceptedDrops(changes);
-    if (!drops.isEmpty()) {
+  private static void refuseUnnamedChanges(String streamId, List<FieldChange> changes) {
+    List<FieldChange> unnamed = FieldChanges.listUnnamed(changes);
+    if (!unnamed.isEmpty()) {
       throw new PinlogException(
           ErrorCode.CONFLICT,
-          "Stream %s is not migrated: the migration drops %s. If that is intended, pass --drop-field %s"
+          "Stream %s is not migrated: the migration changes %s. If that is intended, pass --accept-change %s"
               .formatted(
-                  streamId, FieldChanges.describeChanges(drops), FieldChanges.joinPaths(drops)));
+                  streamId,
+                  FieldChanges.describeChanges(unnamed),
+                  FieldChanges.joinPaths(unnamed)));
     }
-  }
-
-  private List<FieldChange> listUnacceptedDrops(List<FieldChange> changes) {
-    return FieldChanges.listUnacceptedDrops(changes, job.getDroppedFieldsList());
   }
 
   private boolean isOnTargetVersion(StreamHead head) {

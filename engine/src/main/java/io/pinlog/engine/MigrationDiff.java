@@ -1,0 +1,84 @@
+package io.pinlog.engine;
+
+import static io.pinlog.engine.json.JsonValueCodec.parseJson;
+
+import io.pinlog.api.FieldChanges;
+import io.pinlog.api.v1.FieldChange;
+import io.pinlog.api.v1.FieldChangeKind;
+import io.pinlog.engine.json.Codec;
+import io.pinlog.engine.json.JsonField;
+import io.pinlog.engine.loading.UserCode;
+import io.pinlog.sdk.JsonValue;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * The states of one stream before and after a migration. No execution can tell a dropped field from
+ * a converted one, so the operator names every path that is removed or changed.
+ */
+public final class MigrationDiff {
+  private record State(JsonField root, JsonValue json) {
+    static State encodeState(WorkflowInstance instance) {
+      Codec codec = instance.getDefinition().getStateCodec();
+      return new State(
+          JsonField.createRoot(codec),
+          UserCode.callLogic(() -> parseJson(codec.encodeJson(instance.getState()))));
+    }
+  }
+
+  private final String streamId;
+  private final State oldState;
+  private final State newState;
+
+  public MigrationDiff(WorkflowInstance source, WorkflowInstance migrated) {
+    streamId = source.getStreamId();
+    oldState = State.encodeState(source);
+    newState = State.encodeState(migrated);
+  }
+
+  /**
+   * Returns the differences that remain after {@code moves}, and marks those as unnamed that need
+   * an entry in {@code acceptedPaths}. The innermost move that covers a path decides where its
+   * value must be, and an accepted path around that move does not disable it.
+   *
+   * @param moves the path in the new state for a path in the old one
+   */
+  public List<FieldChange> listChanges(List<String> acceptedPaths, Map<String, String> moves) {
+    Map<String, String> newPaths = new TreeMap<>(moves);
+    newPaths.putIfAbsent(FieldChanges.ROOT_PATH, FieldChanges.ROOT_PATH);
+    List<FieldChange> changes = new ArrayList<>();
+    newPaths.forEach(
+        (oldPath, newPath) -> {
+          List<String> innerPaths = listInnerPaths(oldPath, newPaths.keySet());
+          List<String> innerAcceptedPaths =
+              acceptedPaths.stream()
+                  .filter(path -> FieldChanges.coversPath(oldPath, path.strip()))
+                  .toList();
+          JsonValue newValue = newState.root().selectPath(newState.json(), newPath);
+          for (FieldChange change :
+              oldState.root().comparePath(oldState.json(), oldPath, newValue, innerPaths)) {
+            boolean isMoved = !oldPath.equals(newPath);
+            // The comparison of the whole states has the new path of an added field.
+            if (!isMoved || change.getKind() != FieldChangeKind.FIELD_ADDED) {
+              changes.add(
+                  change.toBuilder()
+                      .setStreamId(streamId)
+                      .setStreamCount(1)
+                      .setMove(isMoved ? oldPath + "=" + newPath : "")
+                      .setUnnamed(!FieldChanges.isAccepted(change, innerAcceptedPaths))
+                      .build());
+            }
+          }
+        });
+    return changes;
+  }
+
+  private static List<String> listInnerPaths(String outerPath, Set<String> paths) {
+    return paths.stream()
+        .filter(path -> !path.equals(outerPath) && FieldChanges.coversPath(outerPath, path))
+        .toList();
+  }
+}
