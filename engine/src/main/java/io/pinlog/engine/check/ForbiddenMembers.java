@@ -61,7 +61,7 @@ final class ForbiddenMembers {
     addRule(
         Hazard.THREADS,
         "java/lang/(Thread|ThreadGroup|(Inheritable)?ThreadLocal)\\.",
-        "java/lang/Object\\.(wait|notify)",
+        "java/lang/Object\\.(wait\\((J|JI)?\\)|notify(All)?\\(\\))",
         "java/util/Timer\\.",
         "java/util/[\\w/]+\\.parallel(Stream|SetAll|Prefix)?\\(",
         "java/util/concurrent/(\\w*Executor|ForkJoin|StructuredTaskScope|SubmissionPublisher)",
