@@ -3,9 +3,6 @@ package io.pinlog.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import com.google.common.collect.Lists;
-import com.google.common.collect.Maps;
-import com.google.common.collect.Sets;
 import io.pinlog.api.FieldChanges;
 import io.pinlog.api.v1.FieldChange;
 import io.pinlog.engine.Inputs;
@@ -17,7 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -29,6 +28,10 @@ class MigrationDiffTest {
 
   /** The values of a state of either layout. Only the new one has {@code cents}. */
   private record Order(int total, int cents, boolean hasNote, List<Item> items, String fees) {
+    List<Integer> listValues(Function<Item, Integer> field) {
+      return items.stream().map(field).toList();
+    }
+
     String formatJson(String itemsName, String priceName, String extraFields) {
       return "{%s%s'total':%d,'fees':%s,'%s':[%s]}"
           .formatted(
@@ -45,8 +48,11 @@ class MigrationDiffTest {
     }
   }
 
-  private static final Map<String, String> MOVES =
-      Map.of("total", "cents", "items", "lines", "items.price", "lines.cost");
+  private static final List<Map.Entry<String, String>> MOVES =
+      List.of(
+          Map.entry("total", "cents"),
+          Map.entry("items", "lines"),
+          Map.entry("items.price", "lines.cost"));
 
   @Test
   void everyPairOfSmallStatesIsAcceptedExactlyIfEachDifferenceIsNamed() {
@@ -56,27 +62,36 @@ class MigrationDiffTest {
         compileLogic(
             "long total, long cents, Optional<Long> note, List<Line> lines, Map<String, Long> fees");
     Map<Order, WorkflowInstance> newStates =
-        Maps.toMap(
-            listOrders(List.of(0, 1)),
-            order ->
-                createState(
-                    newLogic, order.formatJson("lines", "cost", "'cents':" + order.cents() + ",")));
+        listOrders(List.of(0, 1)).stream()
+            .collect(
+                Collectors.toMap(
+                    order -> order,
+                    order ->
+                        createState(
+                            newLogic,
+                            order.formatJson("lines", "cost", "'cents':" + order.cents() + ","))));
     for (Order oldOrder : listOrders(List.of(0))) {
       WorkflowInstance oldState = createState(oldLogic, oldOrder.formatJson("items", "price", ""));
       newStates.forEach(
           (newOrder, newState) -> {
             MigrationDiff diff = new MigrationDiff(oldState, newState);
-            for (Set<String> movedPaths : Sets.powerSet(MOVES.keySet())) {
-              checkFlags(diff, oldOrder, newOrder, movedPaths);
+            for (int moveBits = 0; moveBits < 1 << MOVES.size(); moveBits++) {
+              checkFlags(diff, oldOrder, newOrder, selectMoves(moveBits));
             }
           });
     }
   }
 
+  private static Map<String, String> selectMoves(int moveBits) {
+    return IntStream.range(0, MOVES.size())
+        .filter(index -> (moveBits >> index & 1) == 1)
+        .mapToObj(MOVES::get)
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+  }
+
   private static void checkFlags(
-      MigrationDiff diff, Order oldOrder, Order newOrder, Set<String> movedPaths) {
-    Map<String, String> moves = Maps.filterKeys(MOVES, movedPaths::contains);
-    List<String> expected = List.copyOf(predictUnnamedPaths(oldOrder, newOrder, movedPaths));
+      MigrationDiff diff, Order oldOrder, Order newOrder, Map<String, String> moves) {
+    List<String> expected = List.copyOf(predictUnnamedPaths(oldOrder, newOrder, moves.keySet()));
     assertThat(listUnnamedPaths(diff, List.of(), moves))
         .as(() -> "%s -> %s with %s".formatted(oldOrder, newOrder, moves))
         .isEqualTo(expected);
@@ -100,9 +115,7 @@ class MigrationDiffTest {
       paths.add("fees");
     }
     boolean movesPrices = movedPaths.contains("items.price");
-    if (movesPrices
-        && !Lists.transform(old.items(), Item::price)
-            .equals(Lists.transform(next.items(), Item::price))) {
+    if (movesPrices && !old.listValues(Item::price).equals(next.listValues(Item::price))) {
       paths.add("items.price");
     }
     if (!movedPaths.contains("items")) {
@@ -117,8 +130,7 @@ class MigrationDiffTest {
       if (!movesPrices && !old.items().isEmpty()) {
         paths.add("items.price");
       }
-      if (!Lists.transform(old.items(), Item::count)
-          .equals(Lists.transform(next.items(), Item::count))) {
+      if (!old.listValues(Item::count).equals(next.listValues(Item::count))) {
         paths.add("items.count");
       }
     }
@@ -247,7 +259,8 @@ class MigrationDiffTest {
           public State applyEvent(State state, Start start, Context context) { return state; }
           @Migration(from = 1) static State migrateState(State state) { return state; }
         }
-        """;
-    return EngineTest.compileRelease(source.formatted(fields)).getWorkflow("order", 2);
+        """
+            .formatted(fields);
+    return EngineTest.compileRelease(source).getWorkflow("order", 2);
   }
 }

@@ -15,19 +15,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class StateComparisonTest {
-  private static final String ORDER_METHODS =
-      """
-      public Order createInitialState() { return new Order(); }
-      public Order applyEvent(Order order, Start start, Context context) {
-        order.total = 250;
-        order.status = Status.PAID;
-        order.due = Instant.ofEpochMilli(5000);
-        order.items = List.of(new Item("a", 100), new Item("b", 150));
-        order.fees = Map.of("card", 3L);
-        %s
-        return order;
-      }
-      """;
   private static final WorkflowInstance ORIGINAL = startOrder("", "");
 
   @ParameterizedTest
@@ -60,14 +47,13 @@ class StateComparisonTest {
 
   private static WorkflowInstance startOrder(String field, String statement) {
     StepResult result =
-        compileLogic(field, 1, "Order", ORDER_METHODS.formatted(statement))
+        compileLogic(field, statement)
             .createInstance("order/1")
             .executeInput(Inputs.createSignal("start", Ledgers.createPayload("Start", 1, "{}"), 0));
     return ((StepResult.Accepted) result).instance();
   }
 
-  private static WorkflowDefinition compileLogic(
-      String field, int version, String stateClass, String methods) {
+  private static WorkflowDefinition compileLogic(String field, String statement) {
     String source =
         """
       import io.pinlog.sdk.*;
@@ -79,7 +65,6 @@ class StateComparisonTest {
       record Item(String name, long price) {}
       class Order {
         long total;
-        long refunds;
         Status status = Status.NEW;
         Instant due;
         List<Item> items = List.of();
@@ -88,13 +73,22 @@ class StateComparisonTest {
         %s
       }
 
-      @Workflow(type = "order", version = %d, startsOn = Start.class)
-      class OrderLogic implements Logic<%s, Start> {
-        %s
+      @Workflow(type = "order", version = 1, startsOn = Start.class)
+      class OrderLogic implements Logic<Order, Start> {
+        public Order createInitialState() { return new Order(); }
+        public Order applyEvent(Order order, Start start, Context context) {
+          order.total = 250;
+          order.status = Status.PAID;
+          order.due = Instant.ofEpochMilli(5000);
+          order.items = List.of(new Item("a", 100), new Item("b", 150));
+          order.fees = Map.of("card", 3L);
+          %s
+          return order;
+        }
       }
       """
-            .formatted(field, version, stateClass, methods);
-    return EngineTest.compileRelease(source).getWorkflow("order", version);
+            .formatted(field, statement);
+    return EngineTest.compileRelease(source).getWorkflow("order", 1);
   }
 
   private static String formatChanges(List<FieldChange> changes) {

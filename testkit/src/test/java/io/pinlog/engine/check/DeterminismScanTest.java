@@ -254,7 +254,8 @@ class DeterminismScanTest {
             "return Helper.currentThread();",
             "static class Helper extends Thread {}"),
         arguments(Hazard.THREADS, "add.notifyAll(); return 1;", ""),
-        arguments(Hazard.THREADS, "try { add.wait(1); } catch (InterruptedException e) {} return 1;", ""),
+        arguments(
+            Hazard.THREADS, "try { add.wait(1); } catch (InterruptedException e) {} return 1;", ""),
         arguments(Hazard.REFLECTION, "return Add.class.getDeclaredMethods();", ""),
         arguments(Hazard.REFLECTION, "return readSensor();", "native int readSensor();"),
         arguments(Hazard.MUTABLE_STATIC, "return ++count;", "static int count;"),
@@ -580,7 +581,9 @@ class DeterminismScanTest {
         arguments(
             "return RATES.get(\"a\");",
             "static final Map<String, Integer> RATES = new HashMap<>(); static { addRate(\"a\"); } static void addRate(String code) { RATES.put(code, 1); }"),
-        arguments("return new Delay(1).waitingMinutes() + notifyCustomer();", "record Delay(int waitingMinutes) {} int notifyCustomer() { return 1; }"),
+        arguments(
+            "return new Delay(1).waitingMinutes() + notifyCustomer();",
+            "record Delay(int waitingMinutes) {} int notifyCustomer() { return 1; }"),
         arguments(
             "List<Integer> copy = new ArrayList<>(DEFAULTS); copy.add(1); int[] limits = LIMITS.clone(); limits[0]++; return copy;",
             "static final List<Integer> DEFAULTS = List.of(1); static final int[] LIMITS = {1};"),

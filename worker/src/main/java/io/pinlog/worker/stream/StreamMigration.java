@@ -105,7 +105,7 @@ final class StreamMigration {
         };
     StreamRecord record = migration.record();
     changeCheck.accept(watchdog.runLogic(() -> new MigrationDiff(source, migration.instance())));
-    checkSourceShadow(session, source, migration);
+    checkSourceShadow(session, migration);
     if (!target.getShadowRelease().isEmpty()) {
       WorkflowDefinition shadow =
           StepExecution.getDefinition(session, target, target.getShadowRelease());
@@ -128,8 +128,7 @@ final class StreamMigration {
    * A view may omit a field that a takeover computes wrongly, and the migration would store it. The
    * two states may have different layouts, so only their migrations can be compared.
    */
-  private void checkSourceShadow(
-      StreamSession session, WorkflowInstance source, StepResult.Accepted migration) {
+  private void checkSourceShadow(StreamSession session, StepResult.Accepted migration) {
     VersionAssignment assignment = session.findAssignment();
     HydratedState state =
         assignment == null || assignment.getShadowRelease().isEmpty()

@@ -12,12 +12,12 @@ import io.pinlog.sdk.Workflow;
 public class CounterLogicV1 implements Logic<Tally, Add> {
   @Override
   public Tally createInitialState() {
-    return new Tally(0, 0);
+    return new Tally(0);
   }
 
   @Override
   public Tally applyEvent(Tally tally, Add add, Context context) {
-    Tally next = new Tally(Math.addExact(tally.sum(), add.amount()), tally.addCount() + 1);
+    Tally next = new Tally(Math.addExact(tally.sum(), add.amount()));
     context.emitEvent(new TotalChanged(next.sum()));
     return next;
   }

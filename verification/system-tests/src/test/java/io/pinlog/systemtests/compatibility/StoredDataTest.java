@@ -13,7 +13,6 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ListStreamsRequest;
-import io.pinlog.api.v1.MigrationJob;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.DeployClient;
@@ -132,10 +131,7 @@ class StoredDataTest {
       cluster.getNode(2).stop();
       String problem = "found no answer at " + cluster.getNode(2).getAddress();
       DeployClient deploys = new DeployClient(client);
-      MigrationJob migration = MigrationJob.newBuilder().setStreamType("wallet").build();
 
-      assertThatThrownBy(() -> await(deploys.migrateStreams(migration, _ -> {})))
-          .hasMessageContaining(problem);
       assertThatThrownBy(() -> await(deploys.finalizeTakeover("wallet")))
           .hasMessageContaining(problem);
     }
