@@ -131,6 +131,7 @@ final class Execution implements Tasks.Listener {
             .setRequestId(requestId)
             .setTimeMs(timeMs)
             .setPin(targetPin)
+            .setPreviousState(StateChanges.limitSize(oldState))
             .setPayload(target.migrateState(pin.getLogicVersion(), oldState));
     startSegment(record, target);
     Snapshots.checkRoundTrip(target.getStateCodec(), record.getPayload().getData());

@@ -22,12 +22,14 @@ import io.pinlog.engine.schema.Manifests;
 import io.pinlog.engine.schema.PayloadReader;
 import io.pinlog.sdk.Deletion;
 import io.pinlog.sdk.JdbcProjector;
+import io.pinlog.sdk.JsonValue;
 import io.pinlog.sdk.Projection;
 import io.pinlog.sdk.Projector;
 import io.pinlog.sdk.RecordInfo;
 import io.pinlog.sdk.RowChange;
 import io.pinlog.sdk.Rows;
 import io.pinlog.sdk.SqlBatch;
+import io.pinlog.sdk.StateMigration;
 import io.pinlog.sdk.StateReset;
 import io.pinlog.sdk.Upcaster;
 import java.lang.reflect.Constructor;
@@ -39,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -63,7 +66,8 @@ public final class ProjectionDefinition {
   /** False if the projector keeps the empty default of applyRowChange, so rows need no parsing. */
   private final boolean receivesRowChanges;
 
-  private final boolean receivesResets;
+  private final boolean mirrorsState;
+  private final boolean receivesCancellations;
 
   /** Reads with the upcasters of the projector's class and those of {@code workflow}. */
   ProjectionDefinition(
@@ -94,7 +98,12 @@ public final class ProjectionDefinition {
     constructor = UserCode.findConstructor(type);
     Class<?> sdkInterface = isJdbc ? JdbcProjector.class : Projector.class;
     receivesRowChanges = overridesMethod(type, sdkInterface, "applyRowChange");
-    receivesResets = overridesMethod(type, sdkInterface, "applyReset");
+    mirrorsState = overridesMethod(type, sdkInterface, "applyReset");
+    receivesCancellations = overridesMethod(type, sdkInterface, "applyCancellation");
+    UserCode.checkDeclaration(
+        mirrorsState
+            || !(receivesCancellations || overridesMethod(type, sdkInterface, "applyMigration")),
+        "a projector with applyMigration or applyCancellation needs applyReset too, because a reset undoes both");
     eventType = codecs.resolveTypeArgument(type, sdkInterface, 0);
     // A JDBC projector has no row class.
     rowType =
@@ -155,6 +164,23 @@ public final class ProjectionDefinition {
 
   public ProjectionManifest getManifest() {
     return manifest;
+  }
+
+  /** Returns whether the projector receives resets, migrations and cancellations. */
+  public boolean mirrorsState() {
+    return mirrorsState;
+  }
+
+  /** Returns whether a cancellation would leave the rows wrong, and therefore stops them. */
+  public boolean missesCancellations() {
+    return mirrorsState && !receivesCancellations;
+  }
+
+  public static String describeMissingMethod(ProjectionManifest projection) {
+    return "the projector of %s has applyReset, so it also needs applyCancellation(String reason, Optional<JsonValue> state, RecordInfo record, %s). Deploy it with that method, which may be empty if the rows do not depend on cancellations"
+        .formatted(
+            projection.getName(),
+            projection.getJdbcSecret().isEmpty() ? "Rows<R> rows" : "SqlBatch sql");
   }
 
   ProjectorManifest createProjectorManifest() {
@@ -256,6 +282,8 @@ public final class ProjectionDefinition {
                   event -> projector.applyEvent(event, info, sql),
                   change -> projector.applyRowChange(change, info, sql),
                   reset -> projector.applyReset(reset, info, sql),
+                  migration -> projector.applyMigration(migration, info, sql),
+                  (reason, state) -> projector.applyCancellation(reason, state, info, sql),
                   deletion -> projector.applyDeletion(deletion, info, sql)));
     } catch (PinlogException e) {
       throw UserCode.addLocation(streamId, record.getPosition(), e);
@@ -283,6 +311,8 @@ public final class ProjectionDefinition {
         event -> projector.applyEvent(event, info, rows),
         change -> projector.applyRowChange(change, info, rows),
         reset -> projector.applyReset(reset, info, rows),
+        migration -> projector.applyMigration(migration, info, rows),
+        (reason, state) -> projector.applyCancellation(reason, state, info, rows),
         deletion -> projector.applyDeletion(deletion, info, rows));
     return rows;
   }
@@ -302,6 +332,8 @@ public final class ProjectionDefinition {
       Consumer<Object> applyEvent,
       Consumer<RowChange> applyRowChange,
       Consumer<StateReset> applyReset,
+      Consumer<StateMigration> applyMigration,
+      BiConsumer<String, Optional<JsonValue>> applyCancellation,
       Consumer<Deletion> applyDeletion)
       throws ReflectiveOperationException {
     StreamRecord record = step.record();
@@ -310,8 +342,16 @@ public final class ProjectionDefinition {
           ErrorCode.UNKNOWN_VERSION, "unknown record kind " + record.getKindValue());
     } else if (record.getKind() == RecordKind.IMPORTED && receivesRowChanges) {
       RowChanges.applyPayload(record.getPayload(), applyRowChange);
-    } else if (record.getKind() == RecordKind.RESET && receivesResets) {
-      applyReset.accept(ResetPlanner.describeReset(record));
+    } else if (record.getKind() == RecordKind.RESET && mirrorsState) {
+      applyReset.accept(StateChanges.describeReset(record));
+    } else if (record.getKind() == RecordKind.MIGRATED && mirrorsState) {
+      applyMigration.accept(StateChanges.describeMigration(record));
+    } else if (record.getKind() == RecordKind.CANCELLED && missesCancellations()) {
+      throw new PinlogException(ErrorCode.LOGIC_FAILED, describeMissingMethod(manifest));
+    } else if (record.getKind() == RecordKind.CANCELLED && mirrorsState) {
+      applyCancellation.accept(
+          StateChanges.getCancellationReason(record),
+          StateChanges.parseState(record.getPreviousState()));
     } else if (record.getKind() == RecordKind.DELETED) {
       applyDeletion.accept(new Deletion(record.getTombstone().getExpired()));
     }

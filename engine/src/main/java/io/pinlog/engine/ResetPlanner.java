@@ -27,7 +27,6 @@ import io.pinlog.api.v1.Task;
 import io.pinlog.engine.json.JsonValueCodec;
 import io.pinlog.engine.loading.UserCode;
 import io.pinlog.sdk.JsonValue;
-import io.pinlog.sdk.StateReset;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;
@@ -35,7 +34,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -141,16 +139,6 @@ public final class ResetPlanner {
             .setTargetPosition(target.position())
             .setOperation(WorkflowRequests.describeReset(request))
             .setReason(request.getReason());
-  }
-
-  static StateReset describeReset(StreamRecord record) {
-    ResetSummary reset = record.getReset();
-    return new StateReset(
-        reset.getTargetPosition(),
-        Optional.of(reset.getPreviousState())
-            .filter(json -> !json.isEmpty())
-            .map(JsonValueCodec::parseJson),
-        JsonValueCodec.parseJson(record.getPayload().getData()));
   }
 
   /** Must get every record of the history, in order. */

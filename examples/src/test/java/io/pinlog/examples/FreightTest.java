@@ -125,6 +125,18 @@ class FreightTest {
   }
 
   @Test
+  void totalsFollowACancellationAndTheResetThatReopensIt() {
+    tester.sendSignal("claim/1", new FiledV1("1", "Acme", 500));
+    tester.cancelWorkflow("claim/1", "duplicate");
+    assertThat(tester.readProjection("claim-totals", Total.class))
+        .isEqualTo(Map.of("USD:OPEN", new Total(0, 0), "USD:CANCELLED", new Total(1, 500)));
+
+    tester.resetWorkflow("claim/1", 0);
+    assertThat(tester.readProjection("claim-totals", Total.class))
+        .isEqualTo(Map.of("USD:OPEN", new Total(1, 500), "USD:CANCELLED", new Total(0, 0)));
+  }
+
+  @Test
   void undoneMigrationKeepsALaterPayout() {
     tester.sendSignal("claim/1", new FiledV1("1", "Acme", 500));
     tester.deployRelease(

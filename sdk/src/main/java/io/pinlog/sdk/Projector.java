@@ -1,5 +1,7 @@
 package io.pinlog.sdk;
 
+import java.util.Optional;
+
 /**
  * Folds the records of a stream type into keyed rows, declared with {@link Projection}. Each
  * partition keeps its own rows, and a read merges the rows that have the same key. One stream's
@@ -15,6 +17,20 @@ public interface Projector<E, R> {
 
   /** Corrects the rows that mirror the state of a workflow, after an operator has reset it. */
   default void applyReset(StateReset reset, RecordInfo record, Rows<R> rows) {}
+
+  /** Like {@link #applyReset}, after a migration. By default it calls that method. */
+  default void applyMigration(StateMigration migration, RecordInfo record, Rows<R> rows) {
+    applyReset(migration.toReset(record), record, rows);
+  }
+
+  /**
+   * Corrects the rows after an operator has cancelled the workflow. While a projector with {@link
+   * #applyReset} lacks this method, cancellations are refused; it may be empty.
+   *
+   * @param state the final state; empty if it could not be replayed
+   */
+  default void applyCancellation(
+      String reason, Optional<JsonValue> state, RecordInfo record, Rows<R> rows) {}
 
   /** Removes what the rows hold of the stream {@code record.streamId()}, which has been deleted. */
   default void applyDeletion(Deletion deletion, RecordInfo record, Rows<R> rows) {}

@@ -9,5 +9,11 @@ import java.util.Optional;
  * @param targetPosition the last record that {@code state} includes unchanged
  * @param previousState the state that was replaced; empty if it could not be replayed
  * @param state the state from which the workflow continues
+ * @param wasCancelled whether the workflow was cancelled before the reset, which ends that status
  */
-public record StateReset(long targetPosition, Optional<JsonValue> previousState, JsonValue state) {}
+public record StateReset(
+    long targetPosition, Optional<JsonValue> previousState, JsonValue state, boolean wasCancelled) {
+  public StateReset(long targetPosition, Optional<JsonValue> previousState, JsonValue state) {
+    this(targetPosition, previousState, state, /* wasCancelled= */ false);
+  }
+}

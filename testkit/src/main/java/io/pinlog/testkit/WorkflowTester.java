@@ -34,6 +34,7 @@ import io.pinlog.engine.Release;
 import io.pinlog.engine.ResetPlanner;
 import io.pinlog.engine.ResetTarget;
 import io.pinlog.engine.RowStore;
+import io.pinlog.engine.StateChanges;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
@@ -205,8 +206,10 @@ public final class WorkflowTester implements AutoCloseable {
   }
 
   public void cancelWorkflow(String streamId, String reason) {
-    commitStep(
-        executeInput(streamId, Inputs.createCancellation(createRequestId(), reason, timeMs)));
+    StreamRecord.Builder input =
+        Inputs.createCancellation(createRequestId(), reason, timeMs).toBuilder()
+            .setPreviousState(StateChanges.encodePreviousState(getInstance(streamId)));
+    commitStep(executeInput(streamId, input.build()));
   }
 
   /**
@@ -389,6 +392,9 @@ public final class WorkflowTester implements AutoCloseable {
           }
           List<Payload> inputs =
               converter.listAppliedInputs(record, writer, projection::canReadPayload);
+          if (record.hasReset()) {
+            record = StateChanges.addPreviousStatus(record, getHistory(streamId).stream());
+          }
           converter
               .createProjectionStep(streamId, record, inputs, projection, Map.of())
               .updateRows(store);

@@ -300,7 +300,9 @@ final class Account {
           record,
           previousCents,
           parseBalance(reset.getPreviousState()));
-      step.debits().add(new Entry("reset", balanceCents - previousCents, false));
+      if (balanceCents != previousCents) {
+        step.debits().add(new Entry("reset", balanceCents - previousCents, false));
+      }
     }
     List<Object> expectedDecisions = new ArrayList<>(cancelTasks(reset, discardedPositions));
     restoreLoans(targetPosition, discardedPositions);

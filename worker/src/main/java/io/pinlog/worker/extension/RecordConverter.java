@@ -5,13 +5,17 @@ import static io.pinlog.client.Futures.await;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.RetentionPolicies;
 import io.pinlog.api.Suppliers;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Pin;
+import io.pinlog.api.v1.ReadStreamRequest;
+import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
@@ -23,13 +27,17 @@ import io.pinlog.engine.Inputs;
 import io.pinlog.engine.ProjectionDefinition;
 import io.pinlog.engine.ProjectionStep;
 import io.pinlog.engine.Release;
+import io.pinlog.engine.StateChanges;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.engine.WorkflowResolver;
+import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.ownership.OwnedApplication;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -38,6 +46,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -121,6 +130,7 @@ public final class RecordConverter {
   private final EventConverter converter;
   private final Map<ByteString, List<WorkflowDefinition>> servedWorkflows = new HashMap<>();
   private final Map<String, StreamHead> heads = new HashMap<>();
+  private final Set<String> archivedStreamIds = new HashSet<>();
   private @Nullable ConversionKey currentKey;
 
   public RecordConverter(WorkerContext context, Deployment deployment, String streamType) {
@@ -173,8 +183,87 @@ public final class RecordConverter {
             event ->
                 preferred.canReadPayload(event)
                     || fallbacks.values().stream().anyMatch(other -> other.canReadPayload(event)));
-    return converter.createProjectionStep(
-        change.getStreamId(), change.getRecord(), inputs, preferred, fallbacks);
+    ProjectionStep step =
+        converter.createProjectionStep(
+            change.getStreamId(), change.getRecord(), inputs, preferred, fallbacks);
+    return step.projector().mirrorsState()
+        ? step.replaceRecord(describeStateChange(change, step.projector()))
+        : step;
+  }
+
+  /** Adds what a projector needs to know of the history before the record. */
+  private StreamRecord describeStateChange(StreamChange change, ProjectionDefinition projector) {
+    StreamRecord record = change.getRecord();
+    if (record.getKind() == RecordKind.RESET) {
+      return StateChanges.addPreviousStatus(record, scanHistory(change.getStreamId()));
+    } else if (record.getKind() == RecordKind.CANCELLED && projector.missesCancellations()) {
+      // No deploy can add the method below feature level 4, so the record is skipped.
+      return context.getAssignment().getGroupsList().stream()
+              .anyMatch(group -> group.getFeatureLevel() < FeatureLevels.FOURTH_LEVEL)
+          ? record.toBuilder().clearKind().build()
+          : record;
+    }
+    return StateChanges.lacksPreviousState(record)
+        ? record.toBuilder().setPreviousState(replayPreviousState(change)).build()
+        : record;
+  }
+
+  /** Returns nothing unless the version's release or the last writer replays the history. */
+  private ByteString replayPreviousState(StreamChange change) {
+    long position = change.getRecord().getPosition() - 1;
+    Segment segment = findSegment(change.getStreamId(), position);
+    int version = segment.pin().getLogicVersion();
+    VersionAssignment assignment =
+        Deployments.findReplayAssignment(deployment, streamType, version);
+    Set<ByteString> releases = new LinkedHashSet<>();
+    if (assignment != null) {
+      releases.add(assignment.getRelease());
+    }
+    scanHistory(change.getStreamId())
+        .skip(position)
+        .limit(1)
+        .map(StreamRecord::getRelease)
+        .filter(writer -> !writer.isEmpty())
+        .forEach(releases::add);
+    for (ByteString release : releases) {
+      try {
+        WorkflowInstance instance =
+            replayPrefix(
+                change, segment, context.getRelease(release).getWorkflow(streamType, version));
+        return runUserCode(instance::encodeState).getData();
+      } catch (PinlogException e) {
+        if (!HistoryReplayer.isReplayFailure(e) && e.getCode() != ErrorCode.NOT_FOUND) {
+          throw e;
+        }
+      }
+    }
+    return ByteString.EMPTY;
+  }
+
+  /** Returns the stream's head, which the archive has if a policy has deleted the stream. */
+  private StreamHead getHead(String streamId) {
+    return heads.computeIfAbsent(
+        streamId,
+        _ -> {
+          try {
+            return await(store.loadHead(streamId)).getHead();
+          } catch (PinlogException e) {
+            if (!e.getFailure().getReason().equals(RetentionPolicies.ARCHIVED)) {
+              throw e;
+            }
+            archivedStreamIds.add(streamId);
+            ReadStreamRequest.Builder read =
+                ReadStreamRequest.newBuilder().setStreamId(streamId).setMaxRecordCount(1);
+            return await(store.readStream(read.setArchived(true).build())).getHead();
+          }
+        });
+  }
+
+  private Stream<StreamRecord> scanHistory(String streamId) {
+    getHead(streamId);
+    return archivedStreamIds.contains(streamId)
+        ? store.scanArchivedRecords(streamId, 0)
+        : store.scanRecords(streamId, 0);
   }
 
   /**
@@ -219,12 +308,11 @@ public final class RecordConverter {
 
   /** A reset can reopen a completed workflow, so the record need not be in the last segment. */
   private Segment findSegment(String streamId, long position) {
-    StreamHead head = heads.computeIfAbsent(streamId, id -> await(store.loadHead(id)).getHead());
+    StreamHead head = getHead(streamId);
     if (head.getPinPosition() <= position) {
       return new Segment(head.getPin(), head.getPinPosition());
     }
-    return store
-        .scanRecords(streamId, 0)
+    return scanHistory(streamId)
         .limit(position + 1)
         .filter(StreamRecord::hasPin)
         .map(start -> new Segment(start.getPin(), start.getPosition()))
@@ -294,10 +382,7 @@ public final class RecordConverter {
   private WorkflowInstance replayPrefix(
       StreamChange change, Segment segment, WorkflowDefinition workflow) {
     Iterator<StreamRecord> records =
-        store
-            .scanRecords(change.getStreamId(), 0)
-            .limit(change.getRecord().getPosition())
-            .iterator();
+        scanHistory(change.getStreamId()).limit(change.getRecord().getPosition()).iterator();
     WorkflowInstance start =
         replayRecords(
             WorkflowInstance.createEmpty(change.getStreamId()),

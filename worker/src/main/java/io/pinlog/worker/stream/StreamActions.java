@@ -27,6 +27,7 @@ import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.LogicRunner.CallKey;
 import io.pinlog.worker.logic.LogicRunner.CallKind;
+import io.pinlog.worker.ownership.OwnedPartition;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -50,7 +51,8 @@ final class StreamActions {
   }
 
   /** Needs no release, so that a stream that cannot be replayed can still be closed. */
-  static SignalResponse cancelWorkflow(StreamSession session, CancelWorkflowRequest request) {
+  static SignalResponse cancelWorkflow(
+      OwnedPartition partition, StreamSession session, CancelWorkflowRequest request) {
     requireRecords(session);
     StreamRecord input =
         Inputs.createCancellation(request.getRequestId(), request.getReason(), session.getTimeMs());
@@ -69,7 +71,9 @@ final class StreamActions {
               .build());
     }
     requireNoQuarantine(session);
-    return appendWithoutLogic(session, input);
+    Cancellations.checkProjectors(partition, session);
+    return appendWithoutLogic(
+        session, input.toBuilder().setPreviousState(Cancellations.encodeState(session)).build());
   }
 
   /** Deletes a pending timer or effect, and unparks the stream. The logic receives no event. */

@@ -134,7 +134,7 @@ public final class StreamService {
     return submitAction(
         partition,
         request.getStreamId(),
-        session -> StreamActions.cancelWorkflow(session, request));
+        session -> StreamActions.cancelWorkflow(partition, session, request));
   }
 
   public CompletableFuture<ResetWorkflowResponse> resetWorkflow(

@@ -6,8 +6,12 @@ import io.pinlog.sdk.Projector;
 import io.pinlog.sdk.RecordInfo;
 import io.pinlog.sdk.Rows;
 import io.pinlog.sdk.StateReset;
+import java.util.Optional;
 
-/** The number of claims and the amount claimed, in one row per currency and status. */
+/**
+ * The number of claims and the amount claimed, in one row per currency and status. A migration goes
+ * to {@link #applyReset} by default.
+ */
 @Projection(type = "claim", name = "claim-totals")
 public final class ClaimTotals implements Projector<ClaimStatusChanged, ClaimTotals.Total> {
   public record Total(long claimCount, long amountCents) {}
@@ -23,20 +27,29 @@ public final class ClaimTotals implements Projector<ClaimStatusChanged, ClaimTot
 
   @Override
   public void applyReset(StateReset reset, RecordInfo record, Rows<Total> rows) {
-    reset
-        .previousState()
-        .ifPresent(
-            previous -> {
-              addClaim(previous, -1, rows);
-              addClaim(reset.state(), 1, rows);
-            });
+    addClaim(reset.previousState(), reset.wasCancelled(), -1, rows);
+    addClaim(Optional.of(reset.state()), /* isCancelled= */ false, 1, rows);
   }
 
-  private static void addClaim(JsonValue state, int claimCount, Rows<Total> rows) {
+  @Override
+  public void applyCancellation(
+      String reason, Optional<JsonValue> state, RecordInfo record, Rows<Total> rows) {
+    addClaim(state, /* isCancelled= */ false, -1, rows);
+    addClaim(state, /* isCancelled= */ true, 1, rows);
+  }
+
+  /** A state that could not be replayed is counted in a row of its own, to show the gap. */
+  private static void addClaim(
+      Optional<JsonValue> state, boolean isCancelled, int claimCount, Rows<Total> rows) {
+    if (state.isEmpty()) {
+      rows.mergeRow(isCancelled ? "UNKNOWN:CANCELLED" : "UNKNOWN", new Total(claimCount, 0));
+      return;
+    }
     // The state of logic version 2 contains that of version 1.
-    JsonValue claim = state.findField("claim").orElse(state);
+    JsonValue claim = state.get().findField("claim").orElse(state.get());
+    String status = isCancelled ? "CANCELLED" : claim.getField("status").asString();
     rows.mergeRow(
-        claim.getField("currency").asString() + ":" + claim.getField("status").asString(),
+        claim.getField("currency").asString() + ":" + status,
         new Total(claimCount, claimCount * claim.getField("amountCents").asLong()));
   }
 

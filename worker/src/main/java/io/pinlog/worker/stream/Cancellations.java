@@ -1,0 +1,75 @@
+package io.pinlog.worker.stream;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.ProjectionManifest;
+import io.pinlog.engine.ProjectionDefinition;
+import io.pinlog.engine.StateChanges;
+import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.engine.check.Bindings;
+import io.pinlog.worker.logic.HistoryReplayer;
+import io.pinlog.worker.logic.LogicRunner.CallKey;
+import io.pinlog.worker.logic.LogicRunner.CallKind;
+import io.pinlog.worker.logic.ReleaseCache;
+import io.pinlog.worker.ownership.OwnedApplication;
+import io.pinlog.worker.ownership.OwnedPartition;
+
+/** What projections need of a workflow's cancellation. */
+final class Cancellations {
+  private Cancellations() {}
+
+  /**
+   * Throws if the cancellation would stop a projection. Below feature level 4, no deploy could add
+   * the method, and the projection ignores the record.
+   */
+  static void checkProjectors(OwnedPartition partition, StreamSession session) {
+    if (partition.getFeatureLevel() < FeatureLevels.FOURTH_LEVEL) {
+      return;
+    }
+    ReleaseCache releases = session.services.releases();
+    for (OwnedApplication application : partition.getApplications()) {
+      Bindings bindings =
+          new Bindings(application.deployment(), id -> releases.getRelease(id).getManifest());
+      for (ProjectionManifest projection : application.deployment().getProjectionsList()) {
+        if (projection.getStreamType().equals(session.streamType)
+            && bindings
+                .findMainProjector(projection)
+                .flatMap(id -> releases.getRelease(id).findProjection(projection.getName()))
+                .filter(ProjectionDefinition::missesCancellations)
+                .isPresent()) {
+          throw new PinlogException(
+              Failure.newBuilder()
+                  .setCode(ErrorCode.CONFLICT)
+                  .setReason("PROJECTOR_INCOMPLETE")
+                  .setMessage(
+                      "Stream %s cannot be cancelled: %s"
+                          .formatted(
+                              session.streamId,
+                              ProjectionDefinition.describeMissingMethod(projection)))
+                  .build());
+        }
+      }
+    }
+  }
+
+  /** Returns nothing for a stream that is parked or cannot be replayed, which must still close. */
+  static ByteString encodeState(StreamSession session) {
+    if (session.getHead().hasParking()) {
+      return ByteString.EMPTY;
+    }
+    try {
+      WorkflowInstance instance = StreamActions.replayInstance(session);
+      return session.runner.runLogic(
+          new CallKey(CallKind.SNAPSHOT, ByteString.EMPTY),
+          () -> StateChanges.encodePreviousState(instance));
+    } catch (PinlogException e) {
+      if (HistoryReplayer.isReplayFailure(e)) {
+        return ByteString.EMPTY;
+      }
+      throw e;
+    }
+  }
+}
