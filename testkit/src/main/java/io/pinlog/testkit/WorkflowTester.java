@@ -442,9 +442,16 @@ public final class WorkflowTester implements AutoCloseable {
     }
   }
 
+  /**
+   * Discards the effect results that a workflow could not apply, so that those effects run again.
+   */
+  public void discardKeptResults(String streamId) {
+    keptResults.values().removeIf(kept -> kept.streamId().equals(streamId));
+  }
+
   private void runEffect(Task task, int attempt) {
     KeptResult kept = keptResults.get(Tasks.createIdempotencyKey(task));
-    if (kept != null && kept.handler().equals(identifyHandler(task))) {
+    if (kept != null) {
       finishEffect(task, kept.event());
       return;
     }
@@ -480,23 +487,9 @@ public final class WorkflowTester implements AutoCloseable {
       commitStep(
           executeInput(task.getStreamId(), Inputs.createEffectFinished(task, event, timeMs)));
     } catch (PinlogException e) {
-      keptResults.put(
-          Tasks.createIdempotencyKey(task), new KeptResult(identifyHandler(task), event));
+      keptResults.put(Tasks.createIdempotencyKey(task), new KeptResult(task.getStreamId(), event));
       throw e;
     }
-  }
-
-  private HandlerIdentity identifyHandler(Task task) {
-    String name = task.getDecision().getName();
-    return new HandlerIdentity(
-        effectStubs.get(name),
-        findHandlerRelease(task)
-            .<Object>map(
-                release ->
-                    release.getArchive().listEntries().isEmpty()
-                        ? findEffect(task).getHandlerClass()
-                        : ReleaseChecks.computeHandlerFingerprint(release, name))
-            .orElse(null));
   }
 
   private EffectDefinition findStubbedEffect(Task task, Throwable stubFailure) {
@@ -682,11 +675,8 @@ public final class WorkflowTester implements AutoCloseable {
     return "request-" + requestCount++;
   }
 
-  /** {@code code} is the handler's fingerprint, or its class if the release has no JAR. */
-  private record HandlerIdentity(@Nullable Object stub, @Nullable Object code) {}
-
-  /** As on a cluster, the effect runs again only if its handler has changed. */
-  private record KeptResult(HandlerIdentity handler, @Nullable Payload event) {}
+  /** As on a cluster, the effect runs again only after {@link #discardKeptResults}. */
+  private record KeptResult(String streamId, @Nullable Payload event) {}
 
   private record MemoryRowStore(Map<String, ByteString> rows) implements RowStore {
     @Override

@@ -25,16 +25,19 @@ class TesterParkingTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void effectRunsAgainOnlyIfItsHandlerHasChanged(boolean changesHandler) {
+  void effectRunsAgainOnlyIfItsResultIsDiscarded(boolean discardsResult) {
     try (WorkflowTester tester = WorkflowTester.fromRelease(compileOrder(1, HANDLER))) {
       tester.setSecret("status", "PAID");
       tester.sendSignal("order/1", "Place", 1, "{}");
       assertThatThrownBy(tester::runDueTasks).hasMessageContaining("defect");
 
       tester.setSecret("status", "DECLINED");
-      migrateToFix(tester, changesHandler ? HANDLER.replace("FAILED", "UNPAID") : HANDLER);
+      if (discardsResult) {
+        tester.discardKeptResults("order/1");
+      }
+      migrateToFix(tester, HANDLER.replace("FAILED", "UNPAID"));
 
-      assertThat(tester.getStateJson("order/1")).contains(changesHandler ? "DECLINED" : "PAID");
+      assertThat(tester.getStateJson("order/1")).contains(discardsResult ? "DECLINED" : "PAID");
     }
   }
 

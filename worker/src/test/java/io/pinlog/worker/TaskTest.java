@@ -12,6 +12,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ListDueTasksRequest;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.RetryTaskRequest;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamTypeDeployment;
@@ -267,7 +268,7 @@ class TaskTest extends WorkerTestBase {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void resultThatParksTheStreamIsKeptUntilTheHandlerChanges(boolean changesHandler)
+  void resultThatParksTheStreamIsKeptUntilAnOperatorDiscardsIt(boolean discardsResult)
       throws IOException {
     partition.featureLevel = FeatureLevels.THIRD_LEVEL;
     partition.deployVersions(
@@ -281,12 +282,23 @@ class TaskTest extends WorkerTestBase {
     waitUntil(() -> partition.getHead(STREAM).hasParking());
     waitUntil(
         () -> Futures.await(partition.store.listTasks(STREAM, "", 1)).getTasks(0).hasAttempts());
-    restartWorker();
+    if (discardsResult) {
+      var retry =
+          RetryTaskRequest.newBuilder().setStreamId(STREAM).setTaskId(getFirstTask().getTaskId());
+      assertFailure(
+          worker.client.retryTask(retry.setDiscardedAttempt(2).build()), ErrorCode.CONFLICT);
+      for (int repetition = 0; repetition < 2; repetition++) {
+        Futures.await(worker.client.retryTask(retry.setDiscardedAttempt(1).build()));
+      }
+      assertThat(getFirstTask().getAttempts().getFailedCount()).isEqualTo(2);
+    } else {
+      restartWorker();
+    }
 
-    partition.deployVersions(assignVersion(1, changesHandler ? FIXED : ORIGINAL));
+    partition.deployVersions(assignVersion(1, FIXED));
 
     waitForBalance(STREAM, 1);
-    assertThat(readLog("refuse")).hasSize(changesHandler ? 2 : 1);
+    assertThat(readLog("refuse")).hasSize(discardsResult ? 2 : 1);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.pinlog.server.http;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.primitives.Ints;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.ErrorCode;
@@ -63,10 +64,12 @@ final class RepairRoutes {
   }
 
   private static JsonNode retryTask(HttpCall call) {
+    InputFields body = call.parseBody("taskId", "discardResult");
     var request =
         RetryTaskRequest.newBuilder()
             .setStreamId(call.getPathValue(1))
-            .setTaskId(call.parseBody("taskId").getString("taskId"));
+            .setTaskId(body.getString("taskId"))
+            .setDiscardedAttempt(Ints.saturatedCast(body.getLong("discardResult", 0)));
     return ApiJson.formatWorkflow(call.forwarder().retryTask(request.build()));
   }
 

@@ -662,6 +662,7 @@ components:
       required: [taskId]
       properties:
         taskId: {type: string}
+        discardResult: {type: integer, description: "The task's count of failed attempts. Discards that attempt's kept result, so that the effect runs again."}
     TaskCancellation:
       type: object
       required: [requestId, taskId]

@@ -88,7 +88,9 @@ public final class EffectRunner {
     this.environment = environment;
   }
 
-  /** The result changes with the code of {@code handler}, and with its libraries. */
+  /**
+   * Marks a kept result. A worker of release 0.3.0 runs the effect again if it computes another.
+   */
   ByteString getFingerprint(Handler handler) {
     Release release = releases.getRelease(handler.release());
     return fingerprints.get(

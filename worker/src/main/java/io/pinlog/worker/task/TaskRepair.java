@@ -1,6 +1,7 @@
 package io.pinlog.worker.task;
 
 import io.pinlog.api.Deliveries;
+import io.pinlog.api.Failures;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Tasks;
@@ -13,9 +14,11 @@ import io.pinlog.api.v1.FindRecordRequest;
 import io.pinlog.api.v1.FindRecordResponse;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.RecordAttemptsRequest;
 import io.pinlog.api.v1.RetryTaskRequest;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
+import io.pinlog.api.v1.TaskAttempts;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
 import io.pinlog.engine.Inputs;
@@ -87,7 +90,9 @@ public final class TaskRepair {
           "Stream %s: expected an effect or a signal to retry, found %s"
               .formatted(task.getStreamId(), task.getTaskId()));
     }
-    if (Futures.await(streams.prepareTask(partition, task)).isEmpty()) {
+    if (request.getDiscardedAttempt() != 0) {
+      discardResult(partition, task, request.getDiscardedAttempt());
+    } else if (Futures.await(streams.prepareTask(partition, task)).isEmpty()) {
       throw new PinlogException(
           ErrorCode.CONFLICT,
           "Stream %s: %s cannot run now: the workflow is parked, or an earlier signal to the same receiver is pending"
@@ -95,6 +100,36 @@ public final class TaskRepair {
     }
     scannerFinder.apply(partition).ifPresent(scanner -> scanner.retryTask(task));
     partition.checkNotRevoked();
+  }
+
+  /** The store ignores a count of attempts that it has reached, so a repetition changes nothing. */
+  private void discardResult(OwnedPartition partition, Task task, int attempt) {
+    int failedCount = task.getAttempts().getFailedCount();
+    boolean isKept = Tasks.hasKeptResult(task);
+    if (isKept ? attempt != failedCount : attempt < 0 || attempt >= failedCount) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Stream %s: expected %s to keep the result of attempt %d, found %s"
+              .formatted(
+                  task.getStreamId(),
+                  task.getTaskId(),
+                  attempt,
+                  isKept ? "that of attempt " + failedCount : "no result"));
+    }
+    Futures.await(
+        store.recordAttempts(
+            RecordAttemptsRequest.newBuilder()
+                .setStreamId(task.getStreamId())
+                .setTaskId(task.getTaskId())
+                .setAttempts(
+                    TaskAttempts.newBuilder()
+                        .setFailedCount(attempt + 1)
+                        .setFailureTimeMs(partition.getEnvironment().getTimeMs())
+                        .setLastFailure(
+                            Failures.createFailure(
+                                ErrorCode.CONFLICT,
+                                "An operator discarded the result of attempt " + attempt)))
+                .build()));
   }
 
   private void endTask(OwnedPartition partition, CancelTaskRequest request) {
@@ -171,8 +206,7 @@ public final class TaskRepair {
     if (handler == null) {
       return false;
     }
-    if (Tasks.hasKeptResult(task)
-        && task.getAttempts().getHandlerFingerprint().equals(effects.getFingerprint(handler))) {
+    if (Tasks.hasKeptResult(task)) {
       // The next attempt applies the result, or parks the stream, whose task can be deleted.
       throw new PinlogException(
           ErrorCode.CONFLICT,

@@ -154,7 +154,6 @@ final class TaskRunner {
       // A deploy during the wait may have replaced the handler.
       TaskOutcome outcome =
           !kept.getHandlerFingerprint().isEmpty()
-                  && kept.getHandlerFingerprint().equals(fingerprint.get())
               ? EffectRunner.finishEffect(
                   task, Optional.of(kept.getResult()).filter(_ -> kept.hasResult()))
               : effects.runAttempt(
@@ -310,10 +309,13 @@ final class TaskRunner {
   private void keepResult(Task task, int attempt, EffectInputFactory effect, Failure failure)
       throws InterruptedException {
     TaskAttempts earlier = getKeptAttempts(task);
-    ByteString fingerprint = effect.handlerFingerprint().get();
+    ByteString fingerprint =
+        earlier.getHandlerFingerprint().isEmpty()
+            ? effect.handlerFingerprint().get()
+            : earlier.getHandlerFingerprint();
     // The refusal of a kept outcome is no attempt: its handler has not run again.
     int attemptCount =
-        fingerprint.equals(earlier.getHandlerFingerprint())
+        !earlier.getHandlerFingerprint().isEmpty()
             ? earlier.getFailedCount()
             : Math.max(attempt, earlier.getFailedCount() + 1);
     TaskAttempts.Builder attempts =
@@ -326,9 +328,22 @@ final class TaskRunner {
     recordFailure(task, attemptCount, failure, attempts);
   }
 
+  /** Only an operator discards a kept result, which raises the stored count of attempts. */
   private TaskAttempts getKeptAttempts(Task task) {
-    return Objects.requireNonNullElse(
-        keptResults.getIfPresent(Tasks.createIdempotencyKey(task)), task.getAttempts());
+    TaskAttempts known =
+        Objects.requireNonNullElse(
+            keptResults.getIfPresent(Tasks.createIdempotencyKey(task)), task.getAttempts());
+    if (known.getHandlerFingerprint().isEmpty()) {
+      return known;
+    }
+    return Futures.await(store.listTasks(task.getStreamId(), task.getTaskId(), 1))
+        .getTasksList()
+        .stream()
+        .filter(stored -> stored.getTaskId().equals(task.getTaskId()))
+        .map(Task::getAttempts)
+        .filter(stored -> stored.getFailedCount() > known.getFailedCount())
+        .findAny()
+        .orElse(known);
   }
 
   private void recordFailure(Task task, int attempt, Failure failure, TaskAttempts.Builder attempts)
