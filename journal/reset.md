@@ -62,3 +62,31 @@ found the others, which have tests of their own.
 
 A reset stores its refusals in the receivers' partitions before its own record. If it then fails, those signals stayed refused,
 as if an operator had failed them; level 3 [withdraws the refusals](bugs/interrupted-reset-refuses-signals.md). The other order would let a cancelled signal arrive after the reset.
+
+## Named tasks
+
+The planner of 0.3.0 guessed which stored task stands for a restored one: by an equal event, by the recipient, or by executing two orders and
+comparing the results. Eleven fixes each reopened another case, and two stayed open: a timer with a counter in its event paid twice, and a reapplied signal
+dropped an overdue timer. The two histories of each pair have the same form, so no further condition could tell them apart.
+
+Now a restored task is linked to a stored one only by equal position and bytes, and the operator names every other task. That rule supersedes the fixes in `bugs/reset-*`
+that pair or commute tasks. `ResetPlannerTest` keeps their histories.
+
+| Option | Outcome |
+|---|---|
+| Identify a timer by its bytes alone, which include the due time | Rejected. A discarded signal that restarts a timer with equal bytes changes its order among tied timers. |
+| Identify it by position alone | Rejected. A `RESET` record repeats each timer at its own position, so every second reset would ask again. Only there do equal bytes suffice. |
+| Let `--skip` remove a timer before the later records are applied | Rejected. The flags would change the restored state, and so the list of tasks: a dry run could not print all flags at once. |
+| `--run` for a timer that a reapplied step ends | Rejected. Its step has no position inside the reset, and after the reset the state no longer waits for it. |
+| Let `--exact` imply `--skip` | Rejected. That silently stopped a periodic timer before. |
+| Let `--skip` cancel any pending task of that name | Rejected. In a bulk reset, `--skip effect:pay` would cancel the payments that just continue. |
+| Derive a bulk reset's request ID from the flags too | Rejected. A second run, with the flag that a tenth of the workflows needed, would reset the others again. |
+| Send the flags as new fields of the old operation | Rejected. A worker of 0.3.0 would ignore `--skip` during an upgrade. It refuses the new operation. |
+
+The cost is a flag whenever a closed workflow had a timer, because reopening re-arms it. The rule also accepts resets that were refused: a changed request, or an order that does not commute.
+
+`ResetExhaustiveTest` enumerates two timers, two effects, cancellations and resets of resets. Its oracle is the workflow's own list of awaited tasks.
+
+| Records | Histories | Resets checked | Of them without a flag |
+|---|---|---|---|
+| 5, the default | 10,031 | 113,964 | 58,717 |

@@ -1,6 +1,6 @@
 # A reset fires a timer whose replacement had another event
 
-Found by a model tester of recent fixes. **Open.**
+Found by a model tester of recent fixes. [Named tasks](../reset.md#named-tasks) have since fixed it.
 
 **How it showed.** A signal restarted a timer with a counter in its event, and its step paid a refund. After the reset, the restored timer fired at once and paid again. The output listed the first refund as finished.
 

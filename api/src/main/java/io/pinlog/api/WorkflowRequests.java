@@ -24,7 +24,7 @@ public final class WorkflowRequests {
           case GET -> request.getGet().getStreamId();
           case CANCEL -> request.getCancel().getStreamId();
           case UNPARK -> request.getUnpark().getStreamId();
-          case RESET -> request.getReset().getStreamId();
+          case RESET, RESET_WITH_ACTIONS -> getReset(request).getStreamId();
           case RETRY_TASK -> request.getRetryTask().getStreamId();
           case CANCEL_TASK -> request.getCancelTask().getStreamId();
           case OPERATION_NOT_SET ->
@@ -45,8 +45,8 @@ public final class WorkflowRequests {
     } else if (request.hasCancel()) {
       checkRequestId(checker, request.getCancel().getRequestId());
       checkReason(checker, request.getCancel().getReason());
-    } else if (request.hasReset()) {
-      validateReset(checker, request.getReset());
+    } else if (request.hasReset() || request.hasResetWithActions()) {
+      validateReset(checker, getReset(request));
     } else if (request.hasRetryTask()) {
       checker.checkText("task_id", request.getRetryTask().getTaskId(), Protocol.MAX_KEY_LENGTH);
     } else if (request.hasCancelTask()) {
@@ -55,6 +55,11 @@ public final class WorkflowRequests {
       checkReason(checker, request.getCancelTask().getReason());
     }
     return streamId;
+  }
+
+  /** Returns the reset of either operation that carries one. */
+  public static ResetWorkflowRequest getReset(WorkflowRequest request) {
+    return request.hasResetWithActions() ? request.getResetWithActions() : request.getReset();
   }
 
   /** Returns the target and options of a valid {@code reset}. Records store this text. */
@@ -74,6 +79,7 @@ public final class WorkflowRequests {
   private static void validateReset(FieldChecker checker, ResetWorkflowRequest reset) {
     checkRequestId(checker, reset.getRequestId());
     checkReason(checker, reset.getReason());
+    ResetActions.validateSelectors(checker, reset);
     checker.checkNotNegative("to_position", reset.getToPosition());
     if (!reset.hasToPosition()
         && reset.getUndoSignal().isEmpty()

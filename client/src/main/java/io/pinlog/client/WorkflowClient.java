@@ -90,7 +90,11 @@ public final class WorkflowClient {
 
   /** Appends a record that restores an earlier state of an open, parked or closed workflow. */
   public CompletableFuture<ResetWorkflowResponse> resetWorkflow(ResetWorkflowRequest request) {
-    return execute(request.getStreamId(), WorkflowRequest.newBuilder().setReset(request))
+    return execute(
+            request.getStreamId(),
+            request.getRunCount() + request.getSkipCount() == 0
+                ? WorkflowRequest.newBuilder().setReset(request)
+                : WorkflowRequest.newBuilder().setResetWithActions(request))
         .thenApply(WorkflowResponse::getReset);
   }
 

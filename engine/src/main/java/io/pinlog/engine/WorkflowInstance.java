@@ -73,10 +73,15 @@ public final class WorkflowInstance {
 
   /**
    * Applies the event of a later record to this state, at that record's position and time, so that
-   * the logic gets the same IDs and random numbers. Only {@link ResetPlanner} can use the result.
+   * the logic gets the same IDs and random numbers. Only a reset can use the result.
    */
   public StepResult reapplyInput(StreamRecord record) {
     return executeStep(execution -> execution.reapplyInput(record));
+  }
+
+  /** Calls the logic's refusal handler, and returns {@code input} with its event, if any. */
+  public StreamRecord resolveRefusal(StreamRecord input) {
+    return UserCode.callLogic(() -> RefusalEvents.resolveInput(input, getDefinition()));
   }
 
   /** Returns the whole state, as a migration or a reset stores it. */

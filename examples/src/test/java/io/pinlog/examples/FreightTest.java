@@ -115,7 +115,7 @@ class FreightTest {
     tester.sendSignal("claim/1", new FiledV1("1", "Acme", 500));
     tester.advanceTime(Duration.ofDays(240));
 
-    tester.resetWorkflow("claim/1", 0);
+    tester.resetWorkflow("claim/1", 0, List.of(), List.of("timer:review"));
     tester.runDueTasks();
 
     assertThat(tester.getStatus("claim/1")).isEqualTo(StreamStatus.STREAM_OPEN);

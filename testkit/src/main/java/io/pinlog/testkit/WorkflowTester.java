@@ -31,8 +31,6 @@ import io.pinlog.engine.LogMessage;
 import io.pinlog.engine.MigrationDiff;
 import io.pinlog.engine.ProjectionDefinition;
 import io.pinlog.engine.Release;
-import io.pinlog.engine.ResetPlanner;
-import io.pinlog.engine.ResetTarget;
 import io.pinlog.engine.RowStore;
 import io.pinlog.engine.StateChanges;
 import io.pinlog.engine.StepResult;
@@ -40,6 +38,8 @@ import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.engine.check.ReleaseChecks;
 import io.pinlog.engine.json.Codecs;
+import io.pinlog.engine.reset.ResetPlanner;
+import io.pinlog.engine.reset.ResetTarget;
 import io.pinlog.sdk.NonRetryableException;
 import io.pinlog.sdk.RowChange;
 import java.time.Duration;
@@ -216,15 +216,26 @@ public final class WorkflowTester implements AutoCloseable {
    * Restores the state after the record at {@code position}, as {@code pinlog workflow reset} does.
    */
   public StreamRecord resetWorkflow(String streamId, long position) {
+    return resetWorkflow(streamId, position, List.of(), List.of());
+  }
+
+  /** Like {@code pinlog workflow reset} with {@code --to}, {@code --run} and {@code --skip}. */
+  public StreamRecord resetWorkflow(
+      String streamId, long position, List<String> run, List<String> skip) {
     return resetWorkflow(
         ResetWorkflowRequest.newBuilder()
             .setStreamId(streamId)
             .setRequestId(createRequestId())
             .setToPosition(position)
+            .addAllRun(run)
+            .addAllSkip(skip)
             .build());
   }
 
-  /** Returns the {@code RESET} record. */
+  /**
+   * Returns the {@code RESET} record. The request's {@code run} and {@code skip} must name each
+   * task that the reset creates, re-arms or drops, and the record of a dry run lists those.
+   */
   public StreamRecord resetWorkflow(ResetWorkflowRequest request) {
     String streamId =
         WorkflowRequests.validateRequest(WorkflowRequest.newBuilder().setReset(request).build());
@@ -259,7 +270,7 @@ public final class WorkflowTester implements AutoCloseable {
                     .setFailure(
                         Objects.requireNonNull(
                             refusals.get(Map.entry(streamId, input.getTaskId()))));
-                return ResetPlanner.InputExecutor.super.resolveRefusal(instance, completed.build());
+                return instance.resolveRefusal(completed.build());
               }
             });
     history.forEach(planner::addRecord);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pinlog.api.Deliveries;
+import io.pinlog.api.ResetActions;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
@@ -11,11 +12,11 @@ import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
 import io.pinlog.engine.Inputs;
-import io.pinlog.engine.ResetPlanner;
-import io.pinlog.engine.ResetTarget;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.engine.reset.ResetPlanner;
+import io.pinlog.engine.reset.ResetTarget;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -24,7 +25,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
+/** The histories in which a reset that guessed has repeated or lost a task. */
 class ResetPlannerTest {
+  private static final String RUN_OR_SKIP = "--run %1$s or --skip %1$s";
   private static final String STREAM = "invoice/1";
   private static final String SOURCE =
       """
@@ -133,14 +136,14 @@ class ResetPlannerTest {
       }
       """;
 
-  /** Restart starts the timer again with an equal event. Its step pays a refund. */
+  /** Restart starts the timer again. Its step pays a refund. */
   private static final String EXPIRY_SOURCE =
       """
       import io.pinlog.sdk.*;
       sealed interface Event {}
       record Open() implements Event {}
       record Restart() implements Event {}
-      record Expire() implements Event {}
+      record Expire(int count) implements Event {}
       record Refund() {}
       @Workflow(type = "invoice", version = 1, startsOn = Open.class)
       class ExpiryLogic implements Logic<String, Event> {
@@ -150,97 +153,108 @@ class ResetPlannerTest {
             context.scheduleEffect("refund", new Refund());
             return context.completeWorkflow(state);
           }
-          context.startTimer("expiry", java.time.Duration.ofSeconds(event instanceof Open ? 10 : %d), new Expire());
+          context.startTimer("expiry", java.time.Duration.ofSeconds(event instanceof Open ? 10 : SECONDS), new Expire(event instanceof Open ? 0 : COUNT));
           return state;
         }
       }
       """;
 
   @ParameterizedTest
-  @CsvSource({"5, ''", "15, ''", "5, return context.completeWorkflow(state);"})
-  void firingThatWouldOvertakeAnEarlierTimerFailsTheReset(int paySeconds, String closeStatement) {
-    assertThatThrownBy(
-            () -> planUndo(TIMER_SOURCE.formatted(paySeconds, closeStatement), "Open Hold closed"))
-        .hasMessageContainingAll("timer:pay", "timer:close", "position 2");
+  @CsvSource({"5, Open Hold closed", "15, Open Hold closed", "16, Open Hold closed Note"})
+  void timerThatTheUndoneSignalCancelledNeedsAnAction(int paySeconds, String inputs) {
+    assertFlags(TIMER_SOURCE.formatted(paySeconds, ""), inputs, RUN_OR_SKIP.formatted("timer:pay"));
   }
 
   @Test
-  void firingThatWouldOvertakeATiedTimerThatTheUndoneSignalRestartedFailsTheReset() {
+  void overtakenTimerThatALaterFiringWouldDropCanOnlyBeSkipped() {
+    assertFlags(
+        TIMER_SOURCE.formatted(5, "return context.completeWorkflow(state);"),
+        "Open Hold closed",
+        "--skip timer:pay:overdue");
+  }
+
+  @Test
+  void timerThatTheUndoneSignalRestartedWithEqualBytesIsAnotherTask() {
     String source =
         TIMER_SOURCE
             .formatted(15, "")
             .replace(
                 "cancelTimer(\"pay\")", "startTimer(\"pay\", Duration.ofSeconds(15), new Pay())");
-    assertThatThrownBy(() -> planUndo(source, "Open Hold closed"))
-        .hasMessageContainingAll("timer:pay", "timer:close", "position 2");
+    assertFlags(source, "Open Hold closed", RUN_OR_SKIP.formatted("timer:pay"));
   }
 
   @Test
-  void timersWithoutStateCommuteUnlessOneCompletesTheWorkflow() {
-    String source = TIMER_SOURCE.replace("\"paid\"", "state").replace("\"closed\"", "state");
-
+  void overdueTimerThatAReappliedSignalCancelsCanOnlyBeSkipped() {
+    String source =
+        TIMER_SOURCE
+            .formatted(5, "")
+            .replace("instanceof Hold)", "instanceof Hold || event instanceof Note)");
+    assertFlags(source, "Open Hold Note@4999");
+    assertFlags(source, "Open Hold Note@5000", "--skip timer:pay:overdue");
+    assertThatThrownBy(
+            () -> planReset(source, "Open Hold Note@5000", createUndo().addRun("timer:pay")))
+        .hasMessageContaining("--skip timer:pay:overdue");
     assertThat(
-            planUndo(
-                    source.formatted(5, "context.emitEvent(new Email());"), "Open Hold closed Note")
+            planReset(source, "Open Hold Note@5000", createUndo().addSkip("timer:pay"))
                 .getDecisionsList())
         .extracting(Decision::getName)
-        .containsExactly("pay");
+        .containsExactly("close");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"15, 0", "5, 0", "10, 0", "10, 1"})
+  void timerWhoseReplacementHasFiredNeedsAnAction(String restartSeconds, String eventValue) {
+    String source = EXPIRY_SOURCE.replace("SECONDS", restartSeconds).replace("COUNT", eventValue);
+    for (var request :
+        List.of(
+            createUndo(),
+            ResetWorkflowRequest.newBuilder().setToPosition(0),
+            ResetWorkflowRequest.newBuilder().setToPosition(0).setExact(true))) {
+      assertThatThrownBy(() -> planReset(source, "Open Restart fired", request))
+          .hasMessageContainingAll(RUN_OR_SKIP.formatted("timer:expiry"), "fired at position 2");
+      assertThat(
+              planReset(source, "Open Restart fired", request.clone().addSkip("timer:expiry"))
+                  .getDecisionsList())
+          .extracting(Decision::getKind)
+          .containsExactly(DecisionKind.CANCEL_TASK);
+      assertThat(
+              planReset(source, "Open Restart fired", request.addRun("timer:expiry"))
+                  .getDecisionsList())
+          .extracting(Decision::getKind)
+          .containsExactly(DecisionKind.CANCEL_TASK, DecisionKind.START_TIMER);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Open Hold fired Ship, effect:3:0",
+    "Open Hold fired finished Ship, effect:4:0",
+    "Open Hold Ship fired, effect:2:0"
+  })
+  void newEffectNeedsAnAction(String inputs, String taskId) {
+    assertFlags(REMINDER_SOURCE, inputs, RUN_OR_SKIP.formatted(taskId));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, Open Hold Approve Resume",
+    "state.stepCount, Open Hold Approve Resume",
+    "1, Open Approve Approve",
+    "state.stepCount, Open Approve Resume"
+  })
+  void effectThatMovesToAnotherStepNeedsAnAction(String reference, String signals) {
     assertThatThrownBy(
-            () ->
-                planUndo(
-                    source.formatted(5, "return context.completeWorkflow(state);"),
-                    "Open Hold closed"))
-        .hasMessageContainingAll("timer:pay", "timer:close", "position 2");
-  }
-
-  @Test
-  void firingThatWasStoredOutOfOrderKeepsThatOrder() {
-    assertThat(planUndo(TIMER_SOURCE.formatted(5, ""), "Open Note closed").getDecisionsList())
-        .extracting(Decision::getName)
-        .containsExactly("pay");
-  }
-
-  @Test
-  void firedTimerIsReappliedBeforeALaterTimer() {
-    assertThat(planUndo(TIMER_SOURCE.formatted(16, ""), "Open Hold closed Note").getDecisionsList())
-        .extracting(Decision::getName)
-        .containsExactly("pay");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {
-        "context.scheduleEffect(\"email\", new Email()); | Open Hold closed",
-        "context.emitEvent(new Email()); | Open Hold closed",
-        "'' | Open Hold closed Note"
-      })
-  void timerThatCannotFireAgainBehindAnEarlierTimerFailsTheReset(
-      String closeStatement, String inputs) {
-    assertThatThrownBy(() -> planUndo(TIMER_SOURCE.formatted(5, closeStatement), inputs))
-        .hasMessageContainingAll("timer:pay", "timer:close", "position 2");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"Open Hold fired Ship", "Open Hold fired finished Ship"})
-  void differentRequestFollowsThatOfADiscardedOutcome(String inputs) {
-    assertThat(planUndo(REMINDER_SOURCE, inputs).getDecisionsList())
-        .extracting(Decision::getKind)
-        .containsExactly(DecisionKind.CANCEL_TASK, DecisionKind.SCHEDULE_EFFECT);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"on hold, Open Hold fired Ship", "shipped, Open Hold Ship fired"})
-  void requestThatADiscardedOutcomeMayHaveMadeFailsTheReset(String text, String inputs) {
-    assertThatThrownBy(() -> planUndo(REMINDER_SOURCE.replace("shipped", text), inputs))
-        .hasMessageContainingAll("may have run", "email");
+            () -> planReset(SOURCE.replace("REFERENCE", reference), signals, createUndo()))
+        .hasMessageContainingAll(RUN_OR_SKIP.formatted("effect:2:0"), "may have run", "pay");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"", " delivered"})
-  void signalThatWouldArriveAfterItsSuccessorFailsTheReset(String outcome) {
-    assertThatThrownBy(() -> planUndo(SENDER_SOURCE, "Open Mute Send Unmute Send" + outcome))
-        .hasMessageContainingAll("shipment/a", "signal:4:0", "position 2");
+  void signalThatWouldArriveAfterItsSuccessorCanOnlyBeSkipped(String outcome) {
+    String inputs = "Open Mute Send Unmute Send" + outcome;
+    assertFlags(SENDER_SOURCE, inputs, "--skip signal:2:0");
+    assertThatThrownBy(() -> planReset(SENDER_SOURCE, inputs, createUndo().addRun("signal:2:0")))
+        .hasMessageContainingAll("shipment/a", "signal:4:0");
   }
 
   @ParameterizedTest
@@ -249,69 +263,53 @@ class ResetPlannerTest {
     "Open Mute Send Unmute SendToOther delivered, 1",
     "Open Mute Send Send, 2"
   })
-  void signalThatKeepsItsOrderIsSent(String inputs, int expectedCount) {
-    assertThat(planUndo(SENDER_SOURCE, inputs).getDecisionsList())
+  void signalThatKeepsItsOrderCanBeSent(String inputs, int expectedCount) {
+    assertThat(
+            planReset(SENDER_SOURCE, inputs, createUndo().addRun("signal:shipment"))
+                .getDecisionsList())
         .hasSize(expectedCount)
         .allMatch(decision -> decision.getKind() == DecisionKind.SEND_SIGNAL)
         .map(decision -> decision.getPayload().getData().toStringUtf8())
         .isSorted();
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "1, Open Hold Approve Resume",
-    "state.stepCount, Open Hold Approve Resume",
-    "1, Open Approve Approve"
-  })
-  void effectThatMovesToAnotherStepFailsTheReset(String reference, String signals) {
-    assertThatThrownBy(() -> undoSecondSignal(reference, signals))
-        .hasMessageContainingAll("may have run", "pay");
+  @Test
+  void idOfATaskPrecedesItsName() {
+    var request = createUndo().addRun("signal:shipment").addSkip("signal:2:0");
+
+    assertThat(planReset(SENDER_SOURCE, "Open Mute Send Send", request).getDecisionsList())
+        .map(decision -> decision.getPayload().getData().toStringUtf8())
+        .containsExactly("{\"number\":2}");
   }
 
   @Test
-  void differentRequestReplacesThatOfAnUndoneSignal() {
-    assertThat(undoSecondSignal("state.stepCount", "Open Approve Resume").getDecisionsList())
-        .extracting(Decision::getKind)
-        .containsExactly(DecisionKind.CANCEL_TASK, DecisionKind.SCHEDULE_EFFECT);
+  void selectorWithoutATaskFailsUnlessTheResetIgnoresIt() {
+    String source = TIMER_SOURCE.formatted(5, "");
+    var request = createUndo().addSkip("timer:pay");
+
+    assertThatThrownBy(() -> planReset(source, "Open Note", request))
+        .hasMessageContaining("found timer:pay");
+    assertThat(planReset(source, "Open Note", request.setIgnoreUnmatched(true)).getDecisionsList())
+        .extracting(Decision::getName)
+        .containsExactly("pay", "close");
   }
 
-  @ParameterizedTest
-  @CsvSource({"15, false", "15, true", "5, false", "5, true"})
-  void overdueTimerWhoseEqualReplacementHasFiredIsDropped(int restartSeconds, boolean isExact) {
-    var request = ResetWorkflowRequest.newBuilder().setToPosition(0).setExact(isExact);
-
-    assertThat(
-            planReset(
-                    EXPIRY_SOURCE.formatted(restartSeconds), "Open Restart fired", request, 20_000)
-                .getDecisionsList())
-        .extracting(Decision::getKind)
-        .containsExactly(DecisionKind.CANCEL_TASK);
+  private static void assertFlags(String source, String inputs, String... expectedFlags) {
+    assertThat(planReset(source, inputs, createUndo().setDryRun(true)).getReset().getTasksList())
+        .map(task -> ResetActions.formatFlags(task, /* isBulk= */ false))
+        .containsExactly(expectedFlags);
   }
 
-  @Test
-  void timerThatFiredEarlyIsRestoredOnlyBeforeItsDueTime() {
-    var request = ResetWorkflowRequest.newBuilder().setUndoSignal("Restart");
-    String source = EXPIRY_SOURCE.formatted(5);
-
-    assertThat(planReset(source, "Open Restart fired", request, 9_999).getDecisionsList())
-        .extracting(Decision::getKind)
-        .containsExactly(DecisionKind.CANCEL_TASK, DecisionKind.START_TIMER);
-    assertThatThrownBy(() -> planReset(source, "Open Restart fired", request, 10_000))
-        .hasMessageContainingAll("timer:expiry", "position 2");
+  private static ResetWorkflowRequest.Builder createUndo() {
+    return ResetWorkflowRequest.newBuilder().setUndoSignal("second input");
   }
 
-  private static StreamRecord undoSecondSignal(String reference, String signals) {
-    return planUndo(SOURCE.replace("REFERENCE", reference), signals);
-  }
-
-  private static StreamRecord planUndo(String source, String inputs) {
-    return planReset(
-        source, inputs, ResetWorkflowRequest.newBuilder().setUndoSignal("request-1"), 0);
-  }
-
-  /** Undoes the second input. A lowercase input ends a task that a step has decided. */
+  /**
+   * Undoes the second input. A lowercase input ends a task that a step has decided, and a signal
+   * may end with {@code @TIME_MS}.
+   */
   private static StreamRecord planReset(
-      String source, String inputs, ResetWorkflowRequest.Builder request, long timeMs) {
+      String source, String inputs, ResetWorkflowRequest.Builder request) {
     WorkflowDefinition definition = EngineTest.compileRelease(source).getWorkflow("invoice", 1);
     WorkflowInstance instance = definition.createInstance(STREAM);
     List<StepResult.Accepted> steps = new ArrayList<>();
@@ -330,9 +328,13 @@ class ResetPlannerTest {
             case "finished" ->
                 Inputs.createEffectFinished(
                     getLastTask(steps), Ledgers.createPayload("Sent", 1, "{}"), 0);
-            default ->
-                Inputs.createSignal(
-                    "request-" + steps.size(), Ledgers.createPayload(type, 1, "{}"), 0);
+            default -> {
+              String[] parts = (type + "@0").split("@", -1);
+              yield Inputs.createSignal(
+                  "request-" + steps.size(),
+                  Ledgers.createPayload(parts[0], 1, "{}"),
+                  Long.parseLong(parts[1]));
+            }
           };
       steps.add((StepResult.Accepted) instance.executeInput(input));
       instance = steps.get(steps.size() - 1).instance();
@@ -344,7 +346,7 @@ class ResetPlannerTest {
             steps.get(0).instance(),
             WorkflowInstance::reapplyInput);
     steps.forEach(step -> planner.addRecord(step.record()));
-    return planner.createRecord(instance, timeMs);
+    return planner.createRecord(instance, 20_000);
   }
 
   private static Task getLastTask(List<StepResult.Accepted> steps) {

@@ -2,8 +2,8 @@ package io.pinlog.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pinlog.api.PinlogException;
-import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.ResetTask;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
@@ -34,8 +34,7 @@ class ResetTimerPropertyTest {
 
   private enum Outcome {
     EQUAL_TO_ORACLE,
-    LATE_TIMER,
-    REFUSED
+    NAMED_TIMER_IS_LATE
   }
 
   enum Operation {
@@ -97,7 +96,7 @@ class ResetTimerPropertyTest {
   }
 
   @Test
-  void undoAgreesWithTheOraclesOrStoresNothing() {
+  void undoAgreesWithTheOraclesUnlessANamedTimerIsLate() {
     Map<Outcome, Integer> counts = new EnumMap<>(Outcome.class);
     for (int seed = 0; seed < SEED_COUNT; seed++) {
       try (WorkflowTester tester = WorkflowTester.fromClasses(ProgramLogic.class)) {
@@ -115,35 +114,34 @@ class ResetTimerPropertyTest {
     int undoneInput = TIMER_COUNT + random.nextInt(1, 3);
     runHistory(tester, random, program, undoneInput);
     List<Step> storedSteps = getSteps(tester, STREAM);
-    List<StreamRecord> history = tester.getHistory(STREAM);
-    List<Step> oracleSteps = getSteps(tester, ORACLE_STREAM);
-    try {
-      tester.resetWorkflow(
-          ResetWorkflowRequest.newBuilder()
-              .setStreamId(STREAM)
-              .setRequestId("reset")
-              .setUndoSignal("Undone")
-              .build());
-    } catch (PinlogException e) {
-      assertThat(containsInputs(storedSteps, oracleSteps, /* allowsOvertaking= */ false))
-          .as("Refusal of %s for %s", storedSteps, oracleSteps)
-          .isFalse();
-      assertThat(e.getCode()).isEqualTo(ErrorCode.CONFLICT);
-      assertThat(e).hasMessageContaining("timer:t");
-      assertThat(tester.getHistory(STREAM)).isEqualTo(history);
-      return Outcome.REFUSED;
-    }
+    ResetWorkflowRequest request =
+        ResetWorkflowRequest.newBuilder()
+            .setStreamId(STREAM)
+            .setRequestId("reset")
+            .setUndoSignal("Undone")
+            .build();
+    List<ResetTask> tasks =
+        tester.resetWorkflow(request.toBuilder().setDryRun(true).build()).getReset().getTasksList();
+    StreamRecord reset =
+        tester.resetWorkflow(
+            ResetExhaustiveTest.addActions(request, tasks, /* prefersRun= */ true));
     tester.advanceTime(Duration.ofMillis(8));
 
     List<Step> steps = getSteps(tester, STREAM);
+    assertThat(steps).noneMatch(step -> step.origin() == undoneInput);
+    // A timer that is not due yet runs as it would have without the undone signal.
+    boolean isLate =
+        tasks.stream().anyMatch(task -> !task.getCanRun() || !task.getCanSkip())
+            || reset.getDecisionsList().stream()
+                .filter(decision -> decision.getKind() == DecisionKind.START_TIMER)
+                .anyMatch(timer -> timer.getDueTimeMs() <= reset.getTimeMs());
+    if (!tasks.isEmpty() && isLate) {
+      return Outcome.NAMED_TIMER_IS_LATE;
+    }
     assertThat(steps)
-        .noneMatch(step -> step.origin() == undoneInput)
         .containsSubsequence(
             storedSteps.stream().filter(step -> step.origin() != undoneInput).toList());
     checkTimerQueue(program, steps, tester.getTime().toEpochMilli());
-    if (!containsInputs(storedSteps, oracleSteps, /* allowsOvertaking= */ true)) {
-      return Outcome.LATE_TIMER;
-    }
     assertThat(steps).isEqualTo(getSteps(tester, ORACLE_STREAM));
     assertThat(tester.getStatus(STREAM)).isEqualTo(tester.getStatus(ORACLE_STREAM));
     return Outcome.EQUAL_TO_ORACLE;
@@ -211,26 +209,6 @@ class ResetTimerPropertyTest {
       queue.sort(Comparator.comparingLong(Step::timeMs));
     }
     assertThat(queue).allMatch(timer -> timer.timeMs() > endMs);
-  }
-
-  /**
-   * Returns whether {@code steps} has each input of {@code expected}, in order and at its time.
-   * Only with {@code allowsOvertaking} may an additional firing precede a tied one.
-   */
-  private static boolean containsInputs(
-      List<Step> steps, List<Step> expected, boolean allowsOvertaking) {
-    int matchCount = 0;
-    for (Step step : steps) {
-      if (matchCount < expected.size() && step.timeMs() == expected.get(matchCount).timeMs()) {
-        int expectedInput = expected.get(matchCount).input();
-        if (step.input() == expectedInput) {
-          matchCount++;
-        } else if (!allowsOvertaking && step.input() < TIMER_COUNT && expectedInput < TIMER_COUNT) {
-          return false;
-        }
-      }
-    }
-    return matchCount == expected.size();
   }
 
   private static boolean isClosed(WorkflowTester tester, String streamId) {

@@ -2,6 +2,7 @@ package io.pinlog.worker;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StateParts;
+import io.pinlog.api.WorkflowRequests;
 import io.pinlog.api.v1.GetWorkflowRequest;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.Response;
@@ -84,9 +85,9 @@ final class WorkflowRequestHandler {
                 : queryWorkflow(partition, query))
             .thenApply(WorkflowRequestHandler::wrapWorkflow);
       }
-      case RESET ->
+      case RESET, RESET_WITH_ACTIONS ->
           streams
-              .resetWorkflow(partition, workflow.getReset())
+              .resetWorkflow(partition, WorkflowRequests.getReset(workflow))
               .thenApply(
                   reset ->
                       Response.newBuilder()

@@ -18,6 +18,7 @@ import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.RecordAttemptsRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.ResetSummary;
+import io.pinlog.api.v1.ResetTask;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.ResetWorkflowResponse;
 import io.pinlog.api.v1.RetryTaskRequest;
@@ -113,7 +114,11 @@ class ResetTest extends WorkerTestBase {
     List<StreamRecord> before = partition.readRecords(STREAM);
     ResetWorkflowRequest.Builder request = createRequest().setToPosition(1);
 
-    resetStream(request.clone().setDryRun(true));
+    assertThat(resetStream(request.clone().setDryRun(true)).getReset().getTasksList())
+        .map(ResetTask::getId)
+        .containsExactly("timer:kept");
+    assertFailure(startReset(createRequest().setToPosition(1)), ErrorCode.CONFLICT);
+    request.addRun("timer:kept");
     assertThat(partition.readRecords(STREAM)).isEqualTo(before);
     StreamRecord reset = resetStream(request);
 
@@ -131,12 +136,42 @@ class ResetTest extends WorkerTestBase {
     assertFailure(startReset(createRequest().setToPosition(7)), ErrorCode.INVALID_ARGUMENT);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevels.THIRD_LEVEL, FeatureLevels.FOURTH_LEVEL})
+  void actionsAreStoredFromTheFourthLevelAndARetryMustNotReverseThem(int featureLevel) {
+    setFeatureLevel(featureLevel);
+    worker.sendDeposit(STREAM, 0);
+    startTimer("deadline", 3_600_000);
+    worker.sendSignal(STREAM, "Close", "{}");
+    ResetWorkflowRequest.Builder request = createRequest().setUndoClose(true);
+
+    StreamRecord reset = resetStream(request.clone().addSkip("timer:deadline"));
+
+    assertThat(listTasks()).isEmpty();
+    assertThat(resetStream(request)).isEqualTo(reset);
+    if (featureLevel == FeatureLevels.THIRD_LEVEL) {
+      assertThat(reset.getReset().getTasksList()).isEmpty();
+    } else {
+      assertFailure(startReset(request.addRun("timer:deadline")), ErrorCode.CONFLICT);
+    }
+  }
+
+  @Test
+  void malformedOrContradictorySelectorIsRefused() {
+    worker.sendDeposit(STREAM, 1);
+    for (String selector : List.of("", "deadline", "timer:", "signal:account/b", "timer:both")) {
+      assertFailure(
+          startReset(createRequest().setToPosition(0).addRun(selector).addSkip("timer:both")),
+          ErrorCode.INVALID_ARGUMENT);
+    }
+  }
+
   @Test
   void restoredTimerFiresOnceAcrossResets() {
     worker.sendDeposit(STREAM, 0);
     startTimer("timer", 1000);
     worker.sendSignal(STREAM, "Close", "{}");
-    resetStream(createRequest().setUndoClose(true));
+    resetStream(createRequest().setUndoClose(true).addRun("timer:timer"));
     waitForBalance(STREAM, 10);
 
     resetStream(createRequest().setToPosition(1));
@@ -156,7 +191,7 @@ class ResetTest extends WorkerTestBase {
     assertThat(resetStream(createRequest().setToPosition(1)).getDecisionsList()).isEmpty();
     assertThat(worker.getBalance(STREAM)).isEqualTo(200);
     assertThat(
-            resetStream(createRequest().setToPosition(1).setExact(true))
+            resetStream(createRequest().setToPosition(1).setExact(true).addSkip("effect:1:0"))
                 .getPayload()
                 .getData()
                 .toStringUtf8())
@@ -314,7 +349,8 @@ class ResetTest extends WorkerTestBase {
     callEffect("retried", "succeed");
     waitForBalance(STREAM, 102);
 
-    StreamRecord reset = resetStream(createRequest().setUndoSignal("Withdraw"));
+    StreamRecord reset =
+        resetStream(createRequest().setUndoSignal("Withdraw").addRun("effect:2:0"));
 
     assertThat(reset.getDecisionsList()).hasSize(1);
     assertThat(reset.getDecisions(0).getPayload().getData().toStringUtf8()).contains("invoice-1");
@@ -373,10 +409,10 @@ class ResetTest extends WorkerTestBase {
     worker.sendSignal(STREAM, "Transfer", "{'target':'undeployed/b','count':1}");
     resetStream(createRequest().setToPosition(0));
 
-    for (int count = 0; count < 2; count++) {
-      resetStream(createRequest().setToPosition(1));
-      assertThat(listTasks()).map(Task::getTaskId).containsExactly("signal:3:0");
-    }
+    resetStream(createRequest().setToPosition(1).addRun("signal:1:0"));
+    resetStream(createRequest().setToPosition(1));
+
+    assertThat(listTasks()).map(Task::getTaskId).containsExactly("signal:3:0");
   }
 
   @Test
@@ -389,7 +425,8 @@ class ResetTest extends WorkerTestBase {
         assertFailure(startReset(createRequest().setToPosition(1)), ErrorCode.CONFLICT);
 
     assertThat(failure.getMessage()).contains("effect:1:0");
-    resetStream(createRequest().setToPosition(1).setExact(true));
+    resetStream(createRequest().setToPosition(1).addSkip("effect:hourly"));
+    assertThat(listTasks()).isEmpty();
   }
 
   @Test
@@ -400,7 +437,7 @@ class ResetTest extends WorkerTestBase {
     startTimer("deadline", 7_200_000);
     Futures.await(cancelTask("timer:deadline"));
 
-    resetStream(createRequest().setUndoSignal("StartTimer"));
+    resetStream(createRequest().setUndoSignal("StartTimer").addRun("timer:deadline"));
 
     assertThat(listTasks()).map(Task::getDecision).isEqualTo(expected);
   }
@@ -498,10 +535,8 @@ class ResetTest extends WorkerTestBase {
     assertThat(listTasks()).isEmpty();
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {2, 3})
-  void requestIdOfAResetRepeatsOnlyThatReset(int featureLevel) {
-    setFeatureLevel(featureLevel);
+  @Test
+  void requestIdOfAResetRepeatsOnlyThatReset() {
     worker.sendDeposit(STREAM, 1);
     worker.sendDeposit(STREAM, 2);
     ResetWorkflowRequest.Builder request = createRequest().setUndoSignal("Deposit");
@@ -509,7 +544,6 @@ class ResetTest extends WorkerTestBase {
     worker.sendSignal(STREAM, "Close", "{}");
 
     assertThat(resetStream(request)).isEqualTo(reset);
-    assertThat(reset.getReset().getOperation().isEmpty()).isEqualTo(featureLevel == 2);
     assertFailure(startReset(request.setUndoClose(true)), ErrorCode.CONFLICT);
   }
 

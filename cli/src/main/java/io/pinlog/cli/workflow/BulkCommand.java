@@ -54,7 +54,8 @@ abstract class BulkCommand extends ClientCommand {
       int failureCount,
       boolean dryRun,
       List<Entry> changes,
-      List<Entry> failures) {}
+      List<Entry> failures,
+      List<String> notes) {}
 
   private record Attempt(String streamId, Outcome outcome, @Nullable PinlogException error) {}
 
@@ -89,6 +90,14 @@ abstract class BulkCommand extends ClientCommand {
   /** Returns the verb of the summary, such as "Cancelled" or "Would cancel". */
   abstract String describeAction();
 
+  /** Throws if an option has a meaning only for one workflow. */
+  void checkBulkOptions() {}
+
+  /** Returns the lines that precede the summary of several workflows. */
+  List<String> listNotes() {
+    return List.of();
+  }
+
   @Override
   protected final void runCommand(PinlogClient client) throws IOException {
     FilterOptions.requireValues(requireNonNull(command));
@@ -101,6 +110,7 @@ abstract class BulkCommand extends ClientCommand {
     if (!streamId.isEmpty()) {
       runForOne(client, streamId);
     } else {
+      checkBulkOptions();
       runForAll(
           client,
           idFile != null
@@ -159,12 +169,14 @@ abstract class BulkCommand extends ClientCommand {
             failures.size(),
             dryRun,
             changes,
-            failures),
+            failures,
+            listNotes()),
         formatEntries(changes)
             + (changedCount > changes.size()
                 ? "... and %,d more\n".formatted(changedCount - changes.size())
                 : "")
             + formatEntries(failures)
+            + listNotes().stream().map(note -> note + "\n").collect(Collectors.joining())
             + "%s %,d of %,d workflows: %,d skipped, %,d failed."
                 .formatted(
                     describeAction(),

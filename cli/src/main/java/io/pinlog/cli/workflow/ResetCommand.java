@@ -4,13 +4,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.ResetActions;
 import io.pinlog.api.WorkflowRequests;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FindRecordRequest;
 import io.pinlog.api.v1.FindRecordResponse;
+import io.pinlog.api.v1.ResetAction;
 import io.pinlog.api.v1.ResetSummary;
+import io.pinlog.api.v1.ResetTask;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.ResetWorkflowResponse;
 import io.pinlog.api.v1.StreamRecord;
@@ -19,16 +22,20 @@ import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
-import io.pinlog.engine.ResetPlanner;
+import io.pinlog.engine.reset.ResetPlanner;
 import io.pinlog.server.http.RepairJson;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.time.OffsetDateTime;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -37,7 +44,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "reset",
     description =
-        "Restore an earlier state of open, parked or closed workflows, by appending a record. No finished effect runs again.",
+        "Restore an earlier state of open, parked or closed workflows, by appending a record. It creates, re-arms or drops no task unless --run or --skip names it; --dry-run prints those flags.",
     footer =
         "Example: pinlog workflow reset --type claim --undo-signal Rejected --since 2030-01-31T14:00Z --dry-run")
 final class ResetCommand extends BulkCommand {
@@ -82,6 +89,21 @@ final class ResetCommand extends BulkCommand {
   private boolean exact;
 
   @Option(
+      names = "--run",
+      paramLabel = "TASK",
+      split = ",",
+      description =
+          "Let this task of the restored state run: an ID from --dry-run, or timer:NAME, effect:HANDLER or signal:RECEIVER_TYPE. Repeatable.")
+  private List<String> runSelectors = new ArrayList<>();
+
+  @Option(
+      names = "--skip",
+      paramLabel = "TASK",
+      split = ",",
+      description = "Restore the state without this task. Repeatable.")
+  private List<String> skipSelectors = new ArrayList<>();
+
+  @Option(
       names = "--request-id",
       paramLabel = "ID",
       description =
@@ -92,6 +114,9 @@ final class ResetCommand extends BulkCommand {
 
   /** A stored reset of one of these workflows is this command's own. */
   private final Set<String> startedWorkflowIds = ConcurrentHashMap.newKeySet();
+
+  /** By the flags that a dry run lacks, the number of workflows that need them. */
+  private final Map<String, Integer> workflowCountsByFlags = new ConcurrentSkipListMap<>();
 
   @Override
   void runForOne(PinlogClient client, String workflowId) {
@@ -113,6 +138,19 @@ final class ResetCommand extends BulkCommand {
                   ? ", due " + Instant.ofEpochMilli(decision.getDueTimeMs())
                   : ""));
     }
+    for (ResetTask task : record.getReset().getTasksList()) {
+      String flags =
+          switch (task.getAction()) {
+            case RESET_RUN -> "--run " + task.getId();
+            case RESET_SKIP -> "--skip " + task.getId();
+            case RESET_UNDECIDED, UNRECOGNIZED ->
+                ResetActions.formatFlags(task, /* isBulk= */ false);
+          };
+      table.addRow(isUndecided(task) ? "Needs:" : "Named:", flags + ": " + task.getDescription());
+    }
+    if (record.getReset().getOmittedTaskCount() > 0) {
+      table.addRow("Not listed:", record.getReset().getOmittedTaskCount() + " more tasks");
+    }
     printResult(
         RepairJson.formatReset(response),
         "%s %s %s\n%s"
@@ -125,7 +163,10 @@ final class ResetCommand extends BulkCommand {
 
   @Override
   Outcome changeWorkflow(PinlogClient client, String workflowId) {
-    ResetWorkflowRequest request = createRequest(workflowId, createBulkRequestId());
+    ResetWorkflowRequest request =
+        createRequest(workflowId, createBulkRequestId()).toBuilder()
+            .setIgnoreUnmatched(true)
+            .build();
     try {
       if (!startedWorkflowIds.contains(workflowId) && isAlreadyReset(client, request)) {
         return Outcome.SKIPPED;
@@ -141,7 +182,29 @@ final class ResetCommand extends BulkCommand {
     }
   }
 
-  /** Depends only on the target, so that a repeated command finds what its first run has done. */
+  @Override
+  void checkBulkOptions() {
+    for (String selector : ResetActions.listSelectors(createRequest("", ""))) {
+      if (ResetActions.isPositional(selector)) {
+        throw new PinlogException(
+            ErrorCode.INVALID_ARGUMENT,
+            "--run and --skip for several workflows: expected timer:NAME, effect:HANDLER or signal:RECEIVER_TYPE, found %s, whose position differs between workflows"
+                .formatted(selector));
+      }
+    }
+  }
+
+  @Override
+  List<String> listNotes() {
+    return workflowCountsByFlags.entrySet().stream()
+        .map(entry -> "Needs %s for %,d workflows".formatted(entry.getKey(), entry.getValue()))
+        .toList();
+  }
+
+  /**
+   * Depends only on the target, so that a repeated command, also with more of {@code --run} and
+   * {@code --skip}, finds what its first run has done.
+   */
   private String createBulkRequestId() {
     if (target.position != null) {
       return "reset-to-" + target.position;
@@ -190,10 +253,26 @@ final class ResetCommand extends BulkCommand {
             .formatted(position));
   }
 
-  private static Outcome describeOutcome(StreamRecord record) {
+  private static boolean isUndecided(ResetTask task) {
+    return task.getAction() == ResetAction.RESET_UNDECIDED;
+  }
+
+  private Outcome describeOutcome(StreamRecord record) {
+    Map<String, String> descriptionsByFlags = new LinkedHashMap<>();
+    for (ResetTask task : record.getReset().getTasksList()) {
+      if (isUndecided(task)) {
+        descriptionsByFlags.putIfAbsent(
+            ResetActions.formatFlags(task, /* isBulk= */ true), task.getDescription());
+      }
+    }
+    StringBuilder description = new StringBuilder(describeReset(record));
+    descriptionsByFlags.forEach(
+        (flags, taskDescription) -> {
+          workflowCountsByFlags.merge(flags, 1, Integer::sum);
+          description.append("; needs %s (%s)".formatted(flags, taskDescription));
+        });
     return new Outcome(
-        "%s; state %.200s"
-            .formatted(describeReset(record), record.getPayload().getData().toStringUtf8()),
+        "%s; state %.200s".formatted(description, record.getPayload().getData().toStringUtf8()),
         record.getReset().getRejectedPositionsCount()
                 + record.getReset().getIrreversibleTaskIdsCount()
             > 0);
@@ -210,6 +289,8 @@ final class ResetCommand extends BulkCommand {
             .setStreamId(workflowId)
             .setRequestId(Objects.requireNonNullElse(requestId, defaultRequestId))
             .setExact(exact)
+            .addAllRun(runSelectors)
+            .addAllSkip(skipSelectors)
             .setReason(reason)
             .setDryRun(dryRun);
     if (target.position != null) {

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
@@ -83,6 +84,19 @@ final class InputFields {
 
   String getString(String name, String defaultValue) {
     return hasField(name) ? getString(name) : defaultValue;
+  }
+
+  /** Returns an array of strings, or an empty list if the field is absent. */
+  List<String> getStrings(String name) {
+    if (!hasField(name)) {
+      return List.of();
+    }
+    JsonNode array =
+        JsonText.parseDocument(getSource(name), text -> JsonText.MAPPER.readTree(text.getParser()));
+    if (!array.isArray() || !array.valueStream().allMatch(JsonNode::isTextual)) {
+      throw createValueError(name, "an array of strings");
+    }
+    return array.valueStream().map(JsonNode::textValue).toList();
   }
 
   long getLong(String name) {

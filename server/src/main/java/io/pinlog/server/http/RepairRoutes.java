@@ -32,6 +32,9 @@ final class RepairRoutes {
             "undoClose",
             "sinceTimeMs",
             "exact",
+            "run",
+            "skip",
+            "ignoreUnmatched",
             "reason",
             "dryRun");
     var request =
@@ -39,6 +42,9 @@ final class RepairRoutes {
             .setStreamId(call.getPathValue(1))
             .setRequestId(body.getString("requestId"))
             .setExact(body.getFlag("exact"))
+            .addAllRun(body.getStrings("run"))
+            .addAllSkip(body.getStrings("skip"))
+            .setIgnoreUnmatched(body.getFlag("ignoreUnmatched"))
             .setReason(body.getString("reason", ""))
             .setDryRun(body.getFlag("dryRun"));
     List<String> targets =

@@ -17,6 +17,7 @@ import static io.pinlog.server.security.Permission.forStreamTypes;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.FanOuts;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.WorkflowRequests;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.BlobRequest;
 import io.pinlog.api.v1.ClusterRequest;
@@ -148,7 +149,8 @@ final class AccessPolicy {
               : forStream(ROLE_WRITE, request.getSignal().getStreamId());
       case CANCEL -> forStream(ROLE_WRITE, request.getCancel().getStreamId());
       // Like a migration, a reset changes a state in a way that no signal can.
-      case RESET -> forStream(ROLE_DEPLOY, request.getReset().getStreamId());
+      case RESET, RESET_WITH_ACTIONS ->
+          forStream(ROLE_DEPLOY, WorkflowRequests.getReset(request).getStreamId());
       case RETRY_TASK -> forStream(ROLE_WRITE, request.getRetryTask().getStreamId());
       case CANCEL_TASK -> forStream(ROLE_WRITE, request.getCancelTask().getStreamId());
       case UNPARK -> forStream(ROLE_WRITE, request.getUnpark().getStreamId());

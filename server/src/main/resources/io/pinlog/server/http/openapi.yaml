@@ -634,6 +634,9 @@ components:
         undoClose: {type: boolean}
         sinceTimeMs: {type: integer, format: int64}
         exact: {type: boolean}
+        run: {type: array, items: {type: string}, description: The ID or name of each task to run.}
+        skip: {type: array, items: {type: string}, description: The ID or name of each task to skip.}
+        ignoreUnmatched: {type: boolean, description: Accepts an entry of run or skip that selects no task.}
         reason: {type: string}
         dryRun: {type: boolean}
     ResetSummary:
@@ -649,6 +652,19 @@ components:
         omittedRejectedCount: {type: integer, format: int64}
         omittedIrreversibleCount: {type: integer, format: int64}
         operation: {type: string}
+        tasks: {type: array, items: {$ref: "#/components/schemas/ResetTask"}}
+        omittedTaskCount: {type: integer, format: int64}
+    ResetTask:
+      type: object
+      description: A task that the reset creates, re-arms or drops. Only a dry run returns an undecided one.
+      required: [id, name, description, canRun, canSkip, action]
+      properties:
+        id: {type: string}
+        name: {type: string}
+        description: {type: string}
+        canRun: {type: boolean}
+        canSkip: {type: boolean}
+        action: {type: string, enum: [RESET_UNDECIDED, RESET_RUN, RESET_SKIP]}
     ResetResult:
       type: object
       description: The RESET record, whose data is the restored state.

@@ -4,7 +4,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.TaskTable;
 import io.pinlog.api.Tasks;
-import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.ResetWorkflowRequest;
@@ -12,16 +11,20 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 
 /** The model of one invoice's history, which predicts the result or the refusal of any reset. */
 final class Invoice {
+  static final String PAYMENT = "effect:pay";
+  static final String TIMER = "timer:due";
+  static final String OVERDUE_TIMER = "timer:due:overdue";
+
   final List<StreamRecord> records;
 
   private final String invoiceId;
@@ -30,8 +33,15 @@ final class Invoice {
   /** The state after each record. */
   private final List<InvoiceState> states = new ArrayList<>();
 
+  /** The pending tasks after each record. */
+  private final List<List<Task>> taskLists = new ArrayList<>();
+
   private final TaskTable storedTasks = new TaskTable();
-  private final Map<String, String> paymentIdsByTaskId = new HashMap<>();
+  private final Set<String> decidedIds = new HashSet<>();
+
+  /** The payments whose timer an operator has re-armed, and which has not fired since. */
+  private final Set<String> rearmedIds = new HashSet<>();
+
   private StreamStatus status = StreamStatus.STREAM_OPEN;
 
   /** Compares each record with the model. */
@@ -67,25 +77,20 @@ final class Invoice {
   private void checkRecord(StreamRecord record) {
     String location = invoiceId + " at position " + record.getPosition();
     boolean isReset = record.getKind() == RecordKind.RESET;
+    checkRepetitions(record, location);
     InvoiceState state = isReset ? checkReset(record, location) : checkInput(record, location);
     states.add(state);
-    for (Task task : TaskTable.listCreatedTasks(invoiceId, List.of(record))) {
-      if (!TaskTable.isTimer(task)) {
-        String id = parsePaymentId(task);
-        environment.checkCondition(
-            TransferInvariant.PAYMENT_ENDS_ONCE,
-            !paymentIdsByTaskId.containsValue(id),
-            () -> location + " decides payment " + id + " again");
-        paymentIdsByTaskId.put(task.getTaskId(), id);
-      }
-    }
     Tasks.deriveChanges(invoiceId, record, storedTasks);
     status = Tasks.deriveStatus(status, record);
     List<Task> tasks = storedTasks.listTasks();
+    taskLists.add(tasks);
     environment.checkEqual(
         isReset ? TransferInvariant.RESET_MATCHES_THE_MODEL : TransferInvariant.PAYMENT_ENDS_ONCE,
         location,
-        List.of(List.copyOf(state.pendingIds), state.timer.stream().toList(), state.closed),
+        List.of(
+            List.copyOf(state.pendingTimesMs.keySet()),
+            state.timer.stream().toList(),
+            state.closed),
         List.of(
             tasks.stream()
                 .filter(task -> !TaskTable.isTimer(task))
@@ -97,6 +102,28 @@ final class Invoice {
                 .map(task -> new InvoiceState.Timer(parsePaymentId(task), task.getDueTimeMs()))
                 .toList(),
             status != StreamStatus.STREAM_OPEN));
+  }
+
+  /** Uses only the stored decisions and requests, and not the model of a reset. */
+  private void checkRepetitions(StreamRecord record, String location) {
+    List<String> runSelectors = record.hasReset() ? parseRequest(record).getRunList() : List.of();
+    for (Task task : TaskTable.listCreatedTasks(invoiceId, List.of(record))) {
+      String id = parsePaymentId(task);
+      if (!TaskTable.isTimer(task)) {
+        boolean isNamed =
+            record.hasReset() ? runSelectors.contains(PAYMENT) : rearmedIds.remove(id);
+        boolean isFirst = decidedIds.add(id);
+        environment.checkCondition(
+            TransferInvariant.RESET_REPEATS_ONLY_NAMED_TASKS,
+            isFirst || isNamed,
+            () -> location + " decides payment " + id + " again");
+        if (!isFirst) {
+          environment.countPath(TransferPath.RESET_REPEATED_A_NAMED_TASK);
+        }
+      } else if (runSelectors.contains(TIMER)) {
+        rearmedIds.add(id);
+      }
+    }
   }
 
   private InvoiceState checkInput(StreamRecord record, String location) {
@@ -142,7 +169,7 @@ final class Invoice {
         .anyMatch(StreamRecord::hasReset)) {
       environment.countPath(TransferPath.RESET_CROSSED_A_RESET);
     }
-    if (!getState().pendingIds.containsAll(state.pendingIds)) {
+    if (!getState().pendingTimesMs.keySet().containsAll(state.pendingTimesMs.keySet())) {
       environment.countPath(TransferPath.RESET_DECIDED_A_PAYMENT);
     }
     return state;
@@ -160,46 +187,68 @@ final class Invoice {
     if (state.closed) {
       throw new PinlogException(ErrorCode.CONFLICT, "the invoice is closed at the target");
     }
+    // The stored tasks that are also the restored state's.
+    List<Task> sharedTasks = new ArrayList<>(taskLists.get(targetPosition));
     for (int position = targetPosition + 1; position < recordCount; position++) {
       StreamRecord record = records.get(position);
-      if (request.getExact()) {
-        dropEndedTasks(state, record);
-      } else if (record.getKind() != RecordKind.SIGNAL
-          || !(request.hasToPosition() || undonePositions.contains(position))) {
-        reapplyRecord(state, record);
+      boolean isReapplied =
+          !request.getExact()
+              && (record.getKind() == RecordKind.SIGNAL
+                  ? !request.hasToPosition() && !undonePositions.contains(position)
+                  : sharedTasks.stream().map(Task::getTaskId).anyMatch(record.getTaskId()::equals));
+      if (isReapplied) {
+        Optional<InvoiceState.Timer> timer = state.timer;
+        state.applyInput(record);
+        if (timer.filter(ended -> ended.dueTimeMs() <= record.getTimeMs()).isPresent()
+            && !timer.equals(state.timer)
+            && sharedTasks.stream().noneMatch(TaskTable::isTimer)
+            && isRun(request, OVERDUE_TIMER, TIMER)) {
+          throw new PinlogException(ErrorCode.CONFLICT, "an overdue timer can only be skipped");
+        }
+      }
+      sharedTasks.retainAll(taskLists.get(position));
+      if (isReapplied || record.hasReset()) {
+        for (Task task : TaskTable.listCreatedTasks(invoiceId, List.of(record))) {
+          if (isAwaited(state, task) && !hasPayment(sharedTasks, task)) {
+            sharedTasks.add(task);
+          }
+        }
       }
     }
+    List<String> sharedIds =
+        sharedTasks.stream()
+            .filter(task -> !TaskTable.isTimer(task))
+            .map(Invoice::parsePaymentId)
+            .toList();
+    state
+        .pendingTimesMs
+        .keySet()
+        .removeIf(id -> !sharedIds.contains(id) && !isRun(request, PAYMENT));
+    state.timer =
+        state.timer.filter(
+            _ -> sharedTasks.stream().anyMatch(TaskTable::isTimer) || isRun(request, TIMER));
     return state;
   }
 
-  private void dropEndedTasks(InvoiceState state, StreamRecord record) {
-    String id = InvoiceState.parseId(record.getPayload());
-    switch (record.getKind()) {
-      case EFFECT_FINISHED -> state.pendingIds.remove(id);
-      case TIMER_FIRED -> state.timer = state.timer.filter(timer -> !timer.paymentId().equals(id));
-      default -> listCancelledIds(record).forEach(state.pendingIds::remove);
-    }
+  private static boolean isAwaited(InvoiceState state, Task task) {
+    String id = parsePaymentId(task);
+    return TaskTable.isTimer(task)
+        ? state.timer.equals(Optional.of(new InvoiceState.Timer(id, task.getDueTimeMs())))
+        : state.pendingTimesMs.getOrDefault(id, -1L) == task.getDueTimeMs();
   }
 
-  private void reapplyRecord(InvoiceState state, StreamRecord record) {
-    if (record.getKind() == RecordKind.RESET) {
-      if (listCancelledIds(record).stream().anyMatch(state.pendingIds::contains)) {
-        throw new PinlogException(
-            ErrorCode.CONFLICT, "an earlier reset cancelled a pending payment");
+  private static boolean hasPayment(List<Task> tasks, Task task) {
+    return tasks.stream().map(Task::getDecision).anyMatch(task.getDecision()::equals);
+  }
+
+  /** Returns the action of the first of {@code selectors} that has one, or throws the refusal. */
+  private static boolean isRun(ResetWorkflowRequest request, String... selectors) {
+    for (String selector : selectors) {
+      if (request.getRunList().contains(selector) || request.getSkipList().contains(selector)) {
+        return request.getRunList().contains(selector);
       }
-    } else if (record.getKind() != RecordKind.TIMER_FIRED) {
-      state.applyInput(record);
-    } else if (state.timer.filter(timer -> timer.dueTimeMs() <= record.getTimeMs()).isPresent()) {
-      if (!state
-          .timer
-          .orElseThrow()
-          .paymentId()
-          .equals(InvoiceState.parseId(record.getPayload()))) {
-        throw new PinlogException(
-            ErrorCode.CONFLICT, "the timer's replacement made another payment");
-      }
-      state.applyInput(record);
     }
+    throw new PinlogException(ErrorCode.CONFLICT, selectors[0] + " lacks an action");
   }
 
   private NavigableSet<Integer> findUndonePositions(ResetWorkflowRequest request, int recordCount) {
@@ -217,13 +266,6 @@ final class Invoice {
       }
     }
     return positions;
-  }
-
-  private List<String> listCancelledIds(StreamRecord record) {
-    return record.getDecisionsList().stream()
-        .filter(decision -> decision.getKind() == DecisionKind.CANCEL_TASK)
-        .map(decision -> paymentIdsByTaskId.getOrDefault(decision.getName(), decision.getName()))
-        .toList();
   }
 
   private static String parsePaymentId(Task task) {

@@ -65,7 +65,7 @@ final class InvoiceClient {
       context.awaitDrained(
           () ->
               Optional.of(readInvoice(invoiceId).getState())
-                  .filter(state -> !state.pendingIds.isEmpty() || state.timer.isPresent())
+                  .filter(state -> !state.pendingTimesMs.isEmpty() || state.timer.isPresent())
                   .map(_ -> invoiceId + " has a pending timer or effect"));
       context.environment.checkEqual(
           TransferInvariant.PAYMENT_ENDS_ONCE,
@@ -121,7 +121,14 @@ final class InvoiceClient {
 
   private static ResetWorkflowRequest.Builder drawRequest(RandomGenerator random, Invoice invoice) {
     ResetWorkflowRequest.Builder request =
-        ResetWorkflowRequest.newBuilder().setExact(random.nextInt(5) == 0);
+        ResetWorkflowRequest.newBuilder().setExact(random.nextInt(5) == 0).setIgnoreUnmatched(true);
+    for (String selector : List.of(Invoice.PAYMENT, Invoice.TIMER, Invoice.OVERDUE_TIMER)) {
+      switch (random.nextInt(5)) {
+        case 0, 1 -> request.addRun(selector);
+        case 2, 3 -> request.addSkip(selector);
+        default -> {}
+      }
+    }
     StreamRecord record = RunContext.drawElement(random, invoice.records);
     if (random.nextInt(5) < 2) {
       return request.setToPosition(record.getPosition());

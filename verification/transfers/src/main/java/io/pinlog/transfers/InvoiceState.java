@@ -7,16 +7,18 @@ import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamRecord;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeSet;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** The model of an invoice's state and tasks. A payment's ID also identifies its task. */
 final class InvoiceState {
   record Timer(String paymentId, long dueTimeMs) {}
 
-  final Set<String> pendingIds = new TreeSet<>();
+  /** The time at which each pending payment was decided. */
+  final Map<String, Long> pendingTimesMs = new TreeMap<>();
+
   Optional<Timer> timer = Optional.empty();
   boolean closed;
   boolean held;
@@ -30,7 +32,7 @@ final class InvoiceState {
 
   InvoiceState copyState() {
     InvoiceState copy = new InvoiceState();
-    copy.pendingIds.addAll(pendingIds);
+    copy.pendingTimesMs.putAll(pendingTimesMs);
     copy.timer = timer;
     copy.closed = closed;
     copy.decidedIds.addAll(decidedIds);
@@ -51,7 +53,8 @@ final class InvoiceState {
   /** Ignores the result of a payment that is not pending. */
   void applyInput(StreamRecord record) {
     String id = parseId(record.getPayload());
-    if ((record.getKind() == RecordKind.EFFECT_FINISHED && !pendingIds.remove(id)) || closed) {
+    if ((record.getKind() == RecordKind.EFFECT_FINISHED && pendingTimesMs.remove(id) == null)
+        || closed) {
       return;
     }
     JsonNode json = Entry.parseJson(record.getPayload().getData());
@@ -61,13 +64,13 @@ final class InvoiceState {
       case "Resume" -> held = false;
       case "Bill" ->
           IntStream.range(held ? 1 : 0, json.required("count").asInt())
-              .forEach(index -> decidePayment(id + "." + index));
+              .forEach(index -> decidePayment(id + "." + index, record));
       case "Schedule" ->
           timer =
               Optional.of(new Timer(id, record.getTimeMs() + json.required("delayMs").asLong()));
       case "Due" -> {
         timer = Optional.empty();
-        decidePayment(id);
+        decidePayment(id, record);
       }
       case "Paid" -> paidIds.add(id);
       case "Close" -> {
@@ -78,8 +81,8 @@ final class InvoiceState {
     }
   }
 
-  private void decidePayment(String id) {
+  private void decidePayment(String id, StreamRecord record) {
     decidedIds.add(id);
-    pendingIds.add(id);
+    pendingTimesMs.put(id, record.getTimeMs());
   }
 }

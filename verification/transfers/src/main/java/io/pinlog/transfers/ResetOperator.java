@@ -5,8 +5,10 @@ import static io.pinlog.client.Futures.await;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
+import io.pinlog.api.TaskKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.ResetTask;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.SplitPhase;
 import io.pinlog.api.v1.StreamHead;
@@ -42,8 +44,8 @@ final class ResetOperator {
   /** The documented conflicts of a reset. Any other is a violation. */
   private static final Pattern EXPECTED_CONFLICT =
       Pattern.compile(
-          "expected a running workflow at position|the restored state (waits for|cannot apply)"
-              + "|expected the restored state to repeat or omit|there is no earlier state"
+          "expected a running workflow at position|the restored state cannot apply"
+              + "|expected an action for each task|there is no earlier state"
               + "|follows the record to undo|found another operation|the two releases of the takeover");
 
   private final RunContext context;
@@ -68,7 +70,7 @@ final class ResetOperator {
             || !account.pendingTransfers.isEmpty()
             || count == CANDIDATE_COUNT) {
           context.resetAccountIds.add(account.getId());
-          await(new WorkflowClient(executor).resetWorkflow(drawRequest(random, account)));
+          resetAccount(drawRequest(random, account));
           if (isSplitting) {
             context.environment.countPath(TransferPath.RESET_DURING_SPLIT);
           }
@@ -83,6 +85,21 @@ final class ResetOperator {
               || (e.getCode() == ErrorCode.CONFLICT
                   && EXPECTED_CONFLICT.matcher(e.getFailure().getMessage()).find()));
     }
+  }
+
+  /** Re-arms the loans' timers. Any other task that needs an action makes the reset fail. */
+  private void resetAccount(ResetWorkflowRequest request) {
+    WorkflowClient workflows = new WorkflowClient(executor);
+    ResetWorkflowRequest.Builder decided = request.toBuilder().setIgnoreUnmatched(true);
+    await(workflows.resetWorkflow(request.toBuilder().setDryRun(true).build()))
+        .getRecord()
+        .getReset()
+        .getTasksList()
+        .stream()
+        .map(ResetTask::getId)
+        .filter(id -> id.startsWith(TaskKind.TIMER.getIdPrefix()))
+        .forEach(decided::addRun);
+    await(workflows.resetWorkflow(decided.build()));
   }
 
   private Account readAccount(String accountId) {

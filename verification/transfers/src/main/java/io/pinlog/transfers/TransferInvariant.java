@@ -10,6 +10,8 @@ public enum TransferInvariant {
    * P3: a reset stores the state and the tasks that its history has without the discarded records.
    */
   RESET_MATCHES_THE_MODEL,
+  /** P11: no payment is decided twice, unless a reset names it or its timer with {@code run}. */
+  RESET_REPEATS_ONLY_NAMED_TASKS,
   /** P9: a row sums a prefix of its account's entries that includes the watermark. */
   ROWS_AGREE_WITH_THE_LOGIC,
   /** P9: no row and no watermark is behind that of an earlier read. */

@@ -6,6 +6,7 @@ import io.pinlog.api.Deployments;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestValidator;
+import io.pinlog.api.ResetActions;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.WorkflowRequests;
 import io.pinlog.api.v1.Decision;
@@ -17,7 +18,6 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.FindRecordRequest;
 import io.pinlog.api.v1.FindRecordResponse;
-import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.RefusedSignal;
 import io.pinlog.api.v1.ResetSummary;
@@ -30,10 +30,10 @@ import io.pinlog.api.v1.TaskPage;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
-import io.pinlog.engine.ResetPlanner;
-import io.pinlog.engine.ResetTarget;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.engine.reset.ResetPlanner;
+import io.pinlog.engine.reset.ResetTarget;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.InputConversion;
@@ -90,8 +90,7 @@ final class StreamReset implements ResetPlanner.InputExecutor {
     WorkflowInstance previous = findPreviousInstance();
     long timeMs = session.getTimeMs();
     ResetPlanner plan = planReset(target, assignment.getRelease());
-    StreamRecord record =
-        applyFeatureLevel(watchdog.runLogic(() -> plan.createRecord(previous, timeMs)));
+    StreamRecord record = watchdog.runLogic(() -> plan.createRecord(previous, timeMs));
     RequestValidator.validateRecord(session.streamId, record);
     if (!assignment.getShadowRelease().isEmpty()) {
       checkShadow(target, assignment, record);
@@ -124,7 +123,8 @@ final class StreamReset implements ResetPlanner.InputExecutor {
   private boolean isRetry(StreamRecord stored) {
     ResetSummary reset = stored.getReset();
     if (!reset.getOperation().isEmpty()) {
-      return reset.getOperation().equals(WorkflowRequests.describeReset(request));
+      return reset.getOperation().equals(WorkflowRequests.describeReset(request))
+          && reset.getTasksList().stream().noneMatch(new ResetActions(request)::contradictsTask);
     }
     if (request.hasToPosition()) {
       return request.getToPosition() == reset.getTargetPosition();
@@ -141,19 +141,6 @@ final class StreamReset implements ResetPlanner.InputExecutor {
       }
       return false;
     }
-  }
-
-  /** Removes the fields that release 0.2.0 does not store, until they may be written. */
-  private StreamRecord applyFeatureLevel(StreamRecord planned) {
-    StreamRecord.Builder record = planned.toBuilder();
-    if (featureLevel < FeatureLevels.THIRD_LEVEL) {
-      record
-          .getResetBuilder()
-          .clearOperation()
-          .clearOmittedIrreversibleCount()
-          .clearOmittedRejectedCount();
-    }
-    return record.build();
   }
 
   private Stream<StreamRecord> scanHistory() {
@@ -217,13 +204,7 @@ final class StreamReset implements ResetPlanner.InputExecutor {
   @Override
   public StreamRecord resolveRefusal(WorkflowInstance instance, StreamRecord input) {
     StreamRecord completed = addRefusalReason(input);
-    return watchdog.runLogic(
-        () -> ResetPlanner.InputExecutor.super.resolveRefusal(instance, completed));
-  }
-
-  @Override
-  public Payload encodeState(WorkflowInstance instance) {
-    return watchdog.runLogic(instance::encodeState);
+    return watchdog.runLogic(() -> instance.resolveRefusal(completed));
   }
 
   @Override
@@ -286,6 +267,9 @@ final class StreamReset implements ResetPlanner.InputExecutor {
 
   private StreamRecord commitRecord(StreamRecord planned, List<Task> discardedTasks) {
     StreamRecord.Builder record = planned.toBuilder();
+    if (featureLevel < FeatureLevels.FOURTH_LEVEL) {
+      record.getResetBuilder().clearTasks().clearOmittedTaskCount();
+    }
     for (Task task : discardedTasks) {
       if (task.getDecision().getKind() == DecisionKind.SEND_SIGNAL && !tryRefuseDelivery(task)) {
         record.getResetBuilder().addIrreversibleTaskIds(task.getTaskId());

@@ -73,6 +73,7 @@ final class ValidRecord {
           Check.ROWS_AND_WATERMARKS_ARE_MONOTONIC,
           Check.MONEY_IS_CONSERVED,
           Check.PAYMENT_ENDS_ONCE,
+          Check.RESET_REPEATS_ONLY_NAMED_TASKS,
           Check.TRANSFERS_APPLY_ONCE_IN_ORDER,
           Check.REFUSAL_COMES_FROM_THE_RECEIVER,
           Check.TIMERS_FIRE_IN_ORDER,

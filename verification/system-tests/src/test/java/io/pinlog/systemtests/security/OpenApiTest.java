@@ -65,7 +65,9 @@ class OpenApiTest {
           Map.entry(
               "sendSignal",
               "{requestId: r1, type: Filed, schemaVersion: 1, data: {shipmentId: s, claimant: c, amountCents: 5}}"),
-          Map.entry("resetWorkflow", "{requestId: r4, toPosition: 0}"),
+          Map.entry(
+              "resetWorkflow",
+              "{requestId: r4, toPosition: 0, run: ['timer:review'], ignoreUnmatched: true}"),
           Map.entry("retryTask", "{taskId: 'signal:0:0'}"),
           Map.entry("cancelTask", "{requestId: r5, taskId: 'signal:0:0'}"),
           Map.entry("cancelWorkflow", "{requestId: r2}"),

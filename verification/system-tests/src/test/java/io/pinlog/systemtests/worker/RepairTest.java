@@ -164,7 +164,16 @@ class RepairTest {
     String reset = "workflow reset --type account --undo-signal Close --since 2020-01-01T00:00UTC";
     assertThat(countChanges(reset.replace("2020", "2999") + " --prefix account/closed-7")).isZero();
 
-    assertThat(countChanges(reset + " --dry-run")).isEqualTo(WORKFLOW_COUNT);
+    JsonNode dryRun = runForJson(reset + " --dry-run");
+    assertThat(dryRun.get("changedCount").asInt()).isEqualTo(WORKFLOW_COUNT);
+    assertThat(dryRun.at("/notes/0").asText())
+        .isEqualTo("Needs --run timer:review or --skip timer:review for 5,000 workflows");
+    assertThat(runCommand("workflow reset account/closed-7 --undo-close --dry-run").output())
+        .contains("Needs:", "--run timer:review or --skip timer:review");
+    assertThat(runCommand(reset + " --prefix account/closed-499").errorOutput())
+        .contains("CONFLICT", "11 of 11 workflows failed");
+    assertThat(runCommand(reset + " --run effect:1:0").errorOutput()).contains("INVALID_ARGUMENT");
+    reset += " --run timer:review --skip effect:absent";
     // As after an interruption, some of the workflows are already reset.
     assertThat(countChanges(reset + " --prefix account/closed-1")).isEqualTo(1111);
     assertThat(countChanges(reset)).isEqualTo(WORKFLOW_COUNT - 1111);

@@ -1,4 +1,4 @@
-package io.pinlog.engine;
+package io.pinlog.engine.reset;
 
 import static java.util.Objects.requireNonNull;
 
@@ -6,6 +6,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.WorkflowRequests;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.ResetWorkflowRequest;
@@ -80,6 +81,15 @@ public record ResetTarget(long position, Pin pin, long pinPosition, Set<Long> un
     return Tasks.deriveStatus(StreamStatus.STREAM_OPEN, record) != StreamStatus.STREAM_OPEN;
   }
 
+  private static PinlogException createNothingToUndo(String message) {
+    return new PinlogException(
+        Failure.newBuilder()
+            .setCode(ErrorCode.REJECTED)
+            .setReason(WorkflowRequests.NOTHING_TO_UNDO)
+            .setMessage(message)
+            .build());
+  }
+
   private static void checkMatches(
       ResetWorkflowRequest request,
       NavigableSet<Long> matches,
@@ -87,14 +97,12 @@ public record ResetTarget(long position, Pin pin, long pinPosition, Set<Long> un
       long pinPosition) {
     String streamId = request.getStreamId();
     if (matches.isEmpty()) {
-      throw StepContext.createRejection(
-          WorkflowRequests.NOTHING_TO_UNDO,
+      throw createNothingToUndo(
           "Stream %s: expected a record to undo after its start or its last reset, found none"
               .formatted(streamId));
     }
     if (status == StreamStatus.STREAM_CANCELLED && !request.getUndoClose()) {
-      throw StepContext.createRejection(
-          WorkflowRequests.NOTHING_TO_UNDO,
+      throw createNothingToUndo(
           "Stream %s is cancelled; only --undo-close or --to reopens it".formatted(streamId));
     }
     if (matches.first() == 0) {

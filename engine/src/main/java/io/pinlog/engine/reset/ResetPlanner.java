@@ -1,0 +1,296 @@
+package io.pinlog.engine.reset;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Deliveries;
+import io.pinlog.api.Digests;
+import io.pinlog.api.Failures;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.TaskKind;
+import io.pinlog.api.TaskTable;
+import io.pinlog.api.Tasks;
+import io.pinlog.api.WorkflowRequests;
+import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.ResetAction;
+import io.pinlog.api.v1.ResetSummary;
+import io.pinlog.api.v1.ResetWorkflowRequest;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.api.v1.Task;
+import io.pinlog.engine.Inputs;
+import io.pinlog.engine.StepResult;
+import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.engine.json.JsonValueCodec;
+import io.pinlog.sdk.JsonValue;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Computes a {@code RESET} record from the state at its target and the whole history. Not
+ * thread-safe.
+ *
+ * <p>A task of the restored state needs no action of the operator in two cases: the same decision
+ * is still pending, or its own stored outcome is reapplied in order. Every other one is created,
+ * re-armed or dropped only as the request says. The actions select the record's decisions, and
+ * never change the restored state, so one dry run lists every task that needs one.
+ */
+public final class ResetPlanner {
+  /** Bounds the lists of a {@link ResetSummary}. */
+  public static final int MAX_LISTED_COUNT = 100;
+
+  private static final int MAX_TASK_ID_BYTES = 40;
+
+  /** Leaves room for the digest, and for the fields that the append request and the store add. */
+  private static final int MAX_RECORD_BYTES = Protocol.MAX_APPEND_BYTES - (16 << 10);
+
+  /** Converts an input for {@code instance}, and calls {@link WorkflowInstance#reapplyInput}. */
+  @FunctionalInterface
+  public interface InputExecutor {
+    StepResult reapplyInput(WorkflowInstance instance, StreamRecord input);
+
+    /**
+     * Calls {@link WorkflowInstance#resolveRefusal}. A history lacks the refusal's reason, which an
+     * executor that knows it adds first.
+     */
+    default StreamRecord resolveRefusal(WorkflowInstance instance, StreamRecord input) {
+      return instance.resolveRefusal(input);
+    }
+  }
+
+  private final ResetWorkflowRequest request;
+  private final ResetTarget target;
+  private final InputExecutor executor;
+  private final ResetSummary.Builder summary;
+  private final TaskTable storedTasks = new TaskTable();
+  private final RestoredTasks restoredTasks;
+  private WorkflowInstance instance;
+  private boolean completed;
+  private StreamRecord lastRecord = StreamRecord.getDefaultInstance();
+
+  /** {@code instance} is the workflow after the record at the position of {@code target}. */
+  public ResetPlanner(
+      ResetWorkflowRequest request,
+      ResetTarget target,
+      WorkflowInstance instance,
+      InputExecutor executor) {
+    if (instance.getStatus() != StreamStatus.STREAM_OPEN || instance.needsImportCompleted()) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Stream %s: expected a running workflow at position %d, found %s"
+              .formatted(
+                  request.getStreamId(),
+                  target.position(),
+                  instance.needsImportCompleted() ? "an incomplete import" : instance.getStatus()));
+    }
+    this.request = request;
+    this.target = target;
+    this.instance = instance;
+    this.executor = executor;
+    restoredTasks = new RestoredTasks(request.getStreamId());
+    summary =
+        ResetSummary.newBuilder()
+            .setTargetPosition(target.position())
+            .setOperation(WorkflowRequests.describeReset(request))
+            .setReason(request.getReason());
+  }
+
+  /** Must get every record of the history, in order. */
+  public void addRecord(StreamRecord record) {
+    lastRecord = record;
+    Task finished = storedTasks.findTask(record.getTaskId());
+    Tasks.deriveChanges(request.getStreamId(), record, storedTasks);
+    if (record.getPosition() == target.position()) {
+      restoredTasks.addTargetTasks(storedTasks.listTasks());
+    } else if (record.getPosition() > target.position()) {
+      checkKnownKinds(record);
+      RestoredTask task = restoredTasks.findLinkedTask(record.getTaskId());
+      restoredTasks.unlinkEndedTasks(record);
+      if (task != null && finished != null) {
+        addOwnOutcome(task, finished, record);
+      } else if (!record.getTaskId().isEmpty()) {
+        addDiscardedOutcome(record);
+      } else if (record.getKind() == RecordKind.SIGNAL && isReapplied(record)) {
+        reapplyRecord(record);
+      }
+      restoredTasks.linkCreatedTasks(record);
+    }
+  }
+
+  /**
+   * Returns the pending tasks that the record cancels, because only discarded steps decide them.
+   */
+  public List<Task> listDiscardedTasks() {
+    return storedTasks.listTasks().stream()
+        .filter(task -> TaskKind.getKind(task).getOnReset() != TaskKind.OnReset.RESTART)
+        .filter(task -> restoredTasks.findLinkedTask(task.getTaskId()) == null)
+        .toList();
+  }
+
+  /**
+   * Calls user code. {@code previous} is the workflow at its head; null if it cannot be replayed.
+   * The record of a dry run omits the tasks that lack an action.
+   */
+  public StreamRecord createRecord(@Nullable WorkflowInstance previous, long timeMs) {
+    restoredTasks.checkSignalOrder();
+    StreamRecord.Builder record =
+        StreamRecord.newBuilder()
+            .setKind(RecordKind.RESET)
+            .setPosition(lastRecord.getPosition() + 1)
+            .setRequestId(request.getRequestId())
+            .setTimeMs(timeMs)
+            .setRelease(instance.getDefinition().getRelease().getId())
+            .setPin(target.pin())
+            .setPayload(instance.encodeState())
+            .setReset(summary);
+    List<Task> discardedTasks = listDiscardedTasks();
+    for (Task task : discardedTasks) {
+      record.addDecisionsBuilder().setKind(DecisionKind.CANCEL_TASK).setName(task.getTaskId());
+    }
+    addRestoredTasks(record);
+    if (completed) {
+      record.addDecisionsBuilder().setKind(DecisionKind.COMPLETE_WORKFLOW);
+    }
+    // The summary may still get the ID of each cancelled task.
+    int recordBytes =
+        record.build().getSerializedSize() + MAX_TASK_ID_BYTES * discardedTasks.size();
+    if (recordBytes > MAX_RECORD_BYTES) {
+      throw new PinlogException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Stream %s: expected a RESET record of at most %d bytes, found %d"
+              .formatted(request.getStreamId(), MAX_RECORD_BYTES, recordBytes));
+    }
+    if (previous != null) {
+      ByteString previousState = previous.encodeState().getData();
+      if (previousState.size() <= MAX_RECORD_BYTES - recordBytes) {
+        record.getResetBuilder().setPreviousState(previousState);
+      }
+    }
+    return record.setDigest(Digests.computeDigest(lastRecord.getDigest(), record)).build();
+  }
+
+  private void addRestoredTasks(StreamRecord.Builder record) {
+    TaskChanges changes = new TaskChanges(request);
+    restoredTasks.listDisplacedTimers().forEach(changes::decideTask);
+    for (RestoredTask task : restoredTasks.listTasks()) {
+      boolean isStarted =
+          restoredTasks
+              .describeChange(task)
+              .map(change -> changes.decideTask(change) == ResetAction.RESET_RUN)
+              .orElse(task.kind.getOnReset() == TaskKind.OnReset.RESTART);
+      if (isStarted) {
+        record.addDecisions(task.decision);
+      }
+    }
+    changes.checkComplete();
+    changes.addToSummary(record.getResetBuilder());
+  }
+
+  private void checkKnownKinds(StreamRecord record) {
+    if (record.getKind() == RecordKind.UNRECOGNIZED
+        || record.getDecisionsList().stream()
+            .map(Decision::getKind)
+            .anyMatch(DecisionKind.UNRECOGNIZED::equals)) {
+      throw new PinlogException(
+          ErrorCode.UNKNOWN_VERSION,
+          "Stream %s: expected known kinds of records and decisions after the target of a reset, found another at position %d"
+              .formatted(request.getStreamId(), record.getPosition()));
+    }
+  }
+
+  /** An {@code outcome} that is not reapplied leaves {@code task} to the operator. */
+  private void addOwnOutcome(RestoredTask task, Task stored, StreamRecord outcome) {
+    // A sender that was closed has stored SignalFailed without calling its logic.
+    boolean isUnhandledRefusal =
+        outcome.getKind() == RecordKind.SIGNAL_SENT && !Deliveries.isDelivered(outcome);
+    boolean needsReapplication =
+        Inputs.hasEvent(outcome)
+            || isUnhandledRefusal
+            || outcome.getKind() == RecordKind.TASK_CANCELLED;
+    if (needsReapplication && !isReapplied(outcome)) {
+      return;
+    }
+    restoredTasks.finishTask(task, outcome);
+    if (Inputs.hasEvent(outcome)) {
+      reapplyRecord(outcome);
+    } else if (isUnhandledRefusal && !completed) {
+      reapplyRefusal(stored, outcome);
+    }
+  }
+
+  private void addDiscardedOutcome(StreamRecord outcome) {
+    if (outcome.getKind() == RecordKind.TIMER_FIRED) {
+      restoredTasks.addDiscardedFiring(outcome);
+    } else if (outcome.getKind() == RecordKind.TASK_CANCELLED) {
+      return;
+    } else if (summary.getIrreversibleTaskIdsCount() < MAX_LISTED_COUNT) {
+      summary.addIrreversibleTaskIds(outcome.getTaskId());
+    } else {
+      summary.setOmittedIrreversibleCount(summary.getOmittedIrreversibleCount() + 1);
+    }
+  }
+
+  private boolean isReapplied(StreamRecord record) {
+    if (request.getExact() || target.undonePositions().contains(record.getPosition())) {
+      return false;
+    }
+    // A position discards the requests after it. It also discards a firing that closed the
+    // workflow, because no position could reopen an expired workflow otherwise.
+    return !request.hasToPosition()
+        || !(record.getKind() == RecordKind.SIGNAL
+            || record.getKind() == RecordKind.TASK_CANCELLED
+            || (record.getKind() == RecordKind.TIMER_FIRED && ResetTarget.closesWorkflow(record)));
+  }
+
+  private void reapplyRefusal(Task task, StreamRecord signalFailed) {
+    JsonValue json = JsonValueCodec.parseJson(signalFailed.getPayload().getData());
+    Failure failure =
+        Failures.createFailure(
+            ErrorCode.valueOf(json.getField("code").asString()),
+            json.getField("message").asString());
+    StreamRecord input =
+        executor.resolveRefusal(
+            instance, Inputs.createSignalSent(task, failure, signalFailed.getTimeMs()));
+    if (Inputs.hasEvent(input)) {
+      reapplyRecord(input.toBuilder().setPosition(signalFailed.getPosition()).build());
+    }
+  }
+
+  private void reapplyRecord(StreamRecord record) {
+    boolean isSignal = record.getKind() == RecordKind.SIGNAL;
+    if (!completed) {
+      boolean isReadable =
+          instance.getDefinition().canReadPayload(Inputs.getDeliveredPayload(record));
+      StreamRecord input = isReadable ? record : record.toBuilder().clearDeliveredPayload().build();
+      StepResult result = executor.reapplyInput(instance, input);
+      if (result instanceof StepResult.Accepted accepted) {
+        instance = accepted.instance();
+        completed = ResetTarget.closesWorkflow(accepted.record());
+        summary.setReappliedCount(summary.getReappliedCount() + 1);
+        // Consumers have already received the events of the stored step, so none is emitted.
+        restoredTasks.addDecisions(record, accepted.record().getDecisionsList());
+        return;
+      }
+      Failure failure = ((StepResult.Refused) result).failure();
+      if (!isSignal || failure.getCode() != ErrorCode.REJECTED) {
+        throw new PinlogException(
+            ErrorCode.CONFLICT,
+            "Stream %s: the restored state cannot apply %s from position %d; --exact discards every later record. %s: %s"
+                .formatted(
+                    request.getStreamId(),
+                    record.getPayload().getType(),
+                    record.getPosition(),
+                    failure.getCode(),
+                    failure.getMessage()));
+      }
+    }
+    if (isSignal && summary.getRejectedPositionsCount() < MAX_LISTED_COUNT) {
+      summary.addRejectedPositions(record.getPosition());
+    } else if (isSignal) {
+      summary.setOmittedRejectedCount(summary.getOmittedRejectedCount() + 1);
+    }
+  }
+}
