@@ -23,6 +23,7 @@ import io.pinlog.engine.json.JsonException;
 import io.pinlog.engine.json.PayloadCodec;
 import io.pinlog.sdk.ImportLogic;
 import io.pinlog.sdk.Logic;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -272,20 +273,7 @@ final class Execution implements Tasks.Listener {
   private List<Decision> applyEvents(StreamRecord record, boolean isNewSignal)
       throws ReflectiveOperationException {
     WorkflowDefinition workflow = requireDefinition(definition, pin);
-    Payload payload = Inputs.getDeliveredPayload(record);
-    PayloadCodec codec = workflow.getEventReader().getCodec(payload);
-    List<Object> events = workflow.getEventReader().readPayload(codec, payload);
-    if (isNewSignal) {
-      WorkflowDefinition.checkSignalClass(codec.type(), record);
-      for (Object event : events) {
-        if (event.getClass() != codec.type()) {
-          WorkflowDefinition.checkSignalClass(event.getClass(), record);
-        }
-      }
-      if (position == 0) {
-        workflow.checkStartSignal(payload, events);
-      }
-    }
+    List<Object> events = readEvents(workflow, record, isNewSignal);
     Logic<Object, Object> logic = workflow.createLogic();
     StepContext context = new StepContext(workflow, streamId, position, record.getTimeMs());
     for (int index = 0; index < events.size() && !context.isCompleted(); index++) {
@@ -300,6 +288,26 @@ final class Execution implements Tasks.Listener {
       }
     }
     return finishStep(context);
+  }
+
+  private List<Object> readEvents(
+      WorkflowDefinition workflow, StreamRecord record, boolean isNewSignal)
+      throws ReflectiveOperationException {
+    List<Object> events = new ArrayList<>(1);
+    for (Payload payload : DeliveredEvents.listPayloads(record)) {
+      PayloadCodec codec = workflow.getEventReader().getCodec(payload);
+      workflow.getEventReader().readPayload(codec, payload, events);
+      if (isNewSignal) {
+        WorkflowDefinition.checkSignalClass(codec.type(), record);
+      }
+    }
+    if (isNewSignal) {
+      events.forEach(event -> WorkflowDefinition.checkSignalClass(event.getClass(), record));
+      if (position == 0) {
+        workflow.checkStartSignal(record.getPayload(), events);
+      }
+    }
+    return events;
   }
 
   private List<Decision> applyImport(StreamRecord record) throws ReflectiveOperationException {

@@ -116,11 +116,6 @@ public final class Inputs {
     };
   }
 
-  /** Returns the payload that the logic receives: the downcast one, if there is one. */
-  public static Payload getDeliveredPayload(StreamRecord record) {
-    return record.hasDeliveredPayload() ? record.getDeliveredPayload() : record.getPayload();
-  }
-
   private static StreamRecord createOutcome(
       RecordKind kind, Task task, @Nullable Payload payload, long timeMs) {
     StreamRecord.Builder input =

@@ -8,6 +8,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.EventSchema;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.ProjectorManifest;
@@ -17,6 +18,8 @@ import io.pinlog.engine.json.Codec;
 import io.pinlog.engine.json.Codecs;
 import io.pinlog.engine.json.PayloadCodec;
 import io.pinlog.engine.loading.UserCode;
+import io.pinlog.engine.schema.ConversionRoutes;
+import io.pinlog.engine.schema.ConversionRoutes.Access;
 import io.pinlog.engine.schema.Converter;
 import io.pinlog.engine.schema.Manifests;
 import io.pinlog.engine.schema.PayloadReader;
@@ -62,6 +65,9 @@ public final class ProjectionDefinition {
   private final Set<String> eventNames;
   private final List<Converter> upcasters;
   private final PayloadReader reader;
+
+  /** The events that reach the projector, including through upcasters. */
+  private final List<EventSchema> sourceSchemas;
 
   /** False if the projector keeps the empty default of applyRowChange, so rows need no parsing. */
   private final boolean receivesRowChanges;
@@ -119,6 +125,7 @@ public final class ProjectionDefinition {
       upcasters.addAll(workflow.getUpcasters());
     }
     reader = new PayloadReader(codecs, targets, upcasters, codecs::getEventCodec);
+    sourceSchemas = Manifests.describeSources(codecs, eventType, upcasters);
   }
 
   /**
@@ -186,7 +193,12 @@ public final class ProjectionDefinition {
   ProjectorManifest createProjectorManifest() {
     return ProjectorManifest.newBuilder()
         .setProjection(manifest)
-        .addAllEvents(Manifests.describeSources(codecs, eventType, upcasters))
+        .addAllEvents(sourceSchemas)
+        .addAllUpcastEvents(
+            sourceSchemas.stream()
+                .filter(schema -> getAccess(ConversionRoutes.getSchema(schema)) == Access.UPCAST)
+                .map(schema -> schema.toBuilder().clearShape().build())
+                .toList())
         .setRowShape(manifest.getJdbcSecret().isEmpty() ? rowCodec.describeShape() : "")
         .build();
   }
@@ -234,18 +246,19 @@ public final class ProjectionDefinition {
             row.ifPresentOrElse(json -> store.putRow(key, json), () -> store.deleteRow(key)));
   }
 
-  /** Returns the events that the projector gets for the readable ones of {@code payloads}. */
-  List<Payload> listReceivedEvents(List<Payload> payloads) {
-    return payloads.stream()
-        .filter(payload -> subscribesTo(payload) && canReadPayload(payload))
-        .flatMap(payload -> UserCode.callLogic(() -> reader.readPayload(payload)).stream())
-        .filter(eventType.getRawClass()::isInstance)
-        .map(codecs::encodeEvent)
-        .toList();
+  /** An event that the projector's upcasters turn into ignored ones counts as read directly. */
+  Access getAccess(Payload payload) {
+    if (!canReadPayload(payload)) {
+      return Access.NONE;
+    }
+    return ConversionRoutes.containsSchema(sourceSchemas, payload) && reader.needsUpcasting(payload)
+        ? Access.UPCAST
+        : Access.DIRECT;
   }
 
-  boolean canReadWithoutUpcasting(Payload payload) {
-    return reader.canReadPayload(payload) && !reader.needsUpcasting(payload);
+  /** Returns whether some schema version of an event with that name reaches the projector. */
+  public boolean consumesName(String eventName) {
+    return sourceSchemas.stream().anyMatch(schema -> schema.getType().equals(eventName));
   }
 
   public ByteString mergeRows(ByteString left, ByteString right) {

@@ -7,7 +7,6 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.Snapshot;
-import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.engine.json.Codecs;
 import io.pinlog.engine.loading.ReleaseArchive;
 import io.pinlog.engine.loading.ReleaseClassLoader;
@@ -59,7 +58,7 @@ public final class Release implements AutoCloseable {
             .addAllEffectHandlers(effects.keySet());
     workflows.values().stream()
         .flatMap(versions -> new TreeMap<>(versions).values().stream())
-        .forEach(workflow -> builder.addLogic(workflow.createManifest()));
+        .forEach(workflow -> builder.addLogic(workflow.getManifest()));
     effects.values().forEach(effect -> builder.addEffects(effect.createManifest()));
     projections.values().forEach(projection -> builder.addProjections(projection.getManifest()));
     projections
@@ -201,15 +200,6 @@ public final class Release implements AutoCloseable {
   /** Restores a snapshot that this release wrote. If it throws, replay the history instead. */
   public WorkflowInstance restoreSnapshot(Snapshot snapshot) {
     return Snapshots.restoreSnapshot(this, snapshot);
-  }
-
-  /**
-   * Sets the input's delivered payload, if {@code target} cannot read the original and this
-   * release's converters lead to a shape that it can. Otherwise returns {@code input}.
-   */
-  public StreamRecord downcastInput(StreamRecord input, WorkflowDefinition target) {
-    return new EventConverter(target.getStreamType(), payload -> List.of(this))
-        .convertInput(input, target::canReadPayload);
   }
 
   /** Closes the effect handlers. Workflow instances remain usable. */

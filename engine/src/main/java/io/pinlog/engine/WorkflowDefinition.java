@@ -8,7 +8,6 @@ import io.pinlog.api.Digests;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.api.v1.EventSchema;
 import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.PendingTask;
@@ -31,6 +30,7 @@ import java.lang.reflect.Constructor;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +66,7 @@ public final class WorkflowDefinition {
   private final PayloadReader eventReader;
   private final PayloadReader stateReader;
   private final Downcasters downcasters;
+  private final LogicManifest manifest;
   private final List<MigrationRange> migrations = new ArrayList<>();
 
   WorkflowDefinition(Release release, Codecs codecs, Class<?> logicClass, Workflow annotation) {
@@ -106,6 +107,7 @@ public final class WorkflowDefinition {
             .build();
     Converter.findConverters(converterClasses, Migration.class).forEach(this::addMigration);
     checkDeclarations();
+    manifest = createManifest();
   }
 
   private static PayloadCodec createStateCodec(Codecs codecs, JavaType type) {
@@ -177,18 +179,22 @@ public final class WorkflowDefinition {
         () -> eventReader.readPayload(payload).stream().map(codecs::encodeEvent).toList());
   }
 
-  /**
-   * Returns the input of a record that this definition executed: the original payload or, if the
-   * workflow completed before the last of its upcast events, those that the logic applied.
-   */
-  public List<Payload> listAppliedInputs(StreamRecord record) {
-    if (!Inputs.hasEvent(record)) {
-      return List.of();
-    }
-    return record.getCompletion().getDroppedEventCount() == 0
-        ? List.of(record.getPayload())
-        : upcastPayload(Inputs.getDeliveredPayload(record))
-            .subList(0, record.getCompletion().getAppliedEventCount());
+  /** Returns whether the payloads that {@code record} delivers are known. */
+  public boolean canReadInput(StreamRecord record) {
+    return DeliveredEvents.listPayloads(record).stream().allMatch(this::canReadPayload);
+  }
+
+  /** Returns the events that the logic receives for {@code record}. */
+  public List<Payload> upcastInput(StreamRecord record) {
+    return DeliveredEvents.listPayloads(record).stream()
+        .flatMap(payload -> upcastPayload(payload).stream())
+        .toList();
+  }
+
+  /** Returns whether the logic may receive several events for {@code record}. */
+  public boolean maySplitInput(StreamRecord record) {
+    return DeliveredEvents.isBatch(record)
+        || needsUpcasting(DeliveredEvents.listPayloads(record).get(0));
   }
 
   /** Returns whether the payload has an old shape for which this version has an upcaster. */
@@ -208,7 +214,11 @@ public final class WorkflowDefinition {
     return Stream.concat(converterClasses.stream(), classes.stream()).distinct().toList();
   }
 
-  LogicManifest createManifest() {
+  LogicManifest getManifest() {
+    return manifest;
+  }
+
+  private LogicManifest createManifest() {
     return LogicManifest.newBuilder()
         .setStreamType(streamType)
         .setLogicVersion(pin.getLogicVersion())
@@ -371,32 +381,18 @@ public final class WorkflowDefinition {
     return eventCodecs;
   }
 
-  /** Returns the upcaster of an entry of the manifest. */
-  public Converter getUpcaster(EventSchema source) {
-    Class<?> sourceClass = eventReader.getCodec(createEmptyPayload(source)).type();
+  /** Finds the upcaster or the downcaster from {@code schema} that the manifest lists. */
+  public Optional<Converter> findConverter(boolean isUpcaster, Payload schema) {
+    if (!isUpcaster) {
+      return downcasters.findConverter(schema);
+    }
+    PayloadCodec codec = eventReader.findCodec(schema.getType(), schema.getSchemaVersion());
     return upcasters.stream()
-        .filter(upcaster -> upcaster.getSourceClass().equals(sourceClass))
-        .findFirst()
-        .orElseThrow();
-  }
-
-  /** Returns the downcaster of an entry of the manifest. */
-  public Converter getDowncaster(EventSchema source) {
-    return downcasters.findEdge(createEmptyPayload(source)).orElseThrow().converter();
-  }
-
-  private static Payload createEmptyPayload(EventSchema schema) {
-    return Payload.newBuilder()
-        .setType(schema.getType())
-        .setSchemaVersion(schema.getSchemaVersion())
-        .build();
+        .filter(upcaster -> codec != null && upcaster.getSourceClass().equals(codec.type()))
+        .findFirst();
   }
 
   List<Converter> getUpcasters() {
     return upcasters;
-  }
-
-  Downcasters getDowncasters() {
-    return downcasters;
   }
 }

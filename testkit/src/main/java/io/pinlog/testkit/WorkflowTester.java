@@ -30,6 +30,7 @@ import io.pinlog.engine.Inputs;
 import io.pinlog.engine.LogMessage;
 import io.pinlog.engine.MigrationDiff;
 import io.pinlog.engine.ProjectionDefinition;
+import io.pinlog.engine.ProjectorSelection;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.RowStore;
 import io.pinlog.engine.StateChanges;
@@ -259,7 +260,7 @@ public final class WorkflowTester implements AutoCloseable {
               @Override
               public StepResult reapplyInput(WorkflowInstance instance, StreamRecord input) {
                 return instance.reapplyInput(
-                    createConverter(streamId).convertInput(input, definition::canReadPayload));
+                    createConverter(streamId).convertInput(input, List.of(definition)));
               }
 
               @Override
@@ -402,11 +403,12 @@ public final class WorkflowTester implements AutoCloseable {
             writer = findWriter(streamId, record, record.getPin());
           }
           List<Payload> inputs =
-              converter.listAppliedInputs(record, writer, projection::canReadPayload);
+              converter.listAppliedInputs(
+                  record, writer, event -> projection.consumesName(event.getType()));
           if (record.hasReset()) {
             record = StateChanges.addPreviousStatus(record, getHistory(streamId).stream());
           }
-          converter
+          new ProjectorSelection(converter, new ProjectorSelection.Environment() {})
               .createProjectionStep(streamId, record, inputs, projection, Map.of())
               .updateRows(store);
         }
@@ -604,7 +606,7 @@ public final class WorkflowTester implements AutoCloseable {
         instances.containsKey(streamId) ? getInstance(streamId) : createInstance(streamId);
     return instance
         .executeInput(
-            createConverter(streamId).convertInput(input, instance.getDefinition()::canReadPayload))
+            createConverter(streamId).convertInput(input, List.of(instance.getDefinition())))
         .requireAccepted();
   }
 
@@ -618,7 +620,7 @@ public final class WorkflowTester implements AutoCloseable {
   }
 
   private EventConverter createConverter(String streamId) {
-    return new EventConverter(StreamIds.getType(streamId), payload -> List.copyOf(releases));
+    return EventConverter.fromReleases(StreamIds.getType(streamId), List.copyOf(releases));
   }
 
   private WorkflowInstance createInstance(String streamId) {

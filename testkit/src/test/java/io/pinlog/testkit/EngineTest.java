@@ -77,7 +77,11 @@ class EngineTest {
     assertThat(tester.readProjection("balances", Long.class)).isEqualTo(balances);
     Map<String, Long> upcastSums =
         records.stream()
-            .map(Inputs::getDeliveredPayload)
+            .map(
+                record ->
+                    record.hasDeliveredPayload()
+                        ? record.getDeliveredPayload()
+                        : record.getPayload())
             .filter(payload -> payload.getType().equals("Put"))
             .flatMap(payload -> expected.getDefinition().upcastPayload(payload).stream())
             .map(payload -> JsonValueCodec.parseJson(payload.getData()))

@@ -1,19 +1,21 @@
 package io.pinlog.engine.check;
 
 import com.google.protobuf.ByteString;
-import io.pinlog.api.Suppliers;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.DowncasterManifest;
 import io.pinlog.api.v1.LogicManifest;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.ProjectorManifest;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.UpcasterManifest;
-import java.util.HashMap;
+import io.pinlog.engine.schema.ConversionRoutes;
+import io.pinlog.engine.schema.ConversionRoutes.Access;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.function.Predicate;
 
 /** Predicts from manifests which conversions a generation can run. Not thread-safe. */
 public final class ConverterGraph {
@@ -24,7 +26,6 @@ public final class ConverterGraph {
   private final Deployment deployment;
   private final String streamType;
   private final Function<ByteString, ReleaseManifest> manifests;
-  private final Map<SchemaKey, List<Edge>> edgesBySource = new HashMap<>();
 
   public ConverterGraph(
       Deployment deployment, String streamType, Function<ByteString, ReleaseManifest> manifests) {
@@ -63,46 +64,43 @@ public final class ConverterGraph {
     return edges;
   }
 
-  /** Returns whether {@code schema} leads to one readable event, as a delivered payload must. */
-  public boolean canAdmitEvent(SchemaKey schema, Predicate<SchemaKey> isReadable) {
-    return hasRoute(schema, isReadable, /* allowsLists= */ false, new HashMap<>());
+  /** Returns whether {@code schema} converts to events that each of {@code readers} reads. */
+  public boolean canAdmitEvent(SchemaKey schema, List<LogicManifest> readers) {
+    return createLogicRoutes(readers).hasRoute(schema.createPayload());
   }
 
-  /** Returns whether {@code schema} leads to any number of readable events. */
-  public boolean canConvertEvent(SchemaKey schema, Predicate<SchemaKey> isReadable) {
-    return hasRoute(schema, isReadable, /* allowsLists= */ true, new HashMap<>());
+  /** Finds the result of a downcaster from {@code schema} that {@code reader} would upcast. */
+  Optional<SchemaKey> findForbiddenTarget(SchemaKey schema, LogicManifest reader) {
+    return createLogicRoutes(List.of(reader))
+        .findForbiddenTarget(schema.createPayload())
+        .map(SchemaKey::new);
   }
 
-  private boolean hasRoute(
-      SchemaKey schema,
-      Predicate<SchemaKey> isReadable,
-      boolean allowsLists,
-      Map<SchemaKey, Boolean> results) {
-    if (isReadable.test(schema)) {
-      return true;
-    }
-    Boolean knownResult = results.putIfAbsent(schema, false);
-    if (knownResult != null) {
-      return knownResult;
-    }
-    for (Edge edge : edgesBySource.computeIfAbsent(schema, this::findEdges)) {
-      boolean isUsable = allowsLists || !edge.returnsList();
-      for (SchemaKey target : edge.targets()) {
-        isUsable = isUsable && hasRoute(target, isReadable, allowsLists, results);
-      }
-      if (isUsable) {
-        results.put(schema, true);
-        return true;
-      }
-    }
-    return false;
+  /** Returns whether {@code schema} converts to events that {@code projector} reads. */
+  public boolean canProjectEvent(SchemaKey schema, ProjectorManifest projector) {
+    Function<Payload, Access> receiver =
+        event ->
+            !ConversionRoutes.containsSchema(projector.getEventsList(), event)
+                ? Access.NONE
+                : ConversionRoutes.containsSchema(projector.getUpcastEventsList(), event)
+                    ? Access.UPCAST
+                    : Access.DIRECT;
+    return new ConversionRoutes(streamType, this::findRelease, receiver, /* allowsLists= */ true)
+        .hasRoute(schema.createPayload());
   }
 
-  private List<Edge> findEdges(SchemaKey source) {
-    return Suppliers.listConverterReleases(deployment, streamType, source.name(), source.version())
-        .stream()
-        .flatMap(release -> listEdges(manifests.apply(release)).stream())
-        .filter(edge -> edge.source().equals(source) && edge.streamType().equals(streamType))
-        .toList();
+  private ConversionRoutes createLogicRoutes(List<LogicManifest> readers) {
+    boolean isFourthLevel = deployment.hasBindingTable();
+    return new ConversionRoutes(
+        streamType,
+        this::findRelease,
+        ConversionRoutes.describeLogic(readers, isFourthLevel),
+        /* allowsLists= */ isFourthLevel);
+  }
+
+  private Optional<ReleaseManifest> findRelease(boolean isUpcaster, Payload schema) {
+    return new Bindings(deployment, manifests)
+        .findConverter(isUpcaster, streamType, new SchemaKey(schema))
+        .map(manifests);
   }
 }

@@ -16,6 +16,7 @@ import io.pinlog.engine.EffectDefinition;
 import io.pinlog.engine.ProjectionDefinition;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.WorkflowDefinition;
+import io.pinlog.engine.schema.ConversionRoutes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -56,7 +57,9 @@ public final class ReleaseChecks {
       for (UpcasterManifest.Builder upcaster : logic.getUpcastersBuilderList()) {
         upcaster.setFingerprint(
             Fingerprints.computeConverterFingerprint(
-                workflow.getUpcaster(upcaster.getSource()),
+                workflow
+                    .findConverter(true, ConversionRoutes.getSchema(upcaster.getSource()))
+                    .orElseThrow(),
                 roots,
                 hierarchy,
                 release.getArchive()));
@@ -64,7 +67,9 @@ public final class ReleaseChecks {
       for (DowncasterManifest.Builder downcaster : logic.getDowncastersBuilderList()) {
         downcaster.setFingerprint(
             Fingerprints.computeConverterFingerprint(
-                workflow.getDowncaster(downcaster.getSource()),
+                workflow
+                    .findConverter(false, ConversionRoutes.getSchema(downcaster.getSource()))
+                    .orElseThrow(),
                 roots,
                 hierarchy,
                 release.getArchive()));

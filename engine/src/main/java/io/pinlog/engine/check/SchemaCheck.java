@@ -53,6 +53,11 @@ public final class SchemaCheck {
     check.versions.stream().filter(DeployedLogic::isServed).forEach(check::checkEffects);
     check.checkSignals();
     deployment.getProjectionsList().forEach(check::checkProjection);
+    DowncastCheck.checkDowncasters(
+        new Bindings(deployment, environment::getManifest),
+        check.versions,
+        check::isLive,
+        check.findings);
     return check.findings;
   }
 
@@ -86,8 +91,7 @@ public final class SchemaCheck {
       SchemaKey event, ProjectorManifest projector, ConverterGraph converters) {
     return projector.getEventsList().stream()
             .anyMatch(schema -> schema.getType().equals(event.name()))
-        && !converters.canConvertEvent(
-            event, SchemaKey.collectKeys(projector.getEventsList())::contains);
+        && !converters.canProjectEvent(event, projector);
   }
 
   /** Returns whether {@code logic} can schedule a request that {@code handler} knows by name. */
@@ -345,7 +349,7 @@ public final class SchemaCheck {
   }
 
   private boolean canReceive(DeployedLogic receiver, SchemaKey schema) {
-    return getConverters(receiver).canAdmitEvent(schema, receiver.inputs()::contains);
+    return getConverters(receiver).canAdmitEvent(schema, List.of(receiver.logic()));
   }
 
   private ConverterGraph getConverters(DeployedLogic version) {

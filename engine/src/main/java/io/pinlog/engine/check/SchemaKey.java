@@ -13,6 +13,10 @@ public record SchemaKey(String name, int version) {
     this(schema.getType(), schema.getSchemaVersion());
   }
 
+  public SchemaKey(Payload payload) {
+    this(payload.getType(), payload.getSchemaVersion());
+  }
+
   public static Set<SchemaKey> collectKeys(List<EventSchema> schemas) {
     return schemas.stream()
         .map(SchemaKey::new)

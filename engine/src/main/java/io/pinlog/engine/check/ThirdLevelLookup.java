@@ -16,7 +16,6 @@ import io.pinlog.api.v1.VersionAssignment;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -115,19 +114,14 @@ record ThirdLevelLookup(Deployment deployment, Function<ByteString, ReleaseManif
 
   private boolean canDeliverResults(
       String streamType, VersionAssignment assignment, EffectManifest effect) {
-    List<Set<SchemaKey>> readerInputs =
+    List<LogicManifest> readers =
         Stream.of(assignment.getRelease(), assignment.getShadowRelease())
             .filter(release -> !release.isEmpty())
             .map(manifests)
             .map(release -> SchemaCheck.getLogic(release, streamType, assignment.getLogicVersion()))
-            .map(logic -> SchemaKey.collectKeys(logic.getEventsList()))
             .toList();
     ConverterGraph converters = new ConverterGraph(deployment, streamType, manifests);
     return effect.getResultsList().stream()
-        .allMatch(
-            result ->
-                converters.canAdmitEvent(
-                    new SchemaKey(result),
-                    schema -> readerInputs.stream().allMatch(inputs -> inputs.contains(schema))));
+        .allMatch(result -> converters.canAdmitEvent(new SchemaKey(result), readers));
   }
 }

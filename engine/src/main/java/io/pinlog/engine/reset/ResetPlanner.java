@@ -262,8 +262,7 @@ public final class ResetPlanner {
   private void reapplyRecord(StreamRecord record) {
     boolean isSignal = record.getKind() == RecordKind.SIGNAL;
     if (!completed) {
-      boolean isReadable =
-          instance.getDefinition().canReadPayload(Inputs.getDeliveredPayload(record));
+      boolean isReadable = instance.getDefinition().canReadInput(record);
       StreamRecord input = isReadable ? record : record.toBuilder().clearDeliveredPayload().build();
       StepResult result = executor.reapplyInput(instance, input);
       if (result instanceof StepResult.Accepted accepted) {

@@ -13,12 +13,7 @@ import java.util.Optional;
 
 /** The downcasters of one logic version. */
 public final class Downcasters {
-  public record Edge(PayloadCodec source, PayloadCodec target, Converter converter) {
-    public Payload convertPayload(Payload payload) {
-      return UserCode.callLogic(
-          () -> target.encodePayload(converter.convertValue(source.decodePayload(payload))));
-    }
-  }
+  private record Edge(PayloadCodec source, PayloadCodec target, Converter converter) {}
 
   private final Map<Class<?>, Edge> edgesBySource = new LinkedHashMap<>();
 
@@ -37,9 +32,10 @@ public final class Downcasters {
   }
 
   /** Finds the downcaster from the schema of {@code payload}. */
-  public Optional<Edge> findEdge(Payload payload) {
+  public Optional<Converter> findConverter(Payload payload) {
     return edgesBySource.values().stream()
         .filter(edge -> edge.source().matchesPayload(payload))
+        .map(Edge::converter)
         .findFirst();
   }
 

@@ -97,11 +97,6 @@ public final class PayloadReader {
     return findCodec(payload.getType(), payload.getSchemaVersion()) != null;
   }
 
-  /** Requires that {@code sourceClass} has an upcaster. */
-  public Converter getUpcaster(Class<?> sourceClass) {
-    return requireNonNull(upcastersBySource.get(sourceClass));
-  }
-
   public boolean needsUpcasting(Payload payload) {
     return upcastersBySource.containsKey(getCodec(payload).type());
   }
@@ -134,14 +129,15 @@ public final class PayloadReader {
   }
 
   public List<Object> readPayload(Payload payload) throws ReflectiveOperationException {
-    return readPayload(getCodec(payload), payload);
+    List<Object> results = new ArrayList<>(1);
+    readPayload(getCodec(payload), payload, results);
+    return results;
   }
 
-  public List<Object> readPayload(PayloadCodec codec, Payload payload)
+  /** Adds the events of {@code payload} to {@code results}. */
+  public void readPayload(PayloadCodec codec, Payload payload, List<Object> results)
       throws ReflectiveOperationException {
-    List<Object> results = new ArrayList<>(1);
     upcastValue(codec.decodePayload(payload), results);
-    return results;
   }
 
   private void upcastValue(Object value, List<Object> results) throws ReflectiveOperationException {

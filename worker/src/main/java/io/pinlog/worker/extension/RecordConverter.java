@@ -26,11 +26,14 @@ import io.pinlog.engine.EventConverter;
 import io.pinlog.engine.Inputs;
 import io.pinlog.engine.ProjectionDefinition;
 import io.pinlog.engine.ProjectionStep;
+import io.pinlog.engine.ProjectorSelection;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.StateChanges;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.engine.WorkflowResolver;
+import io.pinlog.engine.check.Bindings;
+import io.pinlog.engine.check.SchemaKey;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.ownership.OwnedApplication;
 import java.util.Comparator;
@@ -57,25 +60,25 @@ public final class RecordConverter {
   /** The records that replay under one step timeout. */
   private static final int REPLAY_BATCH_RECORD_COUNT = 16;
 
-  private record SchemaKey(String name, int version) {}
+  private record ConverterKey(boolean isUpcaster, SchemaKey source) {}
 
   private record Segment(Pin pin, long startPosition) {}
 
   /** Consumers have different converters, so one that is stuck must not block the others. */
   private record ConversionKey(String streamId, long position, String projectionName) {}
 
-  private final class DeployedConverters implements EventConverter.Environment {
-    private final Map<SchemaKey, List<Release>> releasesBySchema = new HashMap<>();
+  private final class DeployedConverters
+      implements EventConverter.Environment, ProjectorSelection.Environment {
+    private final Map<ConverterKey, Optional<Release>> releasesByConverter = new HashMap<>();
 
     @Override
-    public List<Release> listConverterReleases(Payload payload) {
-      return releasesBySchema.computeIfAbsent(
-          new SchemaKey(payload.getType(), payload.getSchemaVersion()),
+    public Optional<Release> findConverterRelease(boolean isUpcaster, Payload schema) {
+      return releasesByConverter.computeIfAbsent(
+          new ConverterKey(isUpcaster, new SchemaKey(schema)),
           key ->
-              Suppliers.listConverterReleases(deployment, streamType, key.name(), key.version())
-                  .stream()
-                  .map(context::getRelease)
-                  .toList());
+              new Bindings(deployment, id -> context.getRelease(id).getManifest())
+                  .findConverter(isUpcaster, streamType, key.source())
+                  .map(context::getRelease));
     }
 
     @Override
@@ -128,6 +131,7 @@ public final class RecordConverter {
   private final String streamType;
   private final Set<Integer> fallbackVersions;
   private final EventConverter converter;
+  private final ProjectorSelection projectors;
   private final Map<ByteString, List<WorkflowDefinition>> servedWorkflows = new HashMap<>();
   private final Map<String, StreamHead> heads = new HashMap<>();
   private final Set<String> archivedStreamIds = new HashSet<>();
@@ -148,7 +152,9 @@ public final class RecordConverter {
     this.deployment = deployment;
     this.streamType = streamType;
     store = new StoreClient(context.getExecutor());
-    converter = new EventConverter(streamType, new DeployedConverters());
+    DeployedConverters environment = new DeployedConverters();
+    converter = new EventConverter(streamType, environment);
+    projectors = new ProjectorSelection(converter, environment);
   }
 
   /** Returns the newest generation with {@code streamType} that this worker has acquired. */
@@ -167,7 +173,7 @@ public final class RecordConverter {
         .toList();
   }
 
-  /** See {@link EventConverter#createProjectionStep}. */
+  /** See {@link ProjectorSelection#createProjectionStep}. */
   public ProjectionStep createProjectionStep(
       StreamChange change,
       ProjectionDefinition preferred,
@@ -181,10 +187,11 @@ public final class RecordConverter {
         listAppliedInputs(
             change,
             event ->
-                preferred.canReadPayload(event)
-                    || fallbacks.values().stream().anyMatch(other -> other.canReadPayload(event)));
+                preferred.consumesName(event.getType())
+                    || fallbacks.values().stream()
+                        .anyMatch(other -> other.consumesName(event.getType())));
     ProjectionStep step =
-        converter.createProjectionStep(
+        projectors.createProjectionStep(
             change.getStreamId(), change.getRecord(), inputs, preferred, fallbacks);
     return step.projector().mirrorsState()
         ? step.replaceRecord(describeStateChange(change, step.projector()))
@@ -284,7 +291,7 @@ public final class RecordConverter {
         streamType, deployment.getGeneration(), Objects.requireNonNull(currentKey), code);
   }
 
-  private List<Payload> listAppliedInputs(StreamChange change, Predicate<Payload> isReadable) {
+  private List<Payload> listAppliedInputs(StreamChange change, Predicate<Payload> isConsumed) {
     StreamRecord record = change.getRecord();
     if (!Inputs.hasEvent(record)) {
       return List.of();
@@ -296,13 +303,13 @@ public final class RecordConverter {
         Deployments.findReplayAssignment(deployment, streamType, segment.pin().getLogicVersion());
     ByteString release = assignment == null ? record.getRelease() : assignment.getRelease();
     try {
-      return deriveAppliedInputs(change, segment, release, isReadable);
+      return deriveAppliedInputs(change, segment, release, isConsumed);
     } catch (PinlogException e) {
       if (e.isRetryable() || release.equals(record.getRelease())) {
         throw e;
       }
       // After a rollback, only the withdrawn release may be able to replay the stream.
-      return deriveAppliedInputs(change, segment, record.getRelease(), isReadable);
+      return deriveAppliedInputs(change, segment, record.getRelease(), isConsumed);
     }
   }
 
@@ -329,9 +336,7 @@ public final class RecordConverter {
     }
     List<WorkflowDefinition> writers =
         servedWorkflows.computeIfAbsent(record.getRelease(), this::listServedWorkflows);
-    return writers.isEmpty()
-        || writers.stream()
-            .anyMatch(writer -> writer.needsUpcasting(Inputs.getDeliveredPayload(record)));
+    return writers.isEmpty() || writers.stream().anyMatch(writer -> writer.maySplitInput(record));
   }
 
   /** Returns nothing for a release that serves no version, because its JAR may be deleted. */
@@ -346,19 +351,18 @@ public final class RecordConverter {
 
   /** A stored count refers to the upcasters of the record's writer. Any other release replays. */
   private List<Payload> deriveAppliedInputs(
-      StreamChange change, Segment segment, ByteString release, Predicate<Payload> isReadable) {
+      StreamChange change, Segment segment, ByteString release, Predicate<Payload> isConsumed) {
     StreamRecord record = change.getRecord();
     WorkflowDefinition workflow =
         context.getRelease(release).getWorkflow(streamType, segment.pin().getLogicVersion());
-    Payload delivered = Inputs.getDeliveredPayload(record);
-    if (runUserCode(() -> workflow.upcastPayload(delivered)).size() <= 1) {
+    if (runUserCode(() -> workflow.upcastInput(record)).size() <= 1) {
       return List.of(record.getPayload());
     }
     StreamRecord counted =
         record.hasCompletion() && release.equals(record.getRelease())
             ? record
             : executeAgain(change, segment, workflow);
-    return converter.listAppliedInputs(counted, workflow, isReadable);
+    return converter.listAppliedInputs(counted, workflow, isConsumed);
   }
 
   /** Replays the history before the record, and returns the record that its input then produces. */

@@ -1,7 +1,5 @@
 package io.pinlog.worker.logic;
 
-import com.google.common.collect.Lists;
-import io.pinlog.api.Suppliers;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
@@ -10,10 +8,12 @@ import io.pinlog.engine.EventConverter;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.engine.check.Bindings;
+import io.pinlog.engine.check.SchemaKey;
 import io.pinlog.worker.logic.LogicRunner.CallKey;
 import io.pinlog.worker.logic.LogicRunner.CallKind;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -38,24 +38,22 @@ public final class InputConversion {
       return input;
     }
     WorkflowDefinition target = serving.getDefinition();
-    Predicate<Payload> isReadable =
-        payload ->
-            target.canReadPayload(payload)
-                && (shadow == null || shadow.getDefinition().canReadPayload(payload));
-    if (isReadable.test(input.getPayload())) {
+    if (target.canReadPayload(input.getPayload())
+        && (shadow == null || shadow.getDefinition().canReadPayload(input.getPayload()))) {
       return input;
     }
     EventConverter.Environment environment =
         new EventConverter.Environment() {
           @Override
-          public List<Release> listConverterReleases(Payload payload) {
-            return Lists.transform(
-                Suppliers.listConverterReleases(
-                    deployment,
-                    target.getStreamType(),
-                    payload.getType(),
-                    payload.getSchemaVersion()),
-                releases::getRelease);
+          public Optional<Release> findConverterRelease(boolean isUpcaster, Payload schema) {
+            return new Bindings(deployment, id -> releases.getRelease(id).getManifest())
+                .findConverter(isUpcaster, target.getStreamType(), new SchemaKey(schema))
+                .map(releases::getRelease);
+          }
+
+          @Override
+          public boolean isFourthLevel() {
+            return deployment.hasBindingTable();
           }
 
           @Override
@@ -66,6 +64,8 @@ public final class InputConversion {
                 logic);
           }
         };
-    return new EventConverter(target.getStreamType(), environment).convertInput(input, isReadable);
+    return new EventConverter(target.getStreamType(), environment)
+        .convertInput(
+            input, shadow == null ? List.of(target) : List.of(target, shadow.getDefinition()));
   }
 }

@@ -22,11 +22,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
-import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Projections, subscriptions and history reads agree with the logic while schemas change. */
 class ConsumerConversionTest {
@@ -97,7 +94,7 @@ class ConsumerConversionTest {
     deployRelease(formatLogic(1, "Fee1", BATCH_UPCASTER));
     sendSignal("old", "Fee", 1, "{'cents':3}");
     deployRelease(
-        formatLogic(2, "Fee2", BATCH_UPCASTER + UPCASTER + converters)
+        formatLogic(2, "Fee2", BATCH_UPCASTER + UPCASTER + DOWNCASTER + converters)
             + formatProjector("Fee2", ""));
 
     sendSignal("old", "Batch", 2, "{'amounts':[99,1000],'currency':'EUR'}");
@@ -110,42 +107,6 @@ class ConsumerConversionTest {
                 .getUpcast(1)
                 .getEventsList())
         .containsExactly(createPayload("Fee", 2, "{'cents':99,'currency':'EUR'}"));
-  }
-
-  /** The amount 99 completes the workflow before the second event of the batch. */
-  @ParameterizedTest
-  @CsvSource({"99, EUR=99", "1, EUR=1001"})
-  void projectionWaitsInsteadOfReadingTheDefaultOfADroppedField(int cents, String expectedRow)
-      throws IOException {
-    streamType = "dropped" + cents;
-    String converters =
-        BATCH_UPCASTER
-            + UPCASTER
-            + "@Downcaster static Batch removeCurrency(Batch2 batch) { return new Batch(batch.amounts()); }";
-    String projector = formatProjector("Fee2", "");
-    deployRelease(formatLogic(1, "Fee1", BATCH_UPCASTER));
-    sendSignal("old", "Fee", 1, "{'cents':3}");
-    deployRelease(formatLogic(2, "Fee2", converters) + projector);
-    sendSignal("old", "Batch", 2, "{'amounts':[1,1],'currency':'USD'}");
-    assertThat(readRows()).containsExactly("USD=5");
-
-    sendSignal("old", "Batch", 2, "{'amounts':[%d,1000],'currency':'EUR'}".formatted(cents));
-    ProjectionClient projections = new ProjectionClient(CLUSTER.getClient());
-    Awaitility.await()
-        .atMost(TIMEOUT)
-        .untilAsserted(
-            () ->
-                assertThat(await(projections.getStatus(streamType)).getPartitionsList())
-                    .anyMatch(status -> status.getError().contains("field currency")));
-
-    String splitter =
-        """
-        @Upcaster static List<Fee2> splitBatch(Batch2 batch) {
-          return batch.amounts().stream().map(cents -> new Fee2(cents, batch.currency())).toList();
-        }
-        """;
-    deployRelease(formatLogic(3, "Fee2", converters + splitter) + projector);
-    assertThat(readRows()).containsExactly(expectedRow, "USD=5");
   }
 
   @Test

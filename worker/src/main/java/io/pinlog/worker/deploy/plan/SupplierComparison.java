@@ -91,7 +91,7 @@ final class SupplierComparison {
     for (ByteString release : readers) {
       if (release.equals(readers.getLast())
           || SchemaKey.collectKeys(getHandler(release, effectName).getResultsList()).stream()
-              .allMatch(result -> converters.canAdmitEvent(result, version.inputs()::contains))) {
+              .allMatch(result -> converters.canAdmitEvent(result, List.of(version.logic())))) {
         return Optional.of(release);
       }
     }

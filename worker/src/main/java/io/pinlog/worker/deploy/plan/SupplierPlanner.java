@@ -410,7 +410,7 @@ final class SupplierPlanner {
             version.getStreamType(), type -> new ConverterGraph(next.build(), type, manifests));
     return effect.getResultsList().stream()
         .allMatch(
-            result -> converters.canAdmitEvent(new SchemaKey(result), version.inputs()::contains));
+            result -> converters.canAdmitEvent(new SchemaKey(result), List.of(version.logic())));
   }
 
   private void assignProjectors(ReleaseManifest current, ProjectionManifest projection) {
