@@ -59,6 +59,14 @@ public final class PinlogException extends RuntimeException {
     return Failures.isRetryable(getCode());
   }
 
+  /**
+   * Returns whether the refusal is committed, so that no attempt at the request can have another
+   * outcome. Otherwise an earlier attempt may have taken effect, or may still do so.
+   */
+  public boolean isFinal() {
+    return failure.getFinal();
+  }
+
   public Response toResponse() {
     return Response.newBuilder().setFailure(failure).build();
   }

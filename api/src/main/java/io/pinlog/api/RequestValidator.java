@@ -98,6 +98,14 @@ public final class RequestValidator {
       case REFUSE_DELIVERY -> validateDelivery(command.getRefuseDelivery());
       case WITHDRAW_REFUSAL -> validateDelivery(command.getWithdrawRefusal());
       case RECORD_ATTEMPTS -> validateAttempts(command.getRecordAttempts());
+      case STORE_OUTCOME ->
+          validateStream(command.getStoreOutcome().getStreamId())
+              .checkText(
+                  "request_id",
+                  command.getStoreOutcome().getRequestId(),
+                  Protocol.MAX_REQUEST_ID_LENGTH);
+      case SWEEP_OUTCOMES ->
+          checker.checkNotNegative("time_ms", command.getSweepOutcomes().getTimeMs());
       case RETENTION -> RetentionPolicies.validateCommand(command.getRetention());
       case WRITE_ROWS -> RowFragments.validateCommand(command.getWriteRows());
       case WRITE_VALUES -> validateWriteValues(command.getWriteValues());

@@ -3,6 +3,7 @@ package io.pinlog.cli;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.server.http.ApiJson;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
@@ -75,9 +76,7 @@ public final class Main {
     boolean resultPrinted =
         command.getCommand() instanceof ClientCommand client && client.hasPrintedResult();
     if (!resultPrinted && command.getParseResult().hasMatchedOption("--json")) {
-      JsonOutput.printJson(
-          new FailureJson(
-              failure.getCode(), failure.getFailure().getMessage(), failure.isRetryable()));
+      JsonOutput.printJson(ApiJson.formatError(failure.getFailure()));
     }
     System.err.println(failure.getCode() + ": " + failure.getMessage());
     return 1;
@@ -93,8 +92,6 @@ public final class Main {
       default -> PinlogException.from(error);
     };
   }
-
-  record FailureJson(ErrorCode code, String message, boolean retryable) {}
 
   static final class VersionProvider implements CommandLine.IVersionProvider {
     @Override

@@ -47,7 +47,6 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
   private final AtomicInteger inFlightCount;
   private final AtomicBoolean closed;
   private final UnaryOperator<RequestExecutor> interceptor;
-  private final Consumer<Request.Builder> attemptDecorator;
 
   private PinlogClient(Builder builder) {
     loops =
@@ -68,14 +67,9 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
     inFlightCount = new AtomicInteger();
     closed = new AtomicBoolean();
     interceptor = UnaryOperator.identity();
-    attemptDecorator = attempt -> {};
   }
 
-  private PinlogClient(
-      PinlogClient parent,
-      UnaryOperator<RequestExecutor> interceptor,
-      Consumer<Request.Builder> attemptDecorator) {
-    this.attemptDecorator = attemptDecorator;
+  private PinlogClient(PinlogClient parent, UnaryOperator<RequestExecutor> interceptor) {
     loops = parent.loops;
     router = parent.router;
     requestTimeout = parent.requestTimeout;
@@ -122,14 +116,7 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
 
   /** Returns a view of this client whose requests first pass through {@code interceptor}. */
   public PinlogClient withInterceptor(UnaryOperator<RequestExecutor> interceptor) {
-    return new PinlogClient(this, interceptor, attemptDecorator);
-  }
-
-  /**
-   * Returns a view of this client that passes each attempt to {@code decorator}, on an I/O thread.
-   */
-  public PinlogClient withAttemptDecorator(Consumer<Request.Builder> decorator) {
-    return new PinlogClient(this, UnaryOperator.identity(), decorator);
+    return new PinlogClient(this, interceptor);
   }
 
   /** Sends {@code request} once to the node at {@code address}, without routing or retries. */
@@ -186,7 +173,6 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
   private CompletableFuture<Response> sendCall(
       Request request, Duration timeout, Consumer<Call> sender) {
     Call call = router.createCall(request, timeout);
-    call.attemptDecorator = attemptDecorator;
     int requestCount = inFlightCount.incrementAndGet();
     // A separate future, so that the count falls before the caller's callbacks send more requests.
     CompletableFuture<Response> result = new CompletableFuture<>();

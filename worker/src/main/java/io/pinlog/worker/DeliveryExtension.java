@@ -26,6 +26,8 @@ import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
 import io.pinlog.engine.Inputs;
 import io.pinlog.worker.extension.WorkerExtension;
+import io.pinlog.worker.outcome.OutcomeCommitter;
+import io.pinlog.worker.outcome.RequestIdentity;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
 import io.pinlog.worker.task.TaskScanner;
@@ -41,8 +43,14 @@ final class DeliveryExtension implements WorkerExtension {
   private final AssignedPartitions partitions;
   private final StreamService streams;
   private final StoreClient store;
+  private final OutcomeCommitter outcomes;
 
-  DeliveryExtension(AssignedPartitions partitions, StreamService streams, StoreClient store) {
+  DeliveryExtension(
+      AssignedPartitions partitions,
+      StreamService streams,
+      StoreClient store,
+      OutcomeCommitter outcomes) {
+    this.outcomes = outcomes;
     this.partitions = partitions;
     this.streams = streams;
     this.store = store;
@@ -83,7 +91,7 @@ final class DeliveryExtension implements WorkerExtension {
     return page.build();
   }
 
-  /** The sender's record has {@code requestId}, or the task's own if that is null. */
+  /** {@code requestId} is that of a {@code cancel-task}. */
   Delivery failDelivery(FailDeliveryRequest request, @Nullable String requestId) {
     Deliveries.validateFailRequest(request);
     DeliveryId id = request.getId();
@@ -95,6 +103,10 @@ final class DeliveryExtension implements WorkerExtension {
           "expected feature level 2, found 1; run `pinlog cluster finalize-upgrade`");
     }
     Task task = readTask(id);
+    boolean reservesId = partition.getFeatureLevel() >= FeatureLevels.FOURTH_LEVEL;
+    if (requestId != null && reservesId) {
+      reserveRequestId(partition, task, requestId);
+    }
     Failure failure = Deliveries.createOperatorRefusal(request.getReason());
     Delivery outcome =
         Futures.await(
@@ -118,11 +130,24 @@ final class DeliveryExtension implements WorkerExtension {
     recordRefusal(
         partition,
         task,
-        requestId != null && partition.getFeatureLevel() >= FeatureLevels.THIRD_LEVEL
-            ? requestId
-            : Tasks.createRequestId(task),
+        requestId != null && !reservesId ? requestId : Tasks.createRequestId(task),
         outcome.getFailure());
     return outcome;
+  }
+
+  /**
+   * The receiver's log decides the request, and the sender may store no record for it. So the ID is
+   * bound first. The caller finds out whether a record with that ID is this request's.
+   */
+  private void reserveRequestId(OwnedPartition partition, Task task, String requestId) {
+    var identity =
+        RequestIdentity.fromTaskCancellation(task.getStreamId(), requestId, task.getTaskId());
+    if (!Futures.await(outcomes.reserveRequestId(partition, identity))) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Stream %s: expected a new request ID, found %s"
+              .formatted(task.getStreamId(), requestId));
+    }
   }
 
   /**

@@ -26,6 +26,8 @@ import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ReleaseCache;
 import io.pinlog.worker.logic.ReplayThrottle;
+import io.pinlog.worker.outcome.OutcomeCommitter;
+import io.pinlog.worker.outcome.OutcomeSweeper;
 import io.pinlog.worker.ownership.OwnedApplication;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.standby.StandbyService;
@@ -133,7 +135,8 @@ public final class WorkerRuntime implements AutoCloseable {
             standbyStates,
             new StreamEvents(),
             config.memoryBytes());
-    DeliveryExtension deliveries = new DeliveryExtension(partitions, streams, store);
+    OutcomeCommitter outcomes = new OutcomeCommitter(link::executeRequest);
+    DeliveryExtension deliveries = new DeliveryExtension(partitions, streams, store, outcomes);
     extensions.add(deliveries);
     context =
         new RuntimeContext(
@@ -161,7 +164,8 @@ public final class WorkerRuntime implements AutoCloseable {
                 partition ->
                     partitions
                         .findEntry(partition.getGroupId())
-                        .map(AssignedPartitions.Entry::scanner)));
+                        .map(AssignedPartitions.Entry::scanner)),
+            outcomes);
   }
 
   /** Starts a runtime without partitions. */
@@ -242,6 +246,7 @@ public final class WorkerRuntime implements AutoCloseable {
             new StoreClient(link::executeLocally),
             this::handleOwnershipChange,
             environment);
+    OutcomeSweeper.startSweeping(partition, link::executeLocally);
     return new AssignedPartitions.Entry(
         partition,
         new TaskScanner(partition, cluster.executor(), link::executeLocally, streams, effects),

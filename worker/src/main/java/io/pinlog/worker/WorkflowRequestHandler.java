@@ -6,15 +6,19 @@ import io.pinlog.api.WorkflowRequests;
 import io.pinlog.api.v1.GetWorkflowRequest;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.WorkflowRequest;
 import io.pinlog.api.v1.WorkflowResponse;
 import io.pinlog.worker.imports.ImportedStreamQuery;
+import io.pinlog.worker.outcome.OutcomeCommitter;
+import io.pinlog.worker.outcome.RequestIdentity;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
 import io.pinlog.worker.task.DeliveryReceiver;
 import io.pinlog.worker.task.TaskRepair;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Passes the workflow requests that the store has validated to the queues of their streams. */
@@ -26,13 +30,16 @@ final class WorkflowRequestHandler {
   private final DeliveryReceiver deliveries;
   private final ImportedStreamQuery importedStreams;
   private final TaskRepair tasks;
+  private final OutcomeCommitter outcomes;
 
   WorkflowRequestHandler(
       AssignedPartitions partitions,
       StreamService streams,
       DeliveryReceiver deliveries,
       ImportedStreamQuery importedStreams,
-      TaskRepair tasks) {
+      TaskRepair tasks,
+      OutcomeCommitter outcomes) {
+    this.outcomes = outcomes;
     this.tasks = tasks;
     this.partitions = partitions;
     this.streams = streams;
@@ -55,16 +62,48 @@ final class WorkflowRequestHandler {
               .whenComplete(
                   (response, error) -> {
                     if (error != null) {
-                      responder.sendResult(callId, null, error);
+                      sendResult(callId, resolveSignal(partition, workflow, error), responder);
                     } else if (!StreamService.isAnsweredByStore(response)) {
                       responder.sendResult(callId, wrapSignal(response), null);
                     }
                   });
     } else {
-      var _ =
-          executeRequest(partition, workflow)
-              .whenComplete((response, error) -> responder.sendResult(callId, response, error));
+      sendResult(callId, decideRequest(partition, workflow), responder);
     }
+  }
+
+  private static void sendResult(
+      long callId, CompletableFuture<Response> result, Responder responder) {
+    var _ = result.whenComplete((response, error) -> responder.sendResult(callId, response, error));
+  }
+
+  private CompletableFuture<Response> resolveSignal(
+      OwnedPartition partition, WorkflowRequest workflow, Throwable error) {
+    SignalRequest signal = workflow.getSignal();
+    try {
+      return outcomes
+          .resolveFailure(
+              partition,
+              RequestIdentity.fromSignal(signal),
+              error,
+              () -> streams.sendSignal(partition, signal))
+          .thenApply(WorkflowRequestHandler::wrapSignal);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private CompletableFuture<Response> decideRequest(
+      OwnedPartition partition, WorkflowRequest workflow) {
+    RequestIdentity identity = RequestIdentity.findIdentity(workflow);
+    Supplier<CompletableFuture<Response>> attempt = () -> executeRequest(partition, workflow);
+    if (identity == null) {
+      return attempt.get();
+    }
+    // A reset refuses deliveries ahead of its record.
+    return workflow.hasReset() || workflow.hasResetWithActions()
+        ? outcomes.executeUnlessRefused(partition, identity, attempt)
+        : outcomes.executeAttempt(partition, identity, attempt);
   }
 
   private CompletableFuture<Response> executeRequest(

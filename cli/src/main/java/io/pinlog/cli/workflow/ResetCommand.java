@@ -36,6 +36,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -121,9 +122,9 @@ final class ResetCommand extends BulkCommand {
   @Override
   void runForOne(PinlogClient client, String workflowId) {
     ResetWorkflowRequest request = createRequest(workflowId, randomRequestId);
+    Future<ResetWorkflowResponse> reset = new WorkflowClient(client).resetWorkflow(request);
     ResetWorkflowResponse response =
-        WorkflowOutput.awaitStep(
-            new WorkflowClient(client).resetWorkflow(request), request.getRequestId());
+        dryRun ? Futures.await(reset) : WorkflowOutput.awaitStep(reset, request.getRequestId());
     StreamRecord record = response.getRecord();
     TextTable table = new TextTable("State:", record.getPayload().getData().toStringUtf8());
     table.addRow(
@@ -163,15 +164,21 @@ final class ResetCommand extends BulkCommand {
 
   @Override
   Outcome changeWorkflow(PinlogClient client, String workflowId) {
+    ResetWorkflowRequest base = createRequest(workflowId, createBulkRequestId());
+    String derivedId =
+        DerivedRequestIds.selectRequestId(new StoreClient(client), workflowId, base.getRequestId());
     ResetWorkflowRequest request =
-        createRequest(workflowId, createBulkRequestId()).toBuilder()
-            .setIgnoreUnmatched(true)
-            .build();
+        base.toBuilder().setRequestId(derivedId).setIgnoreUnmatched(true).build();
     try {
       if (!startedWorkflowIds.contains(workflowId) && isAlreadyReset(client, request)) {
         return Outcome.SKIPPED;
       }
       startedWorkflowIds.add(workflowId);
+      if (!dryRun) {
+        // Otherwise each workflow with nothing to undo would store a refusal.
+        Futures.await(
+            new WorkflowClient(client).resetWorkflow(request.toBuilder().setDryRun(true).build()));
+      }
       return describeOutcome(
           Futures.await(new WorkflowClient(client).resetWorkflow(request)).getRecord());
     } catch (PinlogException e) {

@@ -15,24 +15,37 @@ import io.pinlog.cli.TextTable;
 import io.pinlog.client.Futures;
 import io.pinlog.server.http.ApiJson;
 import java.time.Instant;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.concurrent.Future;
 
 /** The text forms of the workflow commands' results. */
 final class WorkflowOutput {
+  /** The other codes report input or credentials that no attempt gets past, or a deletion. */
+  private static final Set<ErrorCode> MAY_APPLY_LATER =
+      EnumSet.complementOf(
+          EnumSet.of(
+              ErrorCode.INVALID_ARGUMENT,
+              ErrorCode.UNAUTHENTICATED,
+              ErrorCode.PERMISSION_DENIED,
+              ErrorCode.STREAM_DELETED));
+
   private WorkflowOutput() {}
 
-  /** Waits for a step. If its outcome is unknown, the error says how to retry safely. */
+  /** Waits for a step. Unless its refusal is final, the error says how to retry safely. */
   static <T> T awaitStep(Future<T> step, String requestId) {
     try {
       return Futures.await(step);
     } catch (PinlogException e) {
-      if (e.getCode() != ErrorCode.UNAVAILABLE) {
+      if (e.isFinal() || !MAY_APPLY_LATER.contains(e.getCode())) {
         throw e;
       }
       throw new PinlogException(
-          e.getCode(),
-          e.getMessage() + ". To retry without applying it twice, add --request-id " + requestId,
-          e);
+          e.getFailure().toBuilder()
+              .setMessage(
+                  "%s. This outcome is not final. To retry without applying it twice, add --request-id %s"
+                      .formatted(e.getMessage(), requestId))
+              .build());
     }
   }
 

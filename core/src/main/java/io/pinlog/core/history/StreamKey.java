@@ -38,6 +38,16 @@ public final class StreamKey {
     this.bytes = UnsafeByteOperations.unsafeWrap(key);
   }
 
+  /** Returns the stream of a key that {@link #startKey} began. */
+  public static StreamKey fromPrefix(ByteString key) {
+    int endOffset = Short.BYTES;
+    while (endOffset < key.size() && key.byteAt(endOffset) != 0) {
+      endOffset++;
+    }
+    return new StreamKey(
+        Keys.decodeSlot(key, 0), key.substring(Short.BYTES, endOffset).toByteArray());
+  }
+
   public String getStreamId() {
     return streamId;
   }

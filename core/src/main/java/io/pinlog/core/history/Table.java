@@ -7,6 +7,7 @@ import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.FeedRecord;
 import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.api.v1.RequestOutcome;
 import io.pinlog.api.v1.StoredRetention;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Tombstone;
@@ -83,6 +84,8 @@ public enum Table {
   /** A row has a fragment for each slot range, and a read scans them together. */
   PROJECTION_ROWS(80, Split.SLOT_LAST, Backup.CUSTOM, Deletion.NONE),
   PROJECTION_CHECKPOINTS(81, Split.SHARED, Backup.CUSTOM, Deletion.NONE),
+  REQUEST_OUTCOMES(84, Split.SLOT_FIRST, Backup.COPIED, Deletion.CUSTOM, RequestOutcome.parser()),
+  REFUSAL_QUOTAS(85, Split.SHARED, Backup.DROPPED, Deletion.NONE),
   ;
 
   /** Where a key has the slot that selects its half. */

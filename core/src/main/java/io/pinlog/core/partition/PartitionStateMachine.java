@@ -268,6 +268,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
     return switch (command.getOperationCase()) {
       case REFUSE_DELIVERY, RECORD_ATTEMPTS, RETENTION -> FeatureLevels.SECOND_LEVEL;
       case WITHDRAW_REFUSAL -> FeatureLevels.THIRD_LEVEL;
+      case STORE_OUTCOME, SWEEP_OUTCOMES -> FeatureLevels.FOURTH_LEVEL;
       default -> 0;
     };
   }
@@ -314,6 +315,14 @@ public final class PartitionStateMachine extends HistoryStateMachine {
         StreamKey receiver = resolveStream(slots, request, refusal.getReceiverId());
         DeliveryOutcomes.withdrawRefusal(context.transaction, receiver, refusal);
       }
+      case STORE_OUTCOME -> {
+        StreamKey stream = resolveStream(slots, request, command.getStoreOutcome().getStreamId());
+        response.setStoreOutcome(
+            RequestOutcomes.storeOutcome(context, stream, command.getStoreOutcome()));
+      }
+      case SWEEP_OUTCOMES ->
+          response.setSweepCursor(
+              RequestOutcomes.sweepOutcomes(context.transaction, command.getSweepOutcomes()));
       case RECORD_ATTEMPTS ->
           PendingTasks.recordAttempts(
               context.transaction,

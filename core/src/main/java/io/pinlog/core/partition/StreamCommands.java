@@ -5,6 +5,7 @@ import static io.pinlog.core.partition.Refusals.createRefusal;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Hashes;
+import io.pinlog.api.Outcomes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Retries;
 import io.pinlog.api.Tasks;
@@ -60,8 +61,16 @@ final class StreamCommands {
     access.checkCutOver(stream);
     if (!access.isCurrentEpoch(request.epoch())) {
       Statistics.countStaleAppend(context);
-      Failure failure = access.createStaleEpochFailure(stream, request.epoch());
+      Failure stale = access.createStaleEpochFailure(stream, request.epoch());
+      Failure failure =
+          isFinalAppend(first, request.epoch() < access.ownership().getEpoch())
+              ? Outcomes.markFinal(stale)
+              : stale;
       return () -> Response.newBuilder().setFailure(failure).build();
+    }
+    if (isFinalAppend(first, request.expectedPosition() < writer.getHead().getNextPosition())) {
+      throw new PinlogException(
+          Outcomes.markFinal(createPositionRefusal(request.expectedPosition()).getFailure()));
     }
     checkPosition(request.expectedPosition());
     if (writer.getHead().hasParking()) {
@@ -132,16 +141,30 @@ final class StreamCommands {
     return position < 0 ? null : context.transaction.getRecord(stream, position);
   }
 
+  /**
+   * Epochs and positions only grow, so an append of events that has fallen behind can never
+   * succeed. Nothing is stored, because its writer may repeat the request IDs at another position.
+   */
+  private boolean isFinalAppend(EncodedRecord first, boolean isBehind) {
+    return isBehind
+        && first.header().getKind() == RecordKind.EVENT
+        && context.featureLevel >= FeatureLevels.FOURTH_LEVEL;
+  }
+
   private void checkPosition(long expectedPosition) {
     long nextPosition = writer.getHead().getNextPosition();
     if (expectedPosition != nextPosition) {
-      throw createRefusal(
-          ErrorCode.WRONG_POSITION,
-          "Stream %s: the request expected next position %d, found %d",
-          stream,
-          expectedPosition,
-          nextPosition);
+      throw createPositionRefusal(expectedPosition);
     }
+  }
+
+  private PinlogException createPositionRefusal(long expectedPosition) {
+    return createRefusal(
+        ErrorCode.WRONG_POSITION,
+        "Stream %s: the request expected next position %d, found %d",
+        stream,
+        expectedPosition,
+        writer.getHead().getNextPosition());
   }
 
   /** Returns the epoch with which {@code record} was stored. */
@@ -164,6 +187,7 @@ final class StreamCommands {
           ErrorCode.CONFLICT, "Stream %s: expected status STREAM_OPEN, found %s", stream, status);
     }
     if (workflow) {
+      RequestOutcomes.checkUndecided(context, stream, record.requestId());
       checkRelease(record);
     }
     if (writer.isDelivery(record.header())) {

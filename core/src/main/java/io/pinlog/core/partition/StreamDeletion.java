@@ -51,7 +51,9 @@ final class StreamDeletion {
       HistoryReader reader, Catalog catalog, StreamKey stream, StreamState state) {
     boolean isEmpty = state.getNextPosition() == 0;
     // A receiver's refusals name their senders, even if it has never started.
-    if (isEmpty && !(isThirdLevel(reader) && DeliveryOutcomes.hasRefusals(reader, stream))) {
+    if (isEmpty
+        && !(isThirdLevel(reader) && DeliveryOutcomes.hasRefusals(reader, stream))
+        && !RequestOutcomes.hasOutcomes(reader, stream)) {
       return createRefusal(ErrorCode.NOT_FOUND, "Stream %s does not exist", stream).getFailure();
     } else if (isImported(catalog, stream)
         && isThirdLevel(reader)
@@ -137,6 +139,7 @@ final class StreamDeletion {
     if (context.featureLevel >= FeatureLevels.THIRD_LEVEL) {
       HandoffKeys.deleteHandoffs(transaction, stream);
     }
+    RequestOutcomes.deleteOutcomes(transaction, stream);
     STREAM_TABLES.forEach(table -> transaction.deletePrefix(table, stream.toBytes()));
     transaction.deleteStream(
         stream, tombstone.toBuilder().clearLastLogIndex().build().toByteString());

@@ -16,6 +16,7 @@ import io.pinlog.api.v1.ReadHistoriesRequest;
 import io.pinlog.api.v1.ReadHistoriesResponse;
 import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.ReadStreamResponse;
+import io.pinlog.api.v1.RequestOutcome;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StoredRequest;
@@ -170,6 +171,12 @@ final class StreamQueries {
                     StreamWriter.findPin(view, stream, state, record.getPosition())
                         .getLogicVersion())
                 .setDigest(ByteString.copyFrom(record.getDigest().toByteArray())));
+      } else {
+        RequestOutcome outcome =
+            RequestOutcomes.findOutcome(view, stream, ByteString.copyFromUtf8(requestId));
+        if (outcome != null) {
+          response.putOutcomes(requestId, outcome);
+        }
       }
     }
     return response.build();

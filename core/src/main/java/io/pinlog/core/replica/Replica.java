@@ -14,18 +14,11 @@ import java.util.function.Consumer;
  * @param <R> the result of a command
  */
 public interface Replica<R> {
-  long ANY_TERM = Long.MAX_VALUE;
-
   /**
    * Replicates {@code command} (at most 32 MiB) and yields the local state machine's result.
    * Commands proposed by one thread are appended in call order.
    */
-  default CompletableFuture<R> proposeCommand(byte[] command) {
-    return proposeCommand(command, ANY_TERM);
-  }
-
-  /** Fails with {@code NOT_LEADER} instead of appending {@code command} after {@code maxTerm}. */
-  CompletableFuture<R> proposeCommand(byte[] command, long maxTerm);
+  CompletableFuture<R> proposeCommand(byte[] command);
 
   /**
    * On the leader, completes once the local state machine has applied everything that was committed

@@ -1,7 +1,5 @@
 package io.pinlog.core.step;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Int64Value;
 import com.google.protobuf.StringValue;
@@ -19,6 +17,7 @@ import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.WorkflowResponse;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -28,7 +27,6 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Drives the steps of one node: it admits requests, sends them to the worker in batches, proposes
@@ -76,8 +74,6 @@ public final class StepDriver {
   private final Consumer<WorkerCall> refusalHandler;
   private final LinkWriter output = new LinkWriter();
   private final Map<Long, WorkerCall> dispatchedCalls = new HashMap<>();
-  // The end listeners of calls that have been failed, although the worker may still execute them.
-  private final Map<Long, Runnable> abandonedCallListeners = new HashMap<>();
   // Deploys and the like never wait behind workflow requests.
   private final List<WorkerCall> extensionCalls = new ArrayList<>();
   private Assignment assignment = Assignment.getDefaultInstance();
@@ -108,7 +104,7 @@ public final class StepDriver {
             ErrorCode.OVERLOADED,
             "The node's admission queue has reached its limit of %d bytes"
                 .formatted(capacityBytes));
-    refusalHandler = call -> call.endCall(overloaded);
+    refusalHandler = call -> call.callback.accept(overloaded);
   }
 
   /** Each client gets half of the free space, so that any number of them together leave some. */
@@ -145,8 +141,6 @@ public final class StepDriver {
   /** Starts the conversation with a new worker process, which is not available yet. */
   public void replaceWorker() {
     setWorkerAvailable(false);
-    abandonedCallListeners.values().forEach(Runnable::run);
-    abandonedCallListeners.clear();
     workerNumber++;
     acquirer.forgetWorker();
     output.truncateTo(0);
@@ -191,7 +185,7 @@ public final class StepDriver {
             call ->
                 nowNanos - call.deadlineNanos >= 0
                     || (!workerAvailable && nowNanos - call.arrivalNanos > MAX_HOLD_NANOS))
-        .forEach(call -> call.endCall(workerAvailable ? EXPIRED : WORKER_UNAVAILABLE));
+        .forEach(call -> call.callback.accept(workerAvailable ? EXPIRED : WORKER_UNAVAILABLE));
     if (queue.getAdmittedBytes() > 0) {
       // Blocked requests may have left the window.
       host.requestFlush(false);
@@ -358,8 +352,9 @@ public final class StepDriver {
     List<CompletableFuture<Response>> responses = host.executeRequests(groupId, work.requests);
     for (int index = 0; index < responses.size(); index++) {
       long id = work.requestIds.get(index);
-      // Nothing waits for a snapshot.
-      boolean urgent = !work.requests.get(index).getStoreCommand().hasPutSnapshots();
+      // No stream waits for a snapshot or a refusal.
+      StoreCommand command = work.requests.get(index).getStoreCommand();
+      boolean urgent = !command.hasPutSnapshots() && !command.hasStoreOutcome();
       continueAfter(
           responses.get(index),
           response -> {
@@ -392,38 +387,23 @@ public final class StepDriver {
     host.requestFlush(false);
   }
 
-  /** Sends no second response to a call that has already been failed. */
+  /** Ignores a call that has already been failed. */
   private void answerCall(long callId, Response response) {
-    WorkerCall call = removeDispatchedCall(callId);
-    if (call == null) {
-      Runnable endListener = abandonedCallListeners.remove(callId);
-      if (endListener != null) {
-        endListener.run();
-      }
-    } else if (response.getFailure().getCode() == ErrorCode.NOT_LEADER) {
-      redirectCall(call);
-    } else {
-      call.endCall(response);
-    }
-  }
-
-  private void abandonCall(long callId, Response failure) {
-    WorkerCall call = requireNonNull(removeDispatchedCall(callId));
-    abandonedCallListeners.put(callId, call.endListener);
-    call.callback.accept(failure);
-    host.requestFlush(false);
-  }
-
-  private @Nullable WorkerCall removeDispatchedCall(long callId) {
     WorkerCall call = dispatchedCalls.remove(callId);
-    if (call != null && call.isWorkflow()) {
-      queue.finishCall(call);
+    if (call != null) {
+      if (call.isWorkflow()) {
+        queue.finishCall(call);
+      }
+      if (response.getFailure().getCode() == ErrorCode.NOT_LEADER) {
+        redirectCall(call);
+      } else {
+        call.callback.accept(response);
+      }
     }
-    return call;
   }
 
   private void redirectCall(WorkerCall call) {
-    call.endCall(host.createNotLeaderResponse(call.slot));
+    call.callback.accept(host.createNotLeaderResponse(call.slot));
   }
 
   private void failDispatchedCalls(Predicate<WorkerCall> filter, Response failure) {
@@ -432,7 +412,7 @@ public final class StepDriver {
         .map(Map.Entry::getKey)
         .sorted()
         .toList()
-        .forEach(callId -> abandonCall(callId, failure));
+        .forEach(callId -> finishCall(callId, failure));
   }
 
   private List<WorkerCall> removeWaitingCalls(Predicate<WorkerCall> filter) {
@@ -442,23 +422,17 @@ public final class StepDriver {
   }
 
   private int findGroupId(WorkerCall call) {
-    LedGroup group = findGroup(call.slot, call.groupId);
-    return group != null && call.canExecuteIn(group) ? group.getGroupId() : -1;
+    return findGroupId(call.slot, call.groupId);
   }
 
   /** Returns -1 unless the node leads {@code slot} or, if that is negative, {@code groupId}. */
   private int findGroupId(int slot, int groupId) {
-    LedGroup group = findGroup(slot, groupId);
-    return group == null ? -1 : group.getGroupId();
-  }
-
-  private @Nullable LedGroup findGroup(int slot, int groupId) {
     for (int index = 0; index < assignment.getGroupsCount(); index++) {
       LedGroup group = assignment.getGroups(index);
       if (slot >= 0 ? Slots.containsSlot(group.getSlots(), slot) : group.getGroupId() == groupId) {
-        return group;
+        return group.getGroupId();
       }
     }
-    return null;
+    return -1;
   }
 }

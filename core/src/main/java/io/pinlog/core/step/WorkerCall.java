@@ -6,7 +6,6 @@ import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestValidator;
 import io.pinlog.api.Slots;
 import io.pinlog.api.WorkflowRequests;
-import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import java.util.function.Consumer;
@@ -36,9 +35,7 @@ public final class WorkerCall {
   long originNanos;
 
   final long deadlineNanos;
-  Consumer<Response> callback;
-  Runnable endListener = () -> {};
-  private @Nullable Leadership leadership;
+  final Consumer<Response> callback;
   private @Nullable Request request;
 
   // These belong to the admission queue.
@@ -69,28 +66,6 @@ public final class WorkerCall {
         arrivalNanos
             + (request.getTimeoutMs() > 0 ? request.getTimeoutMs() : DEFAULT_TIMEOUT_MS)
                 * 1_000_000L;
-  }
-
-  /**
-   * Lets the call execute only during {@code leadership}, and replaces its callback. {@code
-   * endListener} runs once, after the callback, when the worker can no longer execute the call.
-   */
-  public void bindToLeadership(
-      Leadership leadership, Consumer<Response> callback, Runnable endListener) {
-    this.callback = callback;
-    this.leadership = leadership;
-    this.endListener = endListener;
-  }
-
-  boolean canExecuteIn(LedGroup group) {
-    return leadership == null
-        || (leadership.groupId() == group.getGroupId() && leadership.term() == group.getTerm());
-  }
-
-  /** Answers a call that the worker has finished or never received. */
-  void endCall(Response response) {
-    callback.accept(response);
-    endListener.run();
   }
 
   boolean isWorkflow() {

@@ -37,6 +37,8 @@ class RetryTest extends PartitionFixture {
     StoreResponse.Builder expected = applySuccessfully(command).toBuilder();
     if (expected.hasAppend()) {
       expected.getAppendBuilder().setDuplicate(true);
+    } else if (expected.hasStoreOutcome()) {
+      expected.getStoreOutcomeBuilder().setDuplicate(true);
     }
     // These streams evict the command's stream from the cache.
     for (int key = 0; key < 300; key++) {
@@ -133,6 +135,14 @@ class RetryTest extends PartitionFixture {
       case WRITE_ROWS -> {
         raiseFeatureLevel(FeatureLevels.FOURTH_LEVEL);
         yield KeyedRowsTest.createWrite("", "first", /* isDivided= */ true, List.of("all"), 0);
+      }
+      case STORE_OUTCOME -> {
+        raiseFeatureLevel(FeatureLevels.FOURTH_LEVEL);
+        yield RequestOutcomesTest.createRefusal(CLAIM, "b", "reason", 1);
+      }
+      case SWEEP_OUTCOMES -> {
+        applySuccessfully(createCommand(StoreCommand.OperationCase.STORE_OUTCOME, epoch));
+        yield RequestOutcomesTest.createSweep(Long.MAX_VALUE, ByteString.EMPTY);
       }
       case WRITE_VALUES ->
           createRequest(

@@ -28,6 +28,7 @@ public final class FullDiskPolicy {
     StoreCommand store = command.getStoreCommand();
     return store.hasAppend()
         || store.hasPutSnapshots()
+        || store.getStoreOutcome().getOutcome().hasRefusal()
         || (store.hasWriteValues() && addsValues(store.getWriteValues()))
         || store.getWriteRows().getFragmentsList().stream().anyMatch(RowFragment::hasValue)
         || command.getRestoreCommand().hasLoad()

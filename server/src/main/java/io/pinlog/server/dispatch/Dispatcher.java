@@ -1,7 +1,6 @@
 package io.pinlog.server.dispatch;
 
 import io.micrometer.core.instrument.MeterRegistry;
-import io.pinlog.api.Attempts;
 import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
@@ -13,18 +12,15 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.Response;
 import io.pinlog.client.internal.routing.MessageBatcher;
-import io.pinlog.core.step.Leadership;
 import io.pinlog.core.step.StepDriver;
 import io.pinlog.core.step.WorkerCall;
 import io.pinlog.server.cluster.ClusterNode;
-import io.pinlog.server.dispatch.RefusalFence.PendingAttempts;
 import io.pinlog.server.forward.FanOutRelay;
 import io.pinlog.server.group.LocalGroup;
 import io.pinlog.server.limits.MemoryBudget;
 import io.pinlog.server.release.ReleaseStore;
 import io.pinlog.server.security.AccessControl;
 import io.pinlog.server.security.ResponseFilter;
-import io.pinlog.server.threads.PauseDetector;
 import io.pinlog.server.worker.WorkerLink;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -36,7 +32,6 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Delivers each request to a local replica, the worker or the node itself. It never forwards: a
@@ -54,8 +49,6 @@ public final class Dispatcher {
           ErrorCode.OVERLOADED, "The stream's slot has too many pending appends");
 
   private final AppendAdmission appendAdmission = new AppendAdmission();
-  private final RefusalFence refusalFence =
-      new RefusalFence(System::nanoTime, PauseDetector.getInstance()::getMaxDelayMs);
   private final ClusterNode node;
   private final WorkerLink workerLink;
   private final ReleaseStore releases;
@@ -101,9 +94,7 @@ public final class Dispatcher {
 
   /** Sends exactly one response for each request of {@code batch}. Does not block. */
   public void dispatchBatch(Identity caller, RequestBatch batch, ResponseSink sink) {
-    BatchDispatch dispatch =
-        new BatchDispatch(
-            caller, sink, batch.hasEchoedTimeNanos() ? batch.getEchoedTimeNanos() : Long.MAX_VALUE);
+    BatchDispatch dispatch = new BatchDispatch(caller, sink);
     List<Request> authorizedRequests = new ArrayList<>(batch.getRequestsCount());
     for (Request request : batch.getRequestsList()) {
       CompletableFuture<Request> decision = access.authorizeRequest(caller, request);
@@ -125,7 +116,7 @@ public final class Dispatcher {
   }
 
   private void dispatchRequests(int formatVersion, List<Request> requests, BatchDispatch dispatch) {
-    Map<LocalGroup, List<AdmittedCommand>> commands = new HashMap<>();
+    Map<LocalGroup, List<Request>> commands = new HashMap<>();
     Map<LocalGroup, List<Request>> queries = new HashMap<>();
     Map<LocalGroup, List<Request>> scans = new HashMap<>();
     List<WorkerCall> workerCalls = new ArrayList<>();
@@ -141,11 +132,11 @@ public final class Dispatcher {
         RequestValidator.validateRequest(request);
         switch (request.getOperationCase()) {
           case STORE_COMMAND, IMPORT_COMMAND, METADATA_COMMAND, RESTORE_COMMAND ->
-              dispatch.addCommand(request, commands);
+              dispatch.addToGroup(request, commands);
           case STORE_QUERY, IMPORT_QUERY, METADATA_QUERY, BACKUP_QUERY ->
               dispatch.addToGroup(request, LocalGroup.isScan(request) ? scans : queries);
           case WORKFLOW, DELIVERY, RETENTION, DEPLOY, PROJECTION, UPCAST_QUERY, CHECK_MAPPING ->
-              dispatch.addWorkerCall(request, workerCalls);
+              workerCalls.add(dispatch.createWorkerCall(request));
           case CLUSTER, BLOB, TOKEN, FAN_OUT -> dispatch.executeOnNode(request);
           case OPERATION_NOT_SET ->
               throw new PinlogException(
@@ -179,25 +170,12 @@ public final class Dispatcher {
     return MemoryBudget.computeRequestCost(request.getSerializedSize());
   }
 
-  private record AdmittedCommand(Request request, long term, @Nullable PendingAttempts attempts) {
-    CompletableFuture<Response> endAttempt(Response response) {
-      if (attempts == null) {
-        return CompletableFuture.completedFuture(response);
-      }
-      CompletableFuture<Response> confirmed = attempts.confirmResponse(response);
-      attempts.endAttempt();
-      return confirmed;
-    }
-  }
-
   private final class BatchDispatch {
     private final Identity caller;
     private final ResponseSink sink;
     private final long startNanos = System.nanoTime();
-    private final long echoedNanos;
 
-    BatchDispatch(Identity caller, ResponseSink sink, long echoedNanos) {
-      this.echoedNanos = echoedNanos;
+    BatchDispatch(Identity caller, ResponseSink sink) {
       this.caller = caller;
       this.sink = sink;
     }
@@ -211,42 +189,9 @@ public final class Dispatcher {
       }
     }
 
-    void addCommand(Request request, Map<LocalGroup, List<AdmittedCommand>> commandsByGroup) {
-      LocalGroup group = getGroup(request);
-      Leadership leadership = group.findLeadership();
-      if (leadership == null) {
-        sendResponse(request, group.createNotLeaderResponse());
-      } else if (admitRequest(request)) {
-        PendingAttempts attempts;
-        try {
-          attempts = refusalFence.admitAttempt(request, echoedNanos, leadership);
-        } catch (PinlogException e) {
-          storeBudget.releaseBytes(computeCost(request));
-          throw e;
-        }
-        commandsByGroup
-            .computeIfAbsent(group, _ -> new ArrayList<>())
-            .add(new AdmittedCommand(request, leadership.term(), attempts));
-      }
-    }
-
-    void addWorkerCall(Request request, List<WorkerCall> calls) {
-      LocalGroup group = getGroup(request);
-      Consumer<Response> callback = createCallback(request);
-      WorkerCall call = new WorkerCall(request, startNanos, callback);
-      Leadership leadership = group.findLeadership();
-      if (leadership == null) {
-        sendResponse(request, group.createNotLeaderResponse());
-        return;
-      }
-      PendingAttempts attempts = refusalFence.admitAttempt(request, echoedNanos, leadership);
-      if (attempts != null) {
-        call.bindToLeadership(
-            leadership,
-            response -> attempts.confirmResponse(response).thenAccept(callback),
-            attempts::endAttempt);
-      }
-      calls.add(call);
+    WorkerCall createWorkerCall(Request request) {
+      var _ = getGroup(request);
+      return new WorkerCall(request, startNanos, createCallback(request));
     }
 
     void executeOnNode(Request request) {
@@ -265,24 +210,14 @@ public final class Dispatcher {
       }
     }
 
-    void executeCommands(LocalGroup group, List<AdmittedCommand> admitted) {
-      List<Request> commands = admitted.stream().map(AdmittedCommand::request).toList();
+    void executeCommands(LocalGroup group, List<Request> commands) {
       appendAdmission.chargeRequests(commands);
       group
-          .executeCommands(commands, admitted.getFirst().term())
+          .executeCommands(commands)
           .thenAccept(
               responses -> {
                 appendAdmission.releaseRequests(commands);
-                List<CompletableFuture<Response>> confirmed = new ArrayList<>(commands.size());
-                for (int index = 0; index < commands.size(); index++) {
-                  confirmed.add(admitted.get(index).endAttempt(responses.get(index)));
-                }
-                CompletableFuture.allOf(confirmed.toArray(CompletableFuture<?>[]::new))
-                    .thenRun(
-                        () ->
-                            finishRequests(
-                                commands,
-                                confirmed.stream().map(CompletableFuture::join).toList()));
+                finishRequests(commands, responses);
               });
     }
 
@@ -388,9 +323,7 @@ public final class Dispatcher {
                   ErrorCode.LIMIT_EXCEEDED,
                   "Expected a response of at most %d bytes, found %d"
                       .formatted(MessageBatcher.MAX_ITEM_BYTES, result.getSerializedSize()));
-      if (!Attempts.isOutdated(response.getFailure())) {
-        metrics.recordResponse(operation, response, elapsedNanos);
-      }
+      metrics.recordResponse(operation, response, elapsedNanos);
       return ResponseFilter.filterResponse(caller, response).toBuilder().setCallId(callId).build();
     }
   }

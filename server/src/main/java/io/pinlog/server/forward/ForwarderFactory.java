@@ -1,5 +1,8 @@
 package io.pinlog.server.forward;
 
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Identity;
@@ -11,14 +14,13 @@ import io.pinlog.server.security.AccessControl;
 import io.pinlog.server.security.Identities;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
-import java.util.function.BiFunction;
 
 /** Creates the forwarders of a node, each of which has the rights of one caller. Thread-safe. */
 public final class ForwarderFactory {
+  private static final int MAX_CACHED_FORWARDERS = 1024;
   private static final int MAX_CONCURRENT_UPLOADS = 16;
 
-  private final PinlogClient client;
-  private final BiFunction<Identity, PinlogClient, Forwarder> factory;
+  private final LoadingCache<Identity, Forwarder> forwarders;
   private final Semaphore uploadPermits = new Semaphore(MAX_CONCURRENT_UPLOADS);
   private final Path spoolDirectory;
 
@@ -30,25 +32,22 @@ public final class ForwarderFactory {
       RequestBudgets pacing,
       Path spoolDirectory) {
     this.spoolDirectory = spoolDirectory;
-    this.client = client;
-    factory =
-        (caller, sender) ->
-            new Forwarder(
-                sender.withInterceptor(
-                    executor ->
-                        access.restrictExecutor(caller, new DelayReportingExecutor(executor))),
-                forwardingBudget,
-                subscriptionBudget,
-                pacing);
+    forwarders =
+        CacheBuilder.newBuilder()
+            .maximumSize(MAX_CACHED_FORWARDERS)
+            .build(
+                CacheLoader.from(
+                    caller ->
+                        new Forwarder(
+                            client.withInterceptor(
+                                executor -> access.restrictExecutor(caller, executor)),
+                            forwardingBudget,
+                            subscriptionBudget,
+                            pacing)));
   }
 
-  /** For subscriptions and uploads, which no refusal has to fence. */
   public Forwarder getForwarder(Identity caller) {
-    return factory.apply(caller, client);
-  }
-
-  public Forwarder getForwarder(Identity caller, CallerConnection connection) {
-    return factory.apply(caller, client.withAttemptDecorator(connection::decorateAttempt));
+    return forwarders.getUnchecked(caller);
   }
 
   public boolean areUploadsScarce() {

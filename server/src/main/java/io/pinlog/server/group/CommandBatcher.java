@@ -7,7 +7,6 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.Response;
-import io.pinlog.core.replica.Replica;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -16,6 +15,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 
@@ -36,18 +36,10 @@ final class CommandBatcher {
   /** The approximate heap size of a queued command beyond its serialized form. */
   private static final int COMMAND_OVERHEAD_BYTES = 256;
 
-  /**
-   * Proposes an entry in a term of at most {@code maxTerm}, and yields one response per command.
-   */
-  interface Proposer {
-    CompletableFuture<List<Response>> proposeEntry(byte[] entry, int commandCount, long maxTerm);
-  }
-
   private record Chunk(
       ByteString bytes,
       int commandCount,
       boolean startsEntry,
-      long maxTerm,
       CompletableFuture<List<Response>> result) {
     long getWeight() {
       return bytes.size() + (long) commandCount * COMMAND_OVERHEAD_BYTES;
@@ -55,7 +47,7 @@ final class CommandBatcher {
   }
 
   private final Executor executor;
-  private final Proposer proposer;
+  private final BiFunction<byte[], Integer, CompletableFuture<List<Response>>> proposer;
   private final IntSupplier featureLevel;
   private final Response overloadedResponse;
   private final Deque<Chunk> queue = new ArrayDeque<>();
@@ -71,8 +63,13 @@ final class CommandBatcher {
    *
    * @param executor single-threaded, so that entries are proposed in order
    * @param featureLevel yields the active level of the cluster, which each entry carries
+   * @param proposer takes an entry and its command count, and yields one response per command
    */
-  CommandBatcher(int groupId, Executor executor, IntSupplier featureLevel, Proposer proposer) {
+  CommandBatcher(
+      int groupId,
+      Executor executor,
+      IntSupplier featureLevel,
+      BiFunction<byte[], Integer, CompletableFuture<List<Response>>> proposer) {
     this.executor = executor;
     this.featureLevel = featureLevel;
     this.proposer = proposer;
@@ -83,7 +80,7 @@ final class CommandBatcher {
                 .formatted(groupId, MAX_QUEUED_BYTES));
   }
 
-  CompletableFuture<List<Response>> submitCommands(List<Request> commands, long maxTerm) {
+  CompletableFuture<List<Response>> submitCommands(List<Request> commands) {
     if (commands.isEmpty()) {
       return CompletableFuture.completedFuture(List.of());
     }
@@ -100,22 +97,17 @@ final class CommandBatcher {
     CompletableFuture<List<Response>> first =
         enqueueChunk(
             new Chunk(
-                bytes,
-                count,
-                isRangeHandoff(commands.getFirst()),
-                maxTerm,
-                new CompletableFuture<>()));
+                bytes, count, isRangeHandoff(commands.getFirst()), new CompletableFuture<>()));
     return count == commands.size()
         ? first
         : first.thenCombine(
-            submitCommands(commands.subList(count, commands.size()), maxTerm),
+            submitCommands(commands.subList(count, commands.size())),
             (head, tail) -> Stream.concat(head.stream(), tail.stream()).toList());
   }
 
   /** {@code appends} is a serialized {@link RequestBatch} that has only requests. */
   CompletableFuture<List<Response>> submitAppends(ByteString appends, int count) {
-    return enqueueChunk(
-        new Chunk(appends, count, false, Replica.ANY_TERM, new CompletableFuture<>()));
+    return enqueueChunk(new Chunk(appends, count, false, new CompletableFuture<>()));
   }
 
   synchronized long getAcceptedCommandCount() {
@@ -197,10 +189,7 @@ final class CommandBatcher {
     ByteBuffer entry = ByteBuffer.allocate(prefix.length + sizeBytes).put(prefix);
     chunks.forEach(chunk -> chunk.bytes().copyTo(entry));
     proposer
-        .proposeEntry(
-            entry.array(),
-            chunks.stream().mapToInt(Chunk::commandCount).sum(),
-            chunks.stream().mapToLong(Chunk::maxTerm).min().orElseThrow())
+        .apply(entry.array(), chunks.stream().mapToInt(Chunk::commandCount).sum())
         .thenAccept(
             responses -> {
               releaseEntry(sizeBytes);

@@ -17,7 +17,6 @@ import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.Replica;
 import io.pinlog.core.replica.ReplicaException;
 import io.pinlog.core.replica.ReplicaStatus;
-import io.pinlog.core.step.Leadership;
 import io.pinlog.server.disk.FullDiskPolicy;
 import io.pinlog.server.membership.Membership;
 import io.pinlog.server.threads.NodeThreads;
@@ -63,7 +62,6 @@ public final class GroupRuntime implements LocalGroup {
   private final CommandBatcher batcher;
   private final AtomicInteger pendingQueryCount = new AtomicInteger();
   private volatile long reportedConfigurationIndex;
-  private volatile @Nullable Leadership lastLeadership;
   private volatile @Nullable Response diskFullResponse;
 
   /** {@code changeListener} runs when a command has changed the configuration index. */
@@ -126,8 +124,6 @@ public final class GroupRuntime implements LocalGroup {
   }
 
   Optional<LedGroup> createLedGroup() {
-    // An early start time spares clients a repeated attempt.
-    var _ = findLeadership();
     ReplicaStatus status = getStatus();
     return status.leaderReady()
         ? Optional.of(
@@ -147,34 +143,17 @@ public final class GroupRuntime implements LocalGroup {
   }
 
   @Override
-  public @Nullable Leadership findLeadership() {
-    ReplicaStatus status = getStatus();
-    if (!status.isLeader()) {
-      return null;
-    }
-    Leadership leadership = lastLeadership;
-    if (leadership == null || leadership.term() != status.term()) {
-      // A race only makes the start time later, which is safe.
-      leadership = new Leadership(groupId, status.term(), System.nanoTime());
-      lastLeadership = leadership;
-    }
-    return leadership;
-  }
-
-  @Override
-  public CompletableFuture<List<Response>> executeCommands(List<Request> commands, long maxTerm) {
+  public CompletableFuture<List<Response>> executeCommands(List<Request> commands) {
     if (groupId == Protocol.METADATA_GROUP_ID) {
-      return replicateExcept(
-          commands, maxTerm, GroupRuntime::writesReservedKey, RESERVED_KEY_RESPONSE);
+      return replicateExcept(commands, GroupRuntime::writesReservedKey, RESERVED_KEY_RESPONSE);
     }
     Response diskFull = diskFullResponse;
     if (diskFull != null) {
-      return replicateExcept(commands, maxTerm, FullDiskPolicy::addsData, diskFull);
+      return replicateExcept(commands, FullDiskPolicy::addsData, diskFull);
     }
     return FeatureLevels.getActiveLevel(membership.getMap()) < FeatureLevels.SECOND_LEVEL
-        ? replicateExcept(
-            commands, maxTerm, GroupRuntime::appendsNewRecordKind, NEW_RECORD_KIND_RESPONSE)
-        : replicateCommands(commands, maxTerm);
+        ? replicateExcept(commands, GroupRuntime::appendsNewRecordKind, NEW_RECORD_KIND_RESPONSE)
+        : replicateCommands(commands);
   }
 
   /** An older replica trusts the leader's validation, so it would store what newer ones refuse. */
@@ -184,8 +163,8 @@ public final class GroupRuntime implements LocalGroup {
   }
 
   private CompletableFuture<List<Response>> replicateExcept(
-      List<Request> commands, long maxTerm, Predicate<Request> refused, Response refusal) {
-    return replicateCommands(commands.stream().filter(refused.negate()).toList(), maxTerm)
+      List<Request> commands, Predicate<Request> refused, Response refusal) {
+    return replicateCommands(commands.stream().filter(refused.negate()).toList())
         .thenApply(List::iterator)
         .thenApply(
             responses ->
@@ -196,13 +175,8 @@ public final class GroupRuntime implements LocalGroup {
 
   /** Like {@link #executeCommands}, but also for the metadata keys that only nodes write. */
   public CompletableFuture<List<Response>> replicateCommands(List<Request> commands) {
-    return replicateCommands(commands, Replica.ANY_TERM);
-  }
-
-  private CompletableFuture<List<Response>> replicateCommands(
-      List<Request> commands, long maxTerm) {
     return isLeader()
-        ? batcher.submitCommands(commands, maxTerm)
+        ? batcher.submitCommands(commands)
         : refuseRequests(commands, createNotLeaderResponse());
   }
 
@@ -277,9 +251,8 @@ public final class GroupRuntime implements LocalGroup {
         .build();
   }
 
-  private CompletableFuture<List<Response>> proposeEntry(
-      byte[] entry, int commandCount, long maxTerm) {
-    CompletableFuture<List<Response>> result = replica.proposeCommand(entry, maxTerm);
+  private CompletableFuture<List<Response>> proposeEntry(byte[] entry, int commandCount) {
+    CompletableFuture<List<Response>> result = replica.proposeCommand(entry);
     pacer.addEntry(result);
     return result.handle(
         (responses, error) -> {

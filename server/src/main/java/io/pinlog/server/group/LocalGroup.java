@@ -3,13 +3,10 @@ package io.pinlog.server.group;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
-import io.pinlog.core.replica.Replica;
-import io.pinlog.core.step.Leadership;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
  * This node's replica of one group. Thread-safe and non-blocking.
@@ -36,16 +33,8 @@ public interface LocalGroup {
 
   boolean isLeader();
 
-  /** Returns null unless this replica is the leader. */
-  @Nullable Leadership findLeadership();
-
   /** Replicates and applies validated commands in order. Concurrent calls share log entries. */
-  default CompletableFuture<List<Response>> executeCommands(List<Request> commands) {
-    return executeCommands(commands, Replica.ANY_TERM);
-  }
-
-  /** Answers {@code NOT_LEADER} instead of replicating the commands after {@code maxTerm}. */
-  CompletableFuture<List<Response>> executeCommands(List<Request> commands, long maxTerm);
+  CompletableFuture<List<Response>> executeCommands(List<Request> commands);
 
   /**
    * Answers queries after a linearizable read barrier, which concurrent calls share.

@@ -181,7 +181,6 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
               .addAllNewlyLedGroupIds(takeNewlyLedGroupIds())
               .setBatchIntervalMs(BATCH_INTERVAL_MS)
               .addAllResponses(responses)
-              .setNodeTimeNanos(lastWriteNanos)
               .setCreditBytes(dispatcher.computeCreditBytes())
               .setSlotCreditBytes(dispatcher.getSlotCreditBytes())
               .build());

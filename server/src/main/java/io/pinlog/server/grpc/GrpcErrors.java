@@ -13,6 +13,8 @@ import io.pinlog.api.v1.Failure;
 final class GrpcErrors {
   private static final Metadata.Key<String> CODE_TRAILER =
       Metadata.Key.of("pinlog-error-code", Metadata.ASCII_STRING_MARSHALLER);
+  private static final Metadata.Key<String> FINAL_TRAILER =
+      Metadata.Key.of("pinlog-final", Metadata.ASCII_STRING_MARSHALLER);
   private static final Metadata.Key<Failure> FAILURE_TRAILER =
       Metadata.Key.of(
           "pinlog-failure-bin", ProtoUtils.metadataMarshaller(Failure.getDefaultInstance()));
@@ -30,6 +32,7 @@ final class GrpcErrors {
     failure.setReason(Ascii.truncate(failure.getReason(), MAX_REASON_LENGTH, "..."));
     Metadata trailers = new Metadata();
     trailers.put(CODE_TRAILER, failure.getCode().name());
+    trailers.put(FINAL_TRAILER, Boolean.toString(failure.getFinal()));
     trailers.put(FAILURE_TRAILER, failure.build());
     return getStatus(failure.getCode())
         .withDescription(failure.getCode() + ": " + failure.getMessage())

@@ -1,7 +1,6 @@
 package io.pinlog.server.grpc;
 
 import com.google.protobuf.Message;
-import io.grpc.Context;
 import io.grpc.ServerCallHandler;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -23,7 +22,6 @@ import io.pinlog.api.v1.SubscribeRequest;
 import io.pinlog.api.v1.SubscriptionPage;
 import io.pinlog.api.v1.WorkflowServiceGrpc;
 import io.pinlog.client.RetentionClient;
-import io.pinlog.server.forward.CallerConnection;
 import io.pinlog.server.forward.Forwarder;
 import io.pinlog.server.forward.ForwarderFactory;
 import io.pinlog.server.forward.SubscriptionReader;
@@ -162,10 +160,7 @@ public final class PublicServices {
       BiFunction<Forwarder, Q, R> operation) {
     return ServerCalls.asyncUnaryCall(
         (request, observer) -> {
-          Forwarder forwarder =
-              forwarders.getForwarder(
-                  CallAuthenticator.getCaller(),
-                  new CallerConnection(Context.current()::isCancelled, 0));
+          Forwarder forwarder = forwarders.getForwarder(CallAuthenticator.getCaller());
           startCall(
               request,
               (ServerCallStreamObserver<R>) observer,

@@ -159,6 +159,11 @@ public final class ApiJson {
     return json.put("next", view.hasNextKey() ? view.getNextKey() : null);
   }
 
+  /** Formats the failure of a request, as opposed to one that a result contains. */
+  public static ObjectNode formatError(Failure failure) {
+    return formatFailure(failure).put("final", failure.getFinal());
+  }
+
   public static ObjectNode formatFailure(Failure failure) {
     ObjectNode json =
         NODES

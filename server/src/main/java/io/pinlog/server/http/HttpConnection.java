@@ -1,13 +1,11 @@
 package io.pinlog.server.http;
 
-import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -28,14 +26,12 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.server.forward.CallerConnection;
 import io.pinlog.server.forward.ForwarderFactory;
 import io.pinlog.server.forward.ReleaseUpload;
 import io.pinlog.server.limits.MemoryBudget;
 import io.pinlog.server.limits.RequestBudgets;
 import io.pinlog.server.limits.StallTimer;
 import io.pinlog.server.security.NodeSecurity;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -67,10 +63,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private int unreportedBytes;
   private boolean executing;
   private boolean refused;
-  private OptionalLong lastResponseNanos = OptionalLong.empty();
-
-  /** While reading is stopped, only epoll reports the end of the input. */
-  private volatile boolean inputClosed;
 
   // After a refusal: the input that may still be discarded at the paced rate, and the pauses so
   // far.
@@ -134,14 +126,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof IdleStateEvent && !executing) {
       context.close();
-    } else if (event instanceof ChannelInputShutdownEvent) {
-      inputClosed = true;
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    inputClosed = true;
     stallTimer.stopTimer();
     discardRequest();
     if (!executing) {
@@ -157,12 +146,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void startRequest(ChannelHandlerContext context, HttpRequest head) {
-    long nowNanos = System.nanoTime();
-    CallerConnection connection =
-        new CallerConnection(
-            () -> inputClosed,
-            Ints.saturatedCast((nowNanos - lastResponseNanos.orElse(nowNanos)) / 1_000_000));
-    request = guard.admitRequest(head, NodeSecurity.findSession(context.pipeline()), connection);
+    request = guard.admitRequest(head, NodeSecurity.findSession(context.pipeline()));
     if (request.upload() == null) {
       reserveBody(HttpUtil.getContentLength(head, 0L));
     }
@@ -256,7 +240,6 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void writeResponse(
       ChannelHandlerContext context, HttpRequest head, FullHttpResponse response) {
     executing = false;
-    lastResponseNanos = OptionalLong.of(System.nanoTime());
     pacer.finishBody();
     boolean keepAlive = HttpUtil.isKeepAlive(head);
     HttpUtil.setKeepAlive(response.headers(), head.protocolVersion(), keepAlive);

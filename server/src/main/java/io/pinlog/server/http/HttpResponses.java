@@ -27,7 +27,7 @@ final class HttpResponses {
   }
 
   static FullHttpResponse createErrorResponse(Failure failure) {
-    FullHttpResponse response = createJsonResponse(ApiJson.formatFailure(failure));
+    FullHttpResponse response = createJsonResponse(ApiJson.formatError(failure));
     if (Failures.isRetryable(failure.getCode())) {
       response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
     } else if (failure.getCode() == ErrorCode.UNAUTHENTICATED) {

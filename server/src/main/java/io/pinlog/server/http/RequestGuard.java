@@ -12,7 +12,6 @@ import io.netty.util.NetUtil;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Identity;
-import io.pinlog.server.forward.CallerConnection;
 import io.pinlog.server.forward.ForwarderFactory;
 import io.pinlog.server.forward.ReleaseUpload;
 import io.pinlog.server.security.AccessControl;
@@ -49,8 +48,7 @@ final class RequestGuard {
   }
 
   /** {@code session} is null on a plaintext connection. */
-  AdmittedRequest admitRequest(
-      HttpRequest head, @Nullable SSLSession session, CallerConnection connection) {
+  AdmittedRequest admitRequest(HttpRequest head, @Nullable SSLSession session) {
     convertAbsoluteForm(head);
     checkOrigin(head, session == null ? "http://" : "https://");
     String path =
@@ -76,8 +74,7 @@ final class RequestGuard {
         path.equals(NodeRoutes.METRICS_PATH) || path.equals(NodeRoutes.DESCRIPTION_PATH)
             ? access.confirmCaller(caller)
             : CompletableFuture.completedFuture(caller);
-    return new AdmittedRequest(
-        head, forwarders.getForwarder(caller, connection), upload, confirmation);
+    return new AdmittedRequest(head, forwarders.getForwarder(caller), upload, confirmation);
   }
 
   /** The authority of an absolute target replaces the Host header (RFC 9112, section 3.2.2). */

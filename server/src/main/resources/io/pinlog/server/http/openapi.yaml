@@ -607,6 +607,9 @@ components:
         code: {type: string}
         message: {type: string}
         retryable: {type: boolean}
+        final:
+          type: boolean
+          description: In every error response. If false, another attempt at the request may have taken effect, or may still do so.
         reason: {type: string}
     Signal:
       type: object

@@ -12,7 +12,6 @@ import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.core.history.StoredMessages;
-import io.pinlog.core.replica.Replica;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -23,7 +22,6 @@ import org.junit.jupiter.api.Test;
 
 final class CommandBatcherTest {
   private final List<List<Long>> proposedCallIds = new ArrayList<>();
-  private final List<Long> proposedMaxTerms = new ArrayList<>();
   private final Deque<Runnable> pendingCommits = new ArrayDeque<>();
   private final CommandBatcher batcher =
       new CommandBatcher(1, Runnable::run, () -> 1, this::proposeEntry);
@@ -41,17 +39,6 @@ final class CommandBatcherTest {
           .extracting(Response::getCallId)
           .containsExactly(2L * id, 2L * id + 1);
     }
-  }
-
-  @Test
-  void entryHasTheLowestMaxTermOfItsCommands() {
-    LongStream.rangeClosed(0, CommandBatcher.MAX_IN_FLIGHT_ENTRIES)
-        .forEach(id -> submitCommands(10, id));
-    batcher.submitCommands(List.of(Request.getDefaultInstance()), 7);
-    submitCommands(10, 13);
-    commitEntries();
-
-    assertThat(proposedMaxTerms).endsWith(Replica.ANY_TERM, 7L);
   }
 
   @Test
@@ -86,8 +73,7 @@ final class CommandBatcherTest {
                 StoreCommand.newBuilder()
                     .setHandoff(HandoffRequest.newBuilder().setApplication("a")));
     submitCommands(10, 10);
-    batcher.submitCommands(
-        List.of(handoff.setCallId(11).build(), handoff.setCallId(12).build()), Replica.ANY_TERM);
+    batcher.submitCommands(List.of(handoff.setCallId(11).build(), handoff.setCallId(12).build()));
     submitCommands(10, 13);
     commitEntries();
 
@@ -100,13 +86,10 @@ final class CommandBatcherTest {
     return batcher.submitCommands(
         LongStream.of(callIds)
             .mapToObj(id -> Request.newBuilder().setCallId(id).setMetadataCommand(command).build())
-            .toList(),
-        Replica.ANY_TERM);
+            .toList());
   }
 
-  private CompletableFuture<List<Response>> proposeEntry(
-      byte[] entry, int commandCount, long maxTerm) {
-    proposedMaxTerms.add(maxTerm);
+  private CompletableFuture<List<Response>> proposeEntry(byte[] entry, int commandCount) {
     RequestBatch batch =
         StoredMessages.parseMessage(RequestBatch.parser(), ByteString.copyFrom(entry));
     assertThat(batch.getFormatVersion()).isEqualTo(Protocol.FORMAT_VERSION);

@@ -8,12 +8,14 @@ import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Hashes;
+import io.pinlog.api.Outcomes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportNamespace;
@@ -46,6 +48,7 @@ final class ApplicationRepository {
   record StoredState(ApplicationState state, long revision) {}
 
   private static final int MAX_LISTED_FAILURE_COUNT = 50;
+  static final int MAX_REFUSAL_COUNT = 1024;
   private static final String STATE_PREFIX = Protocol.APPLICATION_STATE_KEY_PREFIX;
   private static final String GENERATION_PREFIX = "application/generation/";
   private static final String ROLLOUT_PREFIX = "application/rollout/";
@@ -140,13 +143,34 @@ final class ApplicationRepository {
         .isPresent();
   }
 
-  /** Deletes all but the latest {@code retainedCount} rollout outcomes of each application. */
-  void deleteOldOutcomes(int retainedCount) {
+  /** Throws {@code OVERLOADED} instead of letting a flood fill the group with {@code refusal}. */
+  void checkRefusalCount(String application, Failure refusal) {
+    if (await(metadata.listEntries(ROLLOUT_PREFIX + application + "/")).stream()
+            .filter(entry -> parseEntry(entry, Rollout.parser()).hasFailure())
+            .count()
+        >= MAX_REFUSAL_COUNT) {
+      throw new PinlogException(
+          Failure.newBuilder()
+              .setCode(ErrorCode.OVERLOADED)
+              .setReason(Outcomes.TOO_MANY_REFUSALS)
+              .setMessage(
+                  "Application %s has reached its limit of %d refused rollouts in seven days, so this refusal is not final: %s"
+                      .formatted(application, MAX_REFUSAL_COUNT, refusal.getMessage()))
+              .build());
+    }
+  }
+
+  /**
+   * Deletes the rollout outcomes from before {@code minTimeMs}, except for the latest {@code
+   * retainedCount} of each application.
+   */
+  void deleteOldOutcomes(int retainedCount, long minTimeMs) {
     Map<String, Integer> countsByApplication = new HashMap<>();
     for (MetadataEntry outcome : listOutcomes(ROLLOUT_PREFIX)) {
       String application =
           outcome.getKey().substring(ROLLOUT_PREFIX.length(), outcome.getKey().lastIndexOf('/'));
-      if (countsByApplication.merge(application, 1, Integer::sum) > retainedCount) {
+      if (countsByApplication.merge(application, 1, Integer::sum) > retainedCount
+          && parseEntry(outcome, Rollout.parser()).getStartTimeMs() < minTimeMs) {
         deleteEntry(outcome);
       }
     }

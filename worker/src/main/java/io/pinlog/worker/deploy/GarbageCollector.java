@@ -2,6 +2,7 @@ package io.pinlog.worker.deploy;
 
 import static io.pinlog.client.Futures.await;
 
+import io.pinlog.api.Outcomes;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.JobProgress;
@@ -33,7 +34,11 @@ final class GarbageCollector {
   /** Returns the delay before the next call. The first call, after a failover, does no work. */
   Duration collectGarbage() {
     if (started) {
-      repository.deleteOldOutcomes(RETAINED_OUTCOME_COUNT);
+      if (!environment.isTimeDisputed()) {
+        repository.deleteOldOutcomes(
+            RETAINED_OUTCOME_COUNT,
+            environment.getTimeMs() - Outcomes.REFUSAL_RETENTION.toMillis());
+      }
       repository.deleteUnusedManifests();
       JobRequest job =
           JobRequest.newBuilder()

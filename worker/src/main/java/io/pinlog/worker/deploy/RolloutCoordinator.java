@@ -2,6 +2,8 @@ package io.pinlog.worker.deploy;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.Outcomes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.StreamIds;
@@ -71,6 +73,9 @@ final class RolloutCoordinator implements AutoCloseable {
     StreamIds.validateName("application", request.getApplication());
     StreamIds.validateName("rollout request ID", request.getRequestId());
     Rollout rollout = request.getDryRun() ? pollDryRun(request) : pollStoredRollout(request);
+    if (rollout.hasFailure() && !request.getDryRun() && isOutcomeFinal()) {
+      return rollout.toBuilder().setFailure(Outcomes.markFinal(rollout.getFailure())).build();
+    }
     // Counted after the handoff, when a withdrawn version can gain no more streams.
     return rollout.getPhase() == RolloutPhase.ROLLOUT_COMPLETED
         ? starter.countOpenStreams(rollout)
@@ -102,6 +107,11 @@ final class RolloutCoordinator implements AutoCloseable {
     collection.close();
     manifestLoading.close();
     drivers.values().forEach(RolloutDriver::close);
+  }
+
+  /** A coordinator of release 0.3.0 keeps no outcome for a minimum time. */
+  private boolean isOutcomeFinal() {
+    return starter.readActiveLevel() >= FeatureLevels.FOURTH_LEVEL;
   }
 
   private Rollout pollStoredRollout(RolloutRequest request) {

@@ -63,8 +63,15 @@ final class RolloutStarter {
       if (existing.isPresent()) {
         return existing.get();
       }
+      Transition transition = planStart(stored.state(), request);
+      transition.finishedRollouts().stream()
+          .filter(rollout -> rollout.hasFailure() && rollout.getRequest().equals(request))
+          .filter(_ -> !request.hasShadowMismatch())
+          .forEach(
+              refused ->
+                  repository.checkRefusalCount(request.getApplication(), refused.getFailure()));
       // Whether or not this write succeeds, the next iteration finds the request's current state.
-      repository.writeTransition(stored, planStart(stored.state(), request));
+      repository.writeTransition(stored, transition);
     }
   }
 

@@ -2,6 +2,7 @@ package io.pinlog.worker.retention;
 
 import static io.pinlog.client.Futures.await;
 
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.BucketState;
@@ -14,7 +15,9 @@ import io.pinlog.api.v1.ReadQuarantineRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StreamInspection;
+import io.pinlog.client.StoreClient;
 import io.pinlog.worker.deploy.ReportRedactor;
+import io.pinlog.worker.outcome.OutcomeSweeper;
 import io.pinlog.worker.projection.RemovedProjections;
 import java.util.HashSet;
 import java.util.Set;
@@ -27,6 +30,10 @@ record PurgePreparation(RequestExecutor executor) {
   }
 
   PurgeReport preparePartition(int groupId, SlotRange slots) {
+    if (await(new StoreClient(executor).getPartitionState(groupId)).getFeatureLevel()
+        >= FeatureLevels.FOURTH_LEVEL) {
+      new OutcomeSweeper(executor, slots).removeOutcomesOfDeletedStreams();
+    }
     for (ImportNamespace namespace :
         queryImports(slots, ImportQuery.newBuilder().setListNamespaces(Empty.getDefaultInstance()))
             .getNamespacesList()) {

@@ -3,6 +3,7 @@ package io.pinlog.worker.stream;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Outcomes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.Retries;
@@ -11,6 +12,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.FindRequestsResponse;
 import io.pinlog.api.v1.Pin;
+import io.pinlog.api.v1.RequestOutcome;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StoredRequest;
 import io.pinlog.api.v1.StreamRecord;
@@ -224,7 +226,7 @@ final class StepBatch {
   }
 
   /**
-   * The committed append has confirmed the epoch and the state. A refusal is therefore final if its
+   * The committed append has confirmed the epoch and the state. A refusal is therefore valid if its
    * request ID is neither in that append nor before it. Returns the other refusals.
    */
   private List<Refusal> answerConfirmedRefusals(Round committed, long appendPosition) {
@@ -389,13 +391,11 @@ final class StepBatch {
         return true;
       }
     } catch (PinlogException e) {
-      if (e.getCode() != ErrorCode.LIMIT_EXCEEDED
-          && e.getCode() != ErrorCode.INVALID_ARGUMENT
-          && e.getCode() != ErrorCode.REJECTED) {
-        throw e;
+      // A final failure is the stored outcome of one step, which the lookup finds.
+      if (!e.isFinal()) {
+        isolateInvalidStep(acceptances, e);
+        return false;
       }
-      isolateInvalidStep(acceptances, e);
-      return false;
     }
     if (!answerDuplicates()) {
       throw session.createOutdatedException();
@@ -408,6 +408,11 @@ final class StepBatch {
    * finds that step in a logarithmic number of appends, and each commit doubles the round again.
    */
   private void isolateInvalidStep(List<Acceptance> acceptances, PinlogException error) {
+    if (error.getCode() != ErrorCode.LIMIT_EXCEEDED
+        && error.getCode() != ErrorCode.INVALID_ARGUMENT
+        && error.getCode() != ErrorCode.REJECTED) {
+      throw error;
+    }
     Step step = acceptances.getFirst().step();
     if (acceptances.size() > 1) {
       maxStepCount = acceptances.size() / 2;
@@ -422,7 +427,8 @@ final class StepBatch {
   private boolean answerDuplicates() {
     boolean found = false;
     for (List<Step> steps : Lists.partition(pending, Protocol.MAX_LOOKUP_COUNT)) {
-      found |= answerStoredSteps(steps).getRequestsCount() > 0;
+      FindRequestsResponse stored = answerStoredSteps(steps);
+      found |= stored.getRequestsCount() + stored.getOutcomesCount() > 0;
     }
     return found;
   }
@@ -450,6 +456,11 @@ final class StepBatch {
             .ifPresentOrElse(
                 step.result()::completeExceptionally,
                 () -> step.result().complete(createOriginalResponse(stored)));
+      } else if (found.containsOutcomes(step.requestId())) {
+        session.stream.expectsRetries = true;
+        RequestOutcome outcome = found.getOutcomesOrThrow(step.requestId());
+        new Refusal(step, Outcomes.createRetryFailure(session.streamId, step.requestId(), outcome))
+            .failStep();
       }
     }
     if (lookupPositionsById == null) {

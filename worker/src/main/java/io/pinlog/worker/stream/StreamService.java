@@ -29,6 +29,8 @@ import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ReleaseCache;
 import io.pinlog.worker.logic.ReplayThrottle;
 import io.pinlog.worker.logic.VersionReleases;
+import io.pinlog.worker.outcome.OutcomeCommitter;
+import io.pinlog.worker.outcome.RequestIdentity;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.standby.StandbyStates;
 import java.time.Duration;
@@ -39,6 +41,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The operations on workflows. Thread-safe; a method that returns a future does not block. */
@@ -49,6 +52,7 @@ public final class StreamService {
   private final StandbyRegistry standbys = new StandbyRegistry();
   private final StandbyReplayer standbyReplayer;
   private final StreamScheduler scheduler;
+  private final OutcomeCommitter outcomes;
 
   /** Gives a third of {@code memoryBytes} to the cache. */
   public StreamService(
@@ -75,6 +79,7 @@ public final class StreamService {
             standbyStates,
             listener);
     this.listener = listener;
+    outcomes = new OutcomeCommitter(link::executeRequest);
     StreamCache cache = new StreamCache(memoryBytes / 3);
     releases.setEvictionListener(cache::removeStreamsOfRelease);
     scheduler = new StreamScheduler(services, cache);
@@ -205,7 +210,10 @@ public final class StreamService {
       Consumer<MigrationDiff> changeCheck) {
     var migration =
         new StreamMigration(requestId, sourceVersions, targetVersion, dryRun, changeCheck);
-    return submitAction(partition, streamId, migration::migrateStream)
+    Supplier<CompletableFuture<Boolean>> attempt =
+        () -> submitAction(partition, streamId, migration::migrateStream);
+    RequestIdentity identity = RequestIdentity.fromMigration(streamId, requestId);
+    return (dryRun ? attempt.get() : outcomes.executeAttempt(partition, identity, attempt))
         .thenCompose(
             migrated ->
                 migration.isImportIncomplete()

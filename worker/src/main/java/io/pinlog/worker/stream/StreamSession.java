@@ -433,10 +433,12 @@ final class StreamSession {
     try {
       response = awaitWrite(append.response());
     } catch (PinlogException e) {
-      if (e.getCode() == ErrorCode.CONFLICT) {
+      if (e.getCode() == ErrorCode.CONFLICT || e.isFinal()) {
         // Nothing was written, so the head need not be read again.
         stream.invalidated = false;
-        return false;
+        if (!e.isFinal()) {
+          return false;
+        }
       }
       throw e.getCode() == ErrorCode.STREAM_PARKED ? createOutdatedException() : e;
     }

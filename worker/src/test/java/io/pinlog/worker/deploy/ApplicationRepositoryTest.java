@@ -2,6 +2,7 @@ package io.pinlog.worker.deploy;
 
 import static io.pinlog.client.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
@@ -38,7 +39,7 @@ class ApplicationRepositoryTest {
             storeOutcome("b", "y"),
             storeOutcome("b", "x"));
 
-    repository.deleteOldOutcomes(2);
+    repository.deleteOldOutcomes(2, Long.MAX_VALUE);
 
     assertThat(requests)
         .map(request -> repository.findFinishedRollout(request).isPresent())
@@ -53,9 +54,27 @@ class ApplicationRepositoryTest {
         .map(Rollout::getRequest)
         .containsExactly(latest, earliest);
 
-    repository.deleteOldOutcomes(1);
+    repository.deleteOldOutcomes(1, Long.MAX_VALUE);
 
     assertThat(repository.listFailedRollouts("a")).map(Rollout::getRequest).containsExactly(latest);
+  }
+
+  @Test
+  void floodOfRefusalsIsOverloadedInsteadOfEvictingRecentOnes() {
+    Failure refusal = Failure.newBuilder().setMessage("the cause").build();
+    RolloutRequest first = storeOutcome("a", "first", 1);
+    for (int index = 1; index < ApplicationRepository.MAX_REFUSAL_COUNT; index++) {
+      storeOutcome("a", "r" + index, 2);
+    }
+
+    repository.deleteOldOutcomes(1, 1);
+
+    assertThat(repository.findFinishedRollout(first)).isPresent();
+    assertThatThrownBy(() -> repository.checkRefusalCount("a", refusal))
+        .hasMessageEndingWith("not final: the cause");
+    repository.checkRefusalCount("b", refusal);
+    repository.deleteOldOutcomes(1, 2);
+    repository.checkRefusalCount("a", refusal);
   }
 
   @Test

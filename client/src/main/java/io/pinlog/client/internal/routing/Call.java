@@ -1,7 +1,6 @@
 package io.pinlog.client.internal.routing;
 
 import com.google.common.primitives.Ints;
-import io.pinlog.api.Attempts;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
@@ -10,7 +9,6 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One request across all its attempts. One thread at a time owns the mutable fields. */
@@ -28,9 +26,6 @@ public final class Call implements SendWindow.Item {
 
   /** Set unless the caller has chosen the timeout. */
   public boolean usesConnectTimeout;
-
-  /** Runs on an event loop, just before each attempt is sent. */
-  public Consumer<Request.Builder> attemptDecorator = attempt -> {};
 
   int retryCount;
   int redirectCount;
@@ -66,14 +61,12 @@ public final class Call implements SendWindow.Item {
   Request createAttempt(long callId, long nowNanos) {
     Request.Builder attempt = request.toBuilder().setCallId(callId);
     long ageMs = (nowNanos - startNanos) / 1_000_000;
-    if (ageMs >= MIN_REPORTED_AGE_MS
-        && (request.hasWorkflow() || Attempts.findKey(request) != null)) {
+    if (ageMs >= MIN_REPORTED_AGE_MS && request.hasWorkflow()) {
       attempt.setAgeMs((int) Math.min(ageMs, Integer.MAX_VALUE));
     }
     if (request.hasWorkflow()) {
       attempt.setTimeoutMs(Ints.saturatedCast(Math.max(1, timeoutNanos / 1_000_000 - ageMs)));
     }
-    attemptDecorator.accept(attempt);
     return attempt.build();
   }
 
@@ -102,12 +95,13 @@ public final class Call implements SendWindow.Item {
   }
 
   /**
-   * {@code DISK_FULL} is decided before deduplication, so it says nothing about earlier attempts. A
-   * workflow stores no refusal, so it can accept a delayed attempt in a later state.
+   * A lack of resources says nothing about earlier attempts. After a refusal that is not final, a
+   * workflow can accept a delayed attempt in a later state.
    */
   private synchronized boolean isInconclusive(Failure refusal) {
-    return (outcomeUnknown && refusal.getCode() == ErrorCode.DISK_FULL)
-        || (abandonedAttemptCount > 0 && changesWorkflow());
+    ErrorCode code = refusal.getCode();
+    return (outcomeUnknown && (code == ErrorCode.DISK_FULL || code == ErrorCode.OVERLOADED))
+        || (abandonedAttemptCount > 0 && changesWorkflow() && !refusal.getFinal());
   }
 
   private boolean changesWorkflow() {

@@ -13,7 +13,6 @@ import io.grpc.stub.ClientCallStreamObserver;
 import io.grpc.stub.ClientCalls;
 import io.grpc.stub.ClientResponseObserver;
 import io.netty.channel.EventLoop;
-import io.pinlog.api.Attempts;
 import io.pinlog.api.Failures;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
@@ -231,8 +230,7 @@ public final class NodeConnection {
       RequestBatch.Builder batch =
           RequestBatch.newBuilder()
               .setFormatVersion(Protocol.FORMAT_VERSION)
-              .setClusterId(router.getClusterId())
-              .setEchoedTimeNanos(requireNonNull(stream).nodeTimeNanos);
+              .setClusterId(router.getClusterId());
       for (long batchBytes = 0; index < calls.size(); index++) {
         Call call = calls.get(index);
         batchBytes += call.request.getSerializedSize();
@@ -262,17 +260,9 @@ public final class NodeConnection {
     if (batch.getCreditBytes() > 0) {
       window.setCreditBytes(batch.getCreditBytes());
     }
-    List<Call> outdatedCalls = new ArrayList<>();
     for (Response response : batch.getResponsesList()) {
       Call call = sentCalls.remove(response.getCallId());
       if (call == null) {
-        continue;
-      }
-      if (Attempts.isOutdated(response.getFailure())
-          && !call.future.isDone()
-          && !reroutedCalls.contains(call)) {
-        // The call keeps its credit, so that waiting calls do not overtake it.
-        outdatedCalls.add(call);
         continue;
       }
       window.releaseItem(call);
@@ -284,9 +274,6 @@ public final class NodeConnection {
         // The newer attempt decides, because it can still succeed.
         call.addAbandonedAttempts(-1);
       }
-    }
-    if (!outdatedCalls.isEmpty()) {
-      writeCalls(outdatedCalls);
     }
     // After the responses, whose refusals may predate the election.
     batch.getNewlyLedGroupIdsList().forEach(groupId -> router.handleNewLeader(groupId, this));
@@ -417,7 +404,6 @@ public final class NodeConnection {
     private @Nullable ClientCallStreamObserver<RequestBatch> sender;
     private boolean pingOutstanding;
     private long pingNanos;
-    private long nodeTimeNanos = Long.MIN_VALUE;
     private @Nullable Future<?> idleCheck;
 
     Stream() {
@@ -475,7 +461,6 @@ public final class NodeConnection {
     public void onNext(ResponseBatch batch) {
       if (equals(stream)) {
         pingOutstanding = false;
-        nodeTimeNanos = batch.getNodeTimeNanos();
         receiveBatch(batch);
       }
     }

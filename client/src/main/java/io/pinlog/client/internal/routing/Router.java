@@ -5,10 +5,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import io.grpc.ManagedChannel;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.pinlog.api.Attempts;
 import io.pinlog.api.Backoff;
 import io.pinlog.api.Failures;
 import io.pinlog.api.MapDeltas;
+import io.pinlog.api.Outcomes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterRequest;
@@ -219,8 +219,9 @@ public final class Router {
 
   private static boolean isRetried(Failure failure) {
     return switch (failure.getCode()) {
-      case NOT_LEADER, OVERLOADED -> true;
-      case UNAVAILABLE -> !Attempts.isSuperseded(failure);
+      case NOT_LEADER, UNAVAILABLE -> true;
+      // Retries would multiply the flood.
+      case OVERLOADED -> !failure.getReason().equals(Outcomes.TOO_MANY_REFUSALS);
       default -> false;
     };
   }

@@ -41,8 +41,8 @@ final class HostedReplica<R> implements Replica<R> {
   }
 
   @Override
-  public CompletableFuture<R> proposeCommand(byte[] command, long maxTerm) {
-    return requests.submitProposal(command, maxTerm);
+  public CompletableFuture<R> proposeCommand(byte[] command) {
+    return requests.submitProposal(command);
   }
 
   @Override

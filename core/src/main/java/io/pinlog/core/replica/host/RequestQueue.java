@@ -23,12 +23,10 @@ final class RequestQueue<R> {
   static final class Proposal<R> {
     final CompletableFuture<R> future = new CompletableFuture<>();
     private final byte[] command;
-    private final long maxTerm;
     private long index;
     private long term;
 
-    private Proposal(byte[] command, long maxTerm) {
-      this.maxTerm = maxTerm;
+    private Proposal(byte[] command) {
       this.command = command;
     }
   }
@@ -50,7 +48,7 @@ final class RequestQueue<R> {
     this.group = group;
   }
 
-  CompletableFuture<R> submitProposal(byte[] command, long maxTerm) {
+  CompletableFuture<R> submitProposal(byte[] command) {
     if (command.length > Entry.MAX_DATA_BYTES) {
       return CompletableFuture.failedFuture(
           new ReplicaException(
@@ -59,7 +57,7 @@ final class RequestQueue<R> {
               "Expected a command of at most %d bytes, found %d"
                   .formatted(Entry.MAX_DATA_BYTES, command.length)));
     }
-    Proposal<R> proposal = new Proposal<>(command, maxTerm);
+    Proposal<R> proposal = new Proposal<>(command);
     admitRequest(newProposals, proposal, proposal.future, command.length);
     return proposal.future;
   }
@@ -183,17 +181,7 @@ final class RequestQueue<R> {
   }
 
   private void appendProposals(Leader leader) {
-    List<Proposal<R>> proposals = new ArrayList<>();
-    for (Proposal<R> proposal : drainQueue(newProposals)) {
-      if (group.node.getTerm() <= proposal.maxTerm) {
-        proposals.add(proposal);
-      } else {
-        refuseRequest(proposal.future);
-      }
-    }
-    if (proposals.isEmpty()) {
-      return;
-    }
+    List<Proposal<R>> proposals = drainQueue(newProposals);
     List<byte[]> commands = new ArrayList<>(proposals.size());
     proposals.forEach(proposal -> commands.add(proposal.command));
     long index = leader.appendCommands(commands);

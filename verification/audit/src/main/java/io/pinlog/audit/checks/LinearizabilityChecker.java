@@ -17,8 +17,10 @@ import io.pinlog.audit.record.AuditRecord;
 import io.pinlog.audit.record.Check;
 import io.pinlog.audit.record.Operation;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -96,7 +98,8 @@ final class LinearizabilityChecker {
   }
 
   private void observeRefusals(AccountModel model) {
-    for (Operation<?, ?> call : Iterables.concat(record.signals, record.queries, record.reads)) {
+    for (Operation<?, ?> call :
+        Iterables.concat(extendFinalRefusals(), record.queries, record.reads)) {
       if (call.hasCode(ErrorCode.NOT_FOUND)) {
         observeCount(call, 0, 0);
       } else if (call.hasCode(ErrorCode.REJECTED)) {
@@ -113,6 +116,30 @@ final class LinearizabilityChecker {
         }
       }
     }
+  }
+
+  /** Any attempt since the first call with its request ID may have computed a final refusal. */
+  private List<Operation<?, ?>> extendFinalRefusals() {
+    Map<RequestKey, Long> firstStartNanos = new HashMap<>();
+    List<Operation<?, ?>> extended = new ArrayList<>();
+    for (var call : sortBy(record.signals, Operation::startNanos)) {
+      long startNanos =
+          firstStartNanos.computeIfAbsent(
+              new RequestKey(call.streamId(), call.request().getRequestId()),
+              _ -> call.startNanos());
+      extended.add(
+          call.isFinallyRefused()
+              ? new Operation<>(
+                  call.streamId(),
+                  call.route(),
+                  call.request(),
+                  startNanos,
+                  call.endNanos(),
+                  null,
+                  call.failure())
+              : call);
+    }
+    return extended;
   }
 
   /** An effect runs only after its step has committed, so later reads must include that step. */

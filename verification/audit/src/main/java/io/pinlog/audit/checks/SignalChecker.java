@@ -1,5 +1,7 @@
 package io.pinlog.audit.checks;
 
+import static java.util.Objects.requireNonNull;
+
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.SignalRequest;
@@ -69,7 +71,9 @@ final class SignalChecker {
     Predicate<Operation<SignalRequest, SignalResponse>> hasOtherType =
         call ->
             stored != null
-                && !call.request().getPayload().getType().equals(stored.getPayload().getType());
+                ? !getType(call).equals(stored.getPayload().getType())
+                // Any call may have stored a refusal, even if it got no response.
+                : calls.stream().anyMatch(other -> !getType(other).equals(getType(call)));
     for (Operation<SignalRequest, SignalResponse> call : calls) {
       if (call.isSuccessful() || call.hasCode(ErrorCode.CONFLICT)) {
         findings.expectTrue(
@@ -81,6 +85,37 @@ final class SignalChecker {
     }
     OutcomeChecker.checkRepetitions(
         Check.REPEATED_SIGNAL_GETS_ORIGINAL_RESPONSE, calls, hasOtherType, findings);
+    checkFinalRefusals(streamId, calls, stored, findings);
+  }
+
+  /** Delayed and concurrent attempts count too. A conflict refuses only its own signal type. */
+  private static void checkFinalRefusals(
+      String streamId,
+      List<Operation<SignalRequest, SignalResponse>> calls,
+      @Nullable StreamRecord stored,
+      Findings findings) {
+    List<List<?>> refusals =
+        calls.stream()
+            .filter(call -> call.isFinallyRefused() && !call.hasCode(ErrorCode.CONFLICT))
+            .<List<?>>map(
+                call ->
+                    List.of(
+                        getType(call),
+                        call.getOutcome(),
+                        requireNonNull(call.failure()).getReason()))
+            .distinct()
+            .toList();
+    if (!refusals.isEmpty()) {
+      findings.expectTrue(
+          Check.FINAL_REFUSAL_IS_THE_ONLY_OUTCOME,
+          streamId,
+          stored == null && refusals.size() == 1,
+          () -> calls + " stored " + stored);
+    }
+  }
+
+  private static String getType(Operation<SignalRequest, SignalResponse> call) {
+    return call.request().getPayload().getType();
   }
 
   private static void checkStoredSignal(

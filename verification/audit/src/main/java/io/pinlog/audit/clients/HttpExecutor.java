@@ -80,6 +80,7 @@ record HttpExecutor(HttpClient http, String address, Duration timeout) implement
               .setCode(ErrorCode.valueOf(json.required("code").asText()))
               .setMessage(json.required("message").asText())
               .setReason(json.path("reason").asText())
+              .setFinal(json.path("final").asBoolean())
               .build());
     }
     return json;

@@ -51,6 +51,11 @@ public record Operation<Q, R>(
     return failure != null && !isIndeterminate();
   }
 
+  /** Returns whether the cluster said that no attempt at the request can have an effect. */
+  public boolean isFinallyRefused() {
+    return failure != null && failure.getFinal();
+  }
+
   public boolean isRetryable() {
     return failure != null && Failures.isRetryable(failure.getCode());
   }

@@ -202,7 +202,7 @@ final class FindingsTest {
           changeRecord(ACCOUNT, 3, stored -> stored.setRequestId(deposit.getRequestId()));
       case REPEATED_SIGNAL_GETS_ORIGINAL_RESPONSE, ERROR_IS_DOCUMENTED ->
           fixture.addFailure(record.signals, ACCOUNT, deposit, ErrorCode.STREAM_PARKED, "");
-      case REFUSED_SIGNAL_IS_NOT_STORED ->
+      case REFUSED_SIGNAL_IS_NOT_STORED, FINAL_REFUSAL_IS_THE_ONLY_OUTCOME ->
           changeRecord(ACCOUNT, 3, stored -> stored.setRequestId("rejected"));
       case QUERY_MATCHES_THE_HISTORY -> addQuery(0, 1_000, fixture.createQueryResponse(0, 64, "A"));
       case REJECTION_MATCHES_THE_HISTORY ->

@@ -128,7 +128,12 @@ final class ValidRecord {
   <Q, R> void addFailure(
       List<Operation<Q, R>> operations, String streamId, Q request, ErrorCode code, String reason) {
     nanos += 2;
-    Failure failure = Failure.newBuilder().setCode(code).setReason(reason).build();
+    Failure failure =
+        Failure.newBuilder()
+            .setCode(code)
+            .setReason(reason)
+            .setFinal(code == ErrorCode.REJECTED)
+            .build();
     operations.add(
         new Operation<>(streamId, Operation.Route.JAVA, request, nanos, nanos + 1, null, failure));
   }

@@ -27,6 +27,7 @@ final class RequestRouter implements RequestExecutor {
   private static final long LOCAL_TIMEOUT_MS = 5_000;
   private static final long MAX_RETRY_DELAY_MS = 200;
   private static final long MAX_MESSAGE_DELAY_MS = 6_000;
+  private static final double LATE_ATTEMPT_PROBABILITY = 0.1;
   private static final Response TIMEOUT =
       Response.newBuilder()
           .setFailure(Failures.createFailure(ErrorCode.UNAVAILABLE, "The request timed out"))
@@ -131,6 +132,11 @@ final class RequestRouter implements RequestExecutor {
       }
       long targetId = presumedLeaderIds.computeIfAbsent(groupId, cluster::drawLeaderHint);
       scheduler.scheduleTask(ATTEMPT_TIMEOUT_MS, () -> scheduleRetry(attempt, targetId));
+      if (nodeId == EXTERNAL_NODE_ID
+          && request.getWorkflow().hasSignal()
+          && scheduler.drawBoolean(LATE_ATTEMPT_PROBABILITY)) {
+        delayAttempt(targetId);
+      }
       sendRequest(
           targetId,
           response -> {
@@ -138,6 +144,25 @@ final class RequestRouter implements RequestExecutor {
               scheduleRetry(attempt, targetId);
             } else {
               finishCall(response);
+            }
+          });
+    }
+
+    /** Stands for a forwarding node that holds an attempt until the group has another leader. */
+    private void delayAttempt(long firstTargetId) {
+      scheduler.scheduleTask(
+          scheduler.drawDuration(MAX_MESSAGE_DELAY_MS),
+          () -> {
+            if (!cluster.isInFaultPhase()) {
+              return;
+            }
+            int currentGroupId = cluster.store.resolveGroupId(request);
+            long leaderId = cluster.drawLeaderHint(currentGroupId);
+            if (leaderId == firstTargetId) {
+              delayAttempt(firstTargetId);
+            } else {
+              cluster.coverage.incrementCount(WorkflowPath.ATTEMPT_DELAYED_ACROSS_LEADERS);
+              cluster.deliverRequest(leaderId, currentGroupId, request, _ -> {});
             }
           });
     }

@@ -40,6 +40,8 @@ final class StreamModel implements Tasks.Listener {
 
   private final SampleReleases releases;
   private final Map<String, Integer> positionsByRequestId = new HashMap<>();
+  private final Map<String, Failure> finalRefusalsByRequestId = new HashMap<>();
+  private final Map<String, Integer> initialCountsByRequestId = new HashMap<>();
   private final NavigableMap<Long, Integer> versionsByFirstPosition = new TreeMap<>();
 
   /** For each release, the instance after each number of records, from 0. */
@@ -55,11 +57,39 @@ final class StreamModel implements Tasks.Listener {
     WorkflowInvariant.AT_MOST_ONCE.checkCondition(
         positionsByRequestId.putIfAbsent(record.getRequestId(), records.size()) == null,
         () -> streamId + " stores request ID " + record.getRequestId() + " twice");
+    checkOneOutcome(record.getRequestId());
     if (record.hasPin()) {
       versionsByFirstPosition.put(record.getPosition(), record.getPin().getLogicVersion());
     }
     records.add(record);
     Tasks.deriveChanges(streamId, record, this);
+  }
+
+  /**
+   * Returns the record count at the first call with {@code requestId}. Any attempt since then may
+   * have decided the request.
+   */
+  int startRequest(String requestId) {
+    return initialCountsByRequestId.computeIfAbsent(requestId, _ -> records.size());
+  }
+
+  /** Returns whether an earlier attempt got {@code refusal} too. */
+  boolean addFinalRefusal(String requestId, Failure refusal) {
+    Failure first = finalRefusalsByRequestId.putIfAbsent(requestId, refusal);
+    WorkflowInvariant.ONE_OUTCOME_PER_REQUEST.checkCondition(
+        first == null
+            || (first.getCode() == refusal.getCode()
+                && first.getReason().equals(refusal.getReason())),
+        () -> "%s refused %s with %s, and with %s".formatted(streamId, requestId, first, refusal));
+    checkOneOutcome(requestId);
+    return first != null;
+  }
+
+  private void checkOneOutcome(String requestId) {
+    Failure refusal = finalRefusalsByRequestId.get(requestId);
+    WorkflowInvariant.ONE_OUTCOME_PER_REQUEST.checkCondition(
+        refusal == null || !positionsByRequestId.containsKey(requestId),
+        () -> "%s stores %s, and has refused it with %s".formatted(streamId, requestId, refusal));
   }
 
   /** Returns the logic version at or before {@code position}; 0 if there is no record. */

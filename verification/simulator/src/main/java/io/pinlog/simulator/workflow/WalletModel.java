@@ -12,6 +12,7 @@ import io.pinlog.simulator.workload.Workload;
 import io.pinlog.worker.deploy.DeployExtension;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.extension.WorkerExtension;
+import io.pinlog.worker.outcome.RequestIdentity;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -71,6 +72,14 @@ final class WalletModel implements ClusterModel {
 
   @Override
   public void checkResponse(Request request, Response response) {
+    RequestIdentity identity = RequestIdentity.findIdentity(request.getWorkflow());
+    if (identity != null
+        && response.getFailure().getFinal()
+        && application
+            .getStream(identity.streamId())
+            .addFinalRefusal(identity.requestId(), response.getFailure())) {
+      coverage.incrementCount(WorkflowPath.FINAL_REFUSAL_REPEATED);
+    }
     List<HistoryPage> pages = response.getStore().getReadHistories().getPagesList();
     for (int index = 0; index < pages.size(); index++) {
       getPartition(request.getSlot())

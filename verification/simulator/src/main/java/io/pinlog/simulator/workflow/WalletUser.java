@@ -85,14 +85,16 @@ final class WalletUser {
 
   private void sendRandomRequest() {
     StreamModel stream = model.application.getStream(drawStreamId());
-    int initialCount = stream.records.size();
     int percentile = scheduler.random.nextInt(100);
     if (scheduler.drawBoolean(BURST_PROBABILITY)) {
       sendBurst(stream.streamId);
     } else if (percentile < 20) {
       sendQuery(stream, percentile < 2 ? client::unparkWorkflow : client::getWorkflow);
     } else if (percentile < 21) {
-      awaitResponse(stream, initialCount, client.cancelWorkflow(stream.streamId, name, "simulated"))
+      awaitResponse(
+              stream,
+              stream.startRequest(name),
+              client.cancelWorkflow(stream.streamId, name, "simulated"))
           .ifPresent(response -> stream.checkAcknowledgement(name, response));
     } else if (percentile < 35 && !sentSignals.isEmpty()) {
       sendSignal(percentile < 28 ? sentSignals.getLast() : scheduler.drawElement(sentSignals));
@@ -105,7 +107,6 @@ final class WalletUser {
   private void sendBurst(String streamId) {
     boolean createsStreams = scheduler.drawBoolean(0.04);
     Map<SignalRequest, CompletableFuture<SignalResponse>> responses = new LinkedHashMap<>();
-    int initialCount = createsStreams ? 0 : model.application.getStream(streamId).records.size();
     for (int index = 0; index < (createsStreams ? 600 : 12); index++) {
       SignalRequest signal =
           createsStreams
@@ -113,20 +114,17 @@ final class WalletUser {
               : createSignal(streamId, drawPayload());
       responses.put(signal, client.sendSignal(signal));
     }
-    responses.forEach((signal, response) -> checkSignal(signal, initialCount, response));
+    responses.forEach(this::checkSignal);
   }
 
   private boolean sendSignal(SignalRequest signal) {
-    return checkSignal(
-        signal,
-        model.application.getStream(signal.getStreamId()).records.size(),
-        client.sendSignal(signal));
+    return checkSignal(signal, client.sendSignal(signal));
   }
 
   /** Returns whether the signal was acknowledged. */
-  private boolean checkSignal(
-      SignalRequest signal, int initialCount, CompletableFuture<SignalResponse> result) {
+  private boolean checkSignal(SignalRequest signal, CompletableFuture<SignalResponse> result) {
     StreamModel stream = model.application.getStream(signal.getStreamId());
+    int initialCount = stream.startRequest(signal.getRequestId());
     try {
       Optional<SignalResponse> acknowledgement = awaitResponse(stream, initialCount, result);
       acknowledgement.ifPresent(
@@ -182,6 +180,7 @@ final class WalletUser {
             .setRequestId(name + "-" + sentSignals.size())
             .setPayload(payload)
             .build());
+    model.application.getStream(streamId).startRequest(sentSignals.getLast().getRequestId());
     return sentSignals.getLast();
   }
 

@@ -16,6 +16,8 @@ enum WorkflowInvariant {
   SNAPSHOT_RELEASE,
   /** P10: a stream stores a request ID at most once. */
   AT_MOST_ONCE,
+  /** P10: every attempt at a request gets its first final refusal, and none stores a record. */
+  ONE_OUTCOME_PER_REQUEST,
   /** P1, P10: an acknowledgement describes a record that every replica holds in the end. */
   NO_ACKNOWLEDGED_SIGNAL_LOST,
   /** P10: a query or a rejection reflects a state that the stream had during the request. */

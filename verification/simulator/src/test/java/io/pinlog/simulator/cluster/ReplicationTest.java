@@ -86,15 +86,6 @@ class ReplicationTest {
   }
 
   @Test
-  void proposalForAnEarlierTermIsNotAppended() {
-    long lastIndex = scenario.getStatus(A).lastIndex();
-    var proposal =
-        scenario.getReplica(A).proposeCommand(new byte[1], scenario.getStatus(A).term() - 1);
-    assertThat(scenario.awaitFailure(proposal).getReason()).isEqualTo(Reason.NOT_LEADER);
-    assertThat(scenario.getStatus(A).lastIndex()).isEqualTo(lastIndex);
-  }
-
-  @Test
   void commitWaitsForTheFsyncOfAMajority() {
     List.of(A, B).forEach(nodeId -> stallDisk(nodeId, 1_000));
     CompletableFuture<Response> write = scenario.proposeWrite(A);

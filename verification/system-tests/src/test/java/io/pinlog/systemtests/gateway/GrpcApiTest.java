@@ -16,9 +16,7 @@ import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.reflection.v1.ServerReflectionRequest;
 import io.grpc.reflection.v1.ServiceResponse;
 import io.grpc.stub.BlockingClientCall;
-import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
-import io.pinlog.api.Slots;
 import io.pinlog.api.v1.AcquireStreamRequest;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.CancelWorkflowRequest;
@@ -49,12 +47,8 @@ import io.pinlog.client.Addresses;
 import io.pinlog.client.DeployClient;
 import io.pinlog.local.cluster.Examples;
 import io.pinlog.systemtests.ClusterExtension;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Random;
-import java.util.concurrent.Callable;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
@@ -194,54 +188,6 @@ class GrpcApiTest {
     assertThat(readResponse(exchange).getFailure().getCode()).isEqualTo(ErrorCode.INVALID_ARGUMENT);
     exchange.write(batch.setClusterId("other").build());
     assertThatThrownBy(exchange::read).hasMessageContaining("Expected cluster other");
-  }
-
-  @Test
-  void attemptThatArrivesAfterTheRefusalOfItsRetryIsNotExecuted() throws Exception {
-    String streamId = "delayed/a";
-    long epoch = acquireStream(streamId);
-    Request.Builder append = Request.newBuilder().setSlot(Slots.computeSlot(streamId));
-    append
-        .getStoreCommandBuilder()
-        .getAppendBuilder()
-        .setStreamId(streamId)
-        .setEpoch(epoch)
-        .setExpectedPosition(1)
-        .addRecordsBuilder()
-        .setRequestId("second")
-        .setPayload(createPayload("Event", SMALL_DATA));
-    List<ManagedChannel> channels = new ArrayList<>();
-    List<Callable<Response>> delayedAttempts = new ArrayList<>();
-    try {
-      for (int index = 0; index < 3; index++) {
-        channels.add(
-            Addresses.createChannelBuilder(CLUSTER.getCluster().getNode(index).getAddress())
-                .build());
-        var exchange = ExchangeServiceGrpc.newBlockingV2Stub(channels.getLast()).exchange();
-        var batch = RequestBatch.newBuilder().setFormatVersion(Protocol.FORMAT_VERSION);
-        exchange.write(batch.build());
-        batch.setEchoedTimeNanos(exchange.read().getNodeTimeNanos()).addRequests(append);
-        delayedAttempts.add(
-            () -> {
-              exchange.write(batch.build());
-              return readResponse(exchange);
-            });
-      }
-      assertThatThrownBy(() -> await(CLUSTER.getClient().execute(append.build())))
-          .hasFieldOrPropertyWithValue("code", ErrorCode.WRONG_POSITION);
-      appendRecord(streamId, epoch, 0, SMALL_DATA);
-
-      for (Callable<Response> attempt : delayedAttempts) {
-        assertThat(attempt.call().getFailure().getCode()).isEqualTo(ErrorCode.NOT_LEADER);
-      }
-    } finally {
-      channels.forEach(ManagedChannel::shutdownNow);
-    }
-    // A new call is a new decision. A pause of a node may make it send the request again.
-    Awaitility.await()
-        .atMost(Duration.ofMinutes(1))
-        .ignoreExceptionsInstanceOf(PinlogException.class)
-        .until(() -> await(CLUSTER.getClient().execute(append.build())).hasStore());
   }
 
   private long acquireStream(String streamId) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BooleanNode;
 import io.pinlog.api.Protocol;
 import io.pinlog.local.cluster.Examples;
 import io.pinlog.local.cluster.LocalNode;
@@ -102,6 +103,25 @@ class HttpApiTest {
     JsonNode list = http.sendGet("/v1/workflows?type=counter&status=cancelled").expectSuccess();
     assertThat(list.get("workflows").findValuesAsText("streamId"))
         .containsExactly("counter/cancelled");
+  }
+
+  @Test
+  void committedRefusalIsFinalAndEveryOtherErrorIsNot() throws Exception {
+    String path = "/v1/workflows/counter/late";
+    for (int attempt = 0; attempt < 2; attempt++) {
+      HttpTester.Result cancellation = http.sendPost(path + "/cancel", "{'requestId': 'early'}");
+      assertThat(cancellation.expectError(404, "NOT_FOUND", "counter/late").get("final"))
+          .isEqualTo(BooleanNode.TRUE);
+      http.sendPost(path + "/signals", ADD_SIGNAL.formatted("r0", 1)).expectSuccess();
+    }
+    HttpTester.Result rollback =
+        http.sendPost("/v1/applications/undeployed/rollback", "{'requestId': 'r'}");
+    assertThat(rollback.expectError(404, "NOT_FOUND", "undeployed").get("final"))
+        .isEqualTo(BooleanNode.TRUE);
+    HttpTester.Result signal =
+        http.sendPost("/v1/workflows/undeployed/a/signals", ADD_SIGNAL.formatted("r", 1));
+    assertThat(signal.expectError(404, "NOT_FOUND", "undeployed").get("final"))
+        .isEqualTo(BooleanNode.FALSE);
   }
 
   @Test
@@ -233,7 +253,7 @@ class HttpApiTest {
     http.sendPost(path, "").expectError(400, "INVALID_ARGUMENT", "requestId");
     http.sendPost(path, ADD_SIGNAL.formatted("", 1))
         .expectError(400, "INVALID_ARGUMENT", "request");
-    http.sendPost(path, signal.replace("1}", "'one'}"))
+    http.sendPost(path, ADD_SIGNAL.formatted("unreadable", 1).replace("1}", "'one'}"))
         .expectError(400, "INVALID_ARGUMENT", "counter/invalid");
     http.sendPost(path, signal.replace(": 1,", ": 9,"))
         .expectError(422, "UNKNOWN_VERSION", "counter/invalid");

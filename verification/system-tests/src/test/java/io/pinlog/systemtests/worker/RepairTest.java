@@ -110,6 +110,27 @@ class RepairTest {
   }
 
   @Test
+  void bulkResetIsNotHeldByTheRefusalOfItsDerivedRequestId() throws Exception {
+    String streamId = "account/refused";
+    String reset =
+        "workflow reset --to 1 --ids-from "
+            + Files.writeString(directory.resolve("refused-ids"), streamId);
+    accounts.sendSignal(streamId, "Deposit", "{'amount':1}");
+    assertThat(runCommand(reset + " --request-id reset-to-1").errorOutput()).contains("failed");
+    assertThat(
+            runCommand("workflow reset " + streamId + " --to 1 --request-id reset-to-1")
+                .errorOutput())
+        .doesNotContain("stored outcome", "not final");
+    accounts.sendSignal(streamId, "Deposit", "{'amount':10}");
+    accounts.sendSignal(streamId, "Deposit", "{'amount':100}");
+
+    assertThat(countChanges(reset)).isEqualTo(1);
+
+    assertThat(countChanges(reset)).isZero();
+    assertThat(accounts.getBalance(streamId)).isEqualTo(11);
+  }
+
+  @Test
   void consoleMetricsAndLogsShowWhatWorkflowsDo() throws Exception {
     startFailingEffect("account/observed");
     accounts.sendSignal(

@@ -1,0 +1,143 @@
+package io.pinlog.core.partition;
+
+import static io.pinlog.core.partition.Refusals.createRefusal;
+
+import com.google.common.base.Ascii;
+import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.Outcomes;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ApplicationOwnership;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.RequestOutcome;
+import io.pinlog.api.v1.StoreOutcomeRequest;
+import io.pinlog.api.v1.StoreOutcomeResponse;
+import io.pinlog.api.v1.SweepOutcomesRequest;
+import io.pinlog.core.history.HistoryReader;
+import io.pinlog.core.history.HistoryTransaction;
+import io.pinlog.core.history.Keys;
+import io.pinlog.core.history.StoredMessages;
+import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.history.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores the refusals and reservations of a workflow's request IDs, outside its history. A record
+ * and an outcome with one request ID exclude each other, so the first to commit holds, and a
+ * delayed attempt changes nothing.
+ */
+final class RequestOutcomes {
+  /** Bounds the time for which one command occupies the partition. */
+  static final int PAGE_ENTRY_COUNT = 2048;
+
+  private static final int MAX_TEXT_LENGTH = 1000;
+
+  private RequestOutcomes() {}
+
+  static @Nullable RequestOutcome findOutcome(
+      HistoryReader reader, StreamKey stream, ByteString requestId) {
+    return reader.getMessage(
+        Table.REQUEST_OUTCOMES, createKey(stream, requestId), RequestOutcome.parser());
+  }
+
+  /** Throws the final failure of {@code requestId}, if it has an outcome. */
+  static void checkUndecided(CommandContext context, StreamKey stream, ByteString requestId) {
+    RequestOutcome outcome =
+        context.featureLevel < FeatureLevels.FOURTH_LEVEL
+            ? null
+            : findOutcome(context.transaction, stream, requestId);
+    if (outcome != null) {
+      throw new PinlogException(
+          Outcomes.createRetryFailure(stream.getStreamId(), requestId.toStringUtf8(), outcome));
+    }
+  }
+
+  static StoreOutcomeResponse storeOutcome(
+      CommandContext context, StreamKey stream, StoreOutcomeRequest request) {
+    HistoryTransaction transaction = context.transaction;
+    ByteString requestId = request.getRequestIdBytes();
+    StreamDeletion.checkNotDeleted(transaction, stream);
+    StoreOutcomeResponse.Builder response = StoreOutcomeResponse.newBuilder();
+    if (transaction.findPosition(stream, requestId) >= 0) {
+      return response.setDuplicate(true).build();
+    }
+    RequestOutcome original = findOutcome(transaction, stream, requestId);
+    if (original != null) {
+      return response.setDuplicate(true).setOutcome(original).build();
+    }
+    // Arbitrary stream types would each get a quota.
+    ApplicationOwnership owner = context.getCatalog().findApplicationOfType(stream.getStreamType());
+    if (owner == null) {
+      throw createRefusal(
+          ErrorCode.NOT_FOUND,
+          "Stream %s: expected a deployed application with its type, found none",
+          stream);
+    }
+    RequestOutcome outcome = truncateRefusal(request.getOutcome());
+    ByteString key = createKey(stream, requestId);
+    if (outcome.hasRefusal()) {
+      RefusalQuotas.chargeBytes(
+          transaction, owner.getApplication(), request, key.size() + outcome.getSerializedSize());
+    }
+    transaction.putValue(Table.REQUEST_OUTCOMES, key, outcome.toByteString());
+    return response.setOutcome(outcome).build();
+  }
+
+  static boolean hasOutcomes(HistoryReader reader, StreamKey stream) {
+    return !reader.scanPrefix(Table.REQUEST_OUTCOMES, stream.toBytes(), (_, _) -> false);
+  }
+
+  /** Deletes one page. The stream's tombstone hides the rest, until a sweep removes it. */
+  static void deleteOutcomes(HistoryTransaction transaction, StreamKey stream) {
+    readPage(transaction, stream.toBytes(), Keys.getPrefixEnd(stream.toBytes()))
+        .forEach(entry -> transaction.deleteValue(Table.REQUEST_OUTCOMES, entry.getKey()));
+  }
+
+  /** Returns the cursor of the next page, which is empty after the last. */
+  static ByteString sweepOutcomes(HistoryTransaction transaction, SweepOutcomesRequest request) {
+    long minTimeMs = request.getTimeMs() - Outcomes.REFUSAL_RETENTION.toMillis();
+    List<Map.Entry<ByteString, ByteString>> page = readPage(transaction, request.getCursor(), null);
+    for (Map.Entry<ByteString, ByteString> entry : page) {
+      RequestOutcome outcome =
+          StoredMessages.parseMessage(RequestOutcome.parser(), entry.getValue());
+      if ((outcome.hasRefusal() && outcome.getTimeMs() < minTimeMs)
+          || transaction.getTombstone(StreamKey.fromPrefix(entry.getKey())) != null) {
+        transaction.deleteValue(Table.REQUEST_OUTCOMES, entry.getKey());
+      }
+    }
+    return page.size() < PAGE_ENTRY_COUNT
+        ? ByteString.EMPTY
+        : Keys.getSuccessor(page.getLast().getKey());
+  }
+
+  private static List<Map.Entry<ByteString, ByteString>> readPage(
+      HistoryReader reader, ByteString startKey, @Nullable ByteString endKey) {
+    List<Map.Entry<ByteString, ByteString>> page = new ArrayList<>();
+    reader.scanRange(
+        Table.REQUEST_OUTCOMES,
+        startKey,
+        endKey,
+        (key, value) -> page.add(Map.entry(key, value)) && page.size() < PAGE_ENTRY_COUNT);
+    return page;
+  }
+
+  private static RequestOutcome truncateRefusal(RequestOutcome outcome) {
+    Failure refusal = outcome.getRefusal();
+    return outcome.hasRefusal()
+        ? outcome.toBuilder()
+            .setRefusal(
+                refusal.toBuilder()
+                    .setMessage(Ascii.truncate(refusal.getMessage(), MAX_TEXT_LENGTH, "..."))
+                    .setReason(Ascii.truncate(refusal.getReason(), MAX_TEXT_LENGTH, "...")))
+            .build()
+        : outcome;
+  }
+
+  private static ByteString createKey(StreamKey stream, ByteString requestId) {
+    return stream.startKey().addBytes(requestId).build();
+  }
+}

@@ -1,0 +1,57 @@
+package io.pinlog.worker.outcome;
+
+import io.pinlog.api.v1.CancelTaskRequest;
+import io.pinlog.api.v1.ResetWorkflowRequest;
+import io.pinlog.api.v1.SignalRequest;
+import io.pinlog.api.v1.WorkflowRequest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What all attempts at one request share.
+ *
+ * @param operation is stored, so its text must not change between releases
+ */
+public record RequestIdentity(String streamId, String requestId, String operation) {
+  private static final String SIGNAL_PREFIX = "signal ";
+
+  /** Returns null if {@code request} has no ID, is a dry run, or is a delivery. */
+  public static @Nullable RequestIdentity findIdentity(WorkflowRequest request) {
+    ResetWorkflowRequest reset =
+        request.hasReset() ? request.getReset() : request.getResetWithActions();
+    return switch (request.getOperationCase()) {
+      case SIGNAL -> request.getSignal().hasDeliveryId() ? null : fromSignal(request.getSignal());
+      case CANCEL ->
+          new RequestIdentity(
+              request.getCancel().getStreamId(),
+              request.getCancel().getRequestId(),
+              "cancellation");
+      case RESET, RESET_WITH_ACTIONS ->
+          reset.getDryRun()
+              ? null
+              : new RequestIdentity(reset.getStreamId(), reset.getRequestId(), "reset");
+      case CANCEL_TASK -> {
+        CancelTaskRequest cancel = request.getCancelTask();
+        yield fromTaskCancellation(cancel.getStreamId(), cancel.getRequestId(), cancel.getTaskId());
+      }
+      case GET, UNPARK, RETRY_TASK, OPERATION_NOT_SET -> null;
+    };
+  }
+
+  public static RequestIdentity fromSignal(SignalRequest signal) {
+    return new RequestIdentity(
+        signal.getStreamId(), signal.getRequestId(), SIGNAL_PREFIX + signal.getPayload().getType());
+  }
+
+  public static RequestIdentity fromTaskCancellation(
+      String streamId, String requestId, String taskId) {
+    return new RequestIdentity(streamId, requestId, "cancellation of " + taskId);
+  }
+
+  public static RequestIdentity fromMigration(String streamId, String requestId) {
+    return new RequestIdentity(streamId, requestId, "migration");
+  }
+
+  boolean isRepair() {
+    return !operation.startsWith(SIGNAL_PREFIX);
+  }
+}
