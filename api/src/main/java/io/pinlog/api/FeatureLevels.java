@@ -4,7 +4,6 @@ import io.pinlog.api.v1.BuildInfo;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.NodeStatus;
-import io.pinlog.api.v1.RecordKind;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -26,10 +25,15 @@ public final class FeatureLevels {
   /** The level of every format and state machine change since release 0.3.0. */
   public static final int FOURTH_LEVEL = 4;
 
+  /** How data of a level below this build's reaches that level. */
+  public static final String UPGRADE_STEPS =
+      "start every node with release 0.3.0, run `pinlog cluster finalize-upgrade`, wait until `pinlog cluster status` is healthy, and stop each node with SIGTERM before it starts this release";
+
+  /** A build implements its own level and the previous one. */
   public static final BuildInfo CURRENT_BUILD =
       BuildInfo.newBuilder()
           .setVersion(readVersion())
-          .setMinFeatureLevel(FIRST_LEVEL)
+          .setMinFeatureLevel(THIRD_LEVEL)
           .setMaxFeatureLevel(FOURTH_LEVEL)
           .build();
 
@@ -45,11 +49,6 @@ public final class FeatureLevels {
     return Math.max(getActiveLevel(map), map.getRequiredFeatureLevel());
   }
 
-  /** Returns whether release 0.1.0 knows {@code kind}. */
-  public static boolean isFirstLevelKind(RecordKind kind) {
-    return kind != RecordKind.UNRECOGNIZED && kind.getNumber() <= RecordKind.CANCELLED_VALUE;
-  }
-
   /** Returns why {@code build} must not run in the cluster of {@code map}. */
   public static Optional<String> findRefusal(BuildInfo build, ClusterMap map) {
     if (map.getVersion() == 0) {
@@ -60,8 +59,9 @@ public final class FeatureLevels {
               .formatted(map.getClusterId(), getRequiredLevel(map), describeBuild(build)));
     } else if (getActiveLevel(map) < build.getMinFeatureLevel()) {
       return Optional.of(
-          "Cluster %s is at feature level %d, but this is %s. Finalize an upgrade to an earlier build first"
-              .formatted(map.getClusterId(), getActiveLevel(map), describeBuild(build)));
+          "Cluster %s is at feature level %d, but this is %s. To upgrade it, %s"
+              .formatted(
+                  map.getClusterId(), getActiveLevel(map), describeBuild(build), UPGRADE_STEPS));
     }
     return Optional.empty();
   }
@@ -69,16 +69,6 @@ public final class FeatureLevels {
   public static String describeBuild(BuildInfo build) {
     return "Pinlog %s (feature levels %d to %d)"
         .formatted(build.getVersion(), build.getMinFeatureLevel(), build.getMaxFeatureLevel());
-  }
-
-  /** Throws {@code CONFLICT} if {@code level} is too low for {@code operation}. */
-  public static void requireSecondLevel(int level, String operation) {
-    if (level < SECOND_LEVEL) {
-      throw new PinlogException(
-          ErrorCode.CONFLICT,
-          "%s: expected feature level %d, found %d; run `pinlog cluster finalize-upgrade`"
-              .formatted(operation, SECOND_LEVEL, level));
-    }
   }
 
   /** Throws {@code CONFLICT} if {@code level} is too low for {@code operation}. */

@@ -114,19 +114,15 @@ public final class RequestValidator {
     checker.checkLimit("bytes", command.getSerializedSize(), MAX_COMMAND_BYTES);
   }
 
-  /** Below feature level 3, a kept result counts towards the limit of its command. */
-  public static void checkAttemptsSize(RecordAttemptsRequest request) {
-    validateStream(request.getStreamId())
-        .checkLimit("bytes in record_attempts", request.getSerializedSize(), MAX_ATTEMPTS_BYTES);
-  }
-
   private static void validateAttempts(RecordAttemptsRequest request) {
     int resultBytes = request.getAttempts().getResult().getData().size();
     RecordAttemptsRequest.Builder counted = request.toBuilder();
     if (resultBytes > 0 && resultBytes <= Protocol.MAX_EVENT_BYTES) {
       counted.getAttemptsBuilder().getResultBuilder().clearData();
     }
-    checkAttemptsSize(counted.build());
+    validateStream(request.getStreamId())
+        .checkLimit(
+            "bytes in record_attempts", counted.build().getSerializedSize(), MAX_ATTEMPTS_BYTES);
   }
 
   private static void validateQuery(StoreQuery query) {

@@ -1,7 +1,6 @@
 package io.pinlog.backup;
 
 import com.google.protobuf.ByteString;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.PrivateFiles;
@@ -42,7 +41,7 @@ import java.util.zip.GZIPOutputStream;
  * manifest does, and a file that a manifest names never changes.
  */
 public final class BackupDirectory {
-  /** Releases before 0.3.0 read only this version, which is written below feature level 3. */
+  /** The version of the backups of feature levels 1 and 2. */
   private static final int FIRST_FORMAT_VERSION = 1;
 
   private static final int FORMAT_VERSION = 2;
@@ -125,11 +124,7 @@ public final class BackupDirectory {
 
   void writeManifest(BackupManifest manifest) throws IOException {
     DiskDirectory.open(path).syncDirectory();
-    int version =
-        manifest.getFeatureLevel() < FeatureLevels.THIRD_LEVEL
-            ? FIRST_FORMAT_VERSION
-            : FORMAT_VERSION;
-    openManifest(manifest.getNumber(), version).saveContent(manifest.toByteArray());
+    openManifest(manifest.getNumber(), FORMAT_VERSION).saveContent(manifest.toByteArray());
   }
 
   /** Writes and syncs the commands that {@code producer} passes to its argument. */

@@ -76,8 +76,7 @@ public final class BackupRestorer {
     directory.verifyFiles(manifest);
     // The verification can take long.
     List<PartitionBackup> partitions = checkTarget();
-    int featureLevel = FeatureLevels.getActiveLevel(await(client.getClusterMap()));
-    BackupLevels.checkTargetLevel(directory, manifest, featureLevel);
+    checkTargetLevel();
     for (PartitionBackup partition : partitions) {
       directory.readCommands(
           partition.getCatalogFile(),
@@ -88,7 +87,7 @@ public final class BackupRestorer {
       executeCommand(
           partition, RestoreCommand.newBuilder().setBegin(Empty.getDefaultInstance()).build());
     }
-    restoreTokens(featureLevel, progress);
+    restoreTokens(progress);
     progress.accept("Restoring records");
     Parallel.runAll(
         partitions,
@@ -105,15 +104,25 @@ public final class BackupRestorer {
       Futures.<@Nullable Void>await(
           releases.replicateRelease(await(releases.uploadRelease(directory.readBytes(file)))));
     }
-    restoreMetadata(featureLevel);
+    restoreMetadata();
     progress.accept("Activating partitions");
     Parallel.runAll(partitions, this::activatePartition);
     restoreCallerToken(progress);
   }
 
+  private void checkTargetLevel() {
+    int targetLevel = FeatureLevels.getActiveLevel(await(client.getClusterMap()));
+    if (targetLevel < manifest.getFeatureLevel()) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Backup %d: expected a cluster at feature level %d, found %d; upgrade the cluster, or choose an earlier backup with --number"
+              .formatted(manifest.getNumber(), manifest.getFeatureLevel(), targetLevel));
+    }
+  }
+
   /** Returns whether it completed a restore of this backup that lacked only its caller's token. */
   private boolean resumeAfterActivation(Consumer<String> progress) {
-    if (!hasTokenEntries(FeatureLevels.getActiveLevel(await(client.getClusterMap())))) {
+    if (!hasTokenEntries()) {
       return false;
     }
     boolean activated =
@@ -223,8 +232,8 @@ public final class BackupRestorer {
    * Nodes that keep their key file accept the old tokens, so they need the old revocations. Omits
    * the entries of the caller's token, whose revocation would stop the restore.
    */
-  private void restoreTokens(int featureLevel, Consumer<String> progress) throws IOException {
-    if (!hasTokenEntries(featureLevel)) {
+  private void restoreTokens(Consumer<String> progress) throws IOException {
+    if (!hasTokenEntries()) {
       TokenRevocations.restoreNames(client, manifest, progress);
       return;
     }
@@ -234,8 +243,8 @@ public final class BackupRestorer {
     Parallel.runAll(entries.stream().filter(isCaller.negate()).toList(), this::writeMetadataEntry);
   }
 
-  private boolean hasTokenEntries(int featureLevel) {
-    return featureLevel >= FeatureLevels.THIRD_LEVEL && manifest.getTokenEntriesCount() > 0;
+  private boolean hasTokenEntries() {
+    return manifest.getTokenEntriesCount() > 0;
   }
 
   private List<MetadataEntry> listMissingTokenEntries() {
@@ -275,7 +284,7 @@ public final class BackupRestorer {
         .collect(Collectors.toUnmodifiableSet());
   }
 
-  private void restoreMetadata(int featureLevel) throws IOException {
+  private void restoreMetadata() throws IOException {
     List<MetadataEntry> entries = new ArrayList<>();
     directory.readCommands(
         manifest.getMetadataFile(),
@@ -289,21 +298,19 @@ public final class BackupRestorer {
             .setKey(Protocol.RESTORE_ORIGIN_KEY_PREFIX + manifest.getClusterId())
             .setValue(manifest.getBackupIdBytes())
             .build());
-    if (hasTokenEntries(featureLevel)) {
+    if (hasTokenEntries()) {
       entries.add(
           MetadataEntry.newBuilder()
               .setKey(Protocol.PENDING_TOKEN_RESTORE_KEY)
               .setValue(manifest.getBackupIdBytes())
               .build());
     }
-    // Release 0.1.0 would write JDBC checkpoints without this ID, which later releases then refuse.
-    if (featureLevel >= FeatureLevels.SECOND_LEVEL) {
-      entries.add(
-          MetadataEntry.newBuilder()
-              .setKey(Protocol.RESTORE_ID_KEY)
-              .setValue(ByteString.copyFromUtf8(UUID.randomUUID().toString()))
-              .build());
-    }
+
+    entries.add(
+        MetadataEntry.newBuilder()
+            .setKey(Protocol.RESTORE_ID_KEY)
+            .setValue(ByteString.copyFromUtf8(UUID.randomUUID().toString()))
+            .build());
     Set<String> restoredKeys = readMetadataKeys();
     entries.removeIf(entry -> restoredKeys.contains(entry.getKey()));
     // The rollout coordinator acts on an application's state as soon as it exists.

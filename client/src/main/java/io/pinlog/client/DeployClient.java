@@ -164,11 +164,6 @@ public final class DeployClient {
   public CompletableFuture<Rollout> runRollout(RolloutRequest request, Consumer<Rollout> listener) {
     return runOnThread(
         () -> {
-          if (request.getDeploy().getTakeover()
-              || request.hasPatch()
-              || request.hasFinalizeTakeover()) {
-            requireComparingNodes("A takeover or its finalization");
-          }
           while (true) {
             Rollout rollout =
                 Futures.await(callCoordinator(DeployRequest.newBuilder().setRollout(request)))
@@ -269,6 +264,7 @@ public final class DeployClient {
                     Futures.await(new ClusterClient(client).getClusterMap())),
                 "A migration");
           }
+
           List<GroupInfo> partitions =
               Futures.await(new ClusterClient(client).listPartitions()).stream()
                   .filter(
@@ -286,20 +282,6 @@ public final class DeployClient {
           } while (!progress.getFinished());
           return progress;
         });
-  }
-
-  /**
-   * A node of release 0.1.0 compares neither migrated states nor query results. The coordinator may
-   * be such a node, so the client checks.
-   */
-  private void requireComparingNodes(String operation) {
-    ClusterClient cluster = new ClusterClient(client);
-    if (FeatureLevels.getActiveLevel(Futures.await(cluster.getClusterMap()))
-        >= FeatureLevels.SECOND_LEVEL) {
-      return;
-    }
-    FeatureLevels.requireSecondLevelNodes(
-        Futures.await(cluster.getStatus()).getNodesList(), operation);
   }
 
   private CompletableFuture<DeployResponse> callCoordinator(DeployRequest.Builder request) {

@@ -2,7 +2,6 @@ package io.pinlog.client;
 
 import static java.util.Objects.requireNonNull;
 
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
@@ -74,14 +73,10 @@ final class PurgePoller {
     return result;
   }
 
-  /** Below feature level 3, a node may not know the request that prepares a group. */
   private CompletableFuture<Boolean> addGroups() {
     return new ClusterClient(executor)
         .getClusterMap()
-        .thenApply(
-            map ->
-                FeatureLevels.getActiveLevel(map) >= FeatureLevels.THIRD_LEVEL
-                    && unpreparedGroups.addAll(map.getGroupsList()));
+        .thenApply(map -> unpreparedGroups.addAll(map.getGroupsList()));
   }
 
   /** The rows of a JDBC projection are in no file of a node. */

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
-import io.pinlog.api.Retries;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.AppendRequest;
@@ -83,18 +82,10 @@ public final class StoreClient {
   }
 
   public CompletableFuture<AppendResponse> appendRecords(AppendRequest request) {
-    CompletableFuture<AppendResponse> response =
-        appendRecords(Slots.computeSlot(request.getStreamId()), request);
-    return request.getRecordsCount() == 1
-        ? response
-        : response.thenCompose(
-            result -> result.getDuplicate() ? checkRetry(request, result, 0) : response);
+    return appendRecords(Slots.computeSlot(request.getStreamId()), request);
   }
 
-  /**
-   * Saves a hash computation for a caller that has the stream's slot. At feature level 1, {@code
-   * duplicate} in the response covers only the first record.
-   */
+  /** Saves a hash computation for a caller that has the stream's slot. */
   public CompletableFuture<AppendResponse> appendRecords(int slot, AppendRequest request) {
     return executeCommand(
         targetSlot(slot), StoreCommand.newBuilder().setAppend(request), StoreResponse::getAppend);
@@ -393,36 +384,6 @@ public final class StoreClient {
         targetGroup(groupId),
         StoreCommand.newBuilder()
             .setDeclareStreamType(DeclareStreamTypeRequest.newBuilder().setStreamType(streamType)));
-  }
-
-  /**
-   * At feature level 1, the store reports a duplicate after comparing only the first request ID.
-   */
-  private CompletableFuture<AppendResponse> checkRetry(
-      AppendRequest request, AppendResponse duplicate, int startIndex) {
-    var read =
-        ReadStreamRequest.newBuilder()
-            .setStreamId(request.getStreamId())
-            .setFromPosition(duplicate.getPosition() + startIndex)
-            .setMaxRecordCount(request.getRecordsCount() - startIndex);
-    return readStream(read.build())
-        .thenCompose(
-            page -> {
-              int endIndex = startIndex + page.getRecordsCount();
-              int index = startIndex;
-              while (index < endIndex
-                  && Retries.isRetry(
-                      request.getRecords(index), page.getRecords(index - startIndex))) {
-                index++;
-              }
-              if (index == request.getRecordsCount()) {
-                return CompletableFuture.completedFuture(duplicate);
-              } else if (index == endIndex && page.hasNext()) {
-                return checkRetry(request, duplicate, index);
-              }
-              throw Retries.createAppendConflict(
-                  request.getStreamId(), duplicate.getPosition(), index, request.getRecords(index));
-            });
   }
 
   private CompletableFuture<HandoffResponse> executeHandoff(

@@ -1,7 +1,6 @@
 package io.pinlog.client;
 
 import com.google.protobuf.ByteString;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
 import io.pinlog.api.Splits;
@@ -48,21 +47,6 @@ final class StreamLister {
   }
 
   CompletableFuture<ListStreamsResponse> readNextPage(ListStreamsRequest filter) {
-    if (!filter.getFailingOnly()) {
-      return readPage(filter);
-    }
-    // A leader of release 0.1.0 would ignore the filter.
-    return new ClusterClient(executor)
-        .getClusterMap()
-        .thenCompose(
-            map -> {
-              FeatureLevels.requireSecondLevel(
-                  FeatureLevels.getActiveLevel(map), "Listing failing workflows");
-              return readPage(filter);
-            });
-  }
-
-  private CompletableFuture<ListStreamsResponse> readPage(ListStreamsRequest filter) {
     GroupInfo partition = partitions.element();
     return new StoreClient(Partitions.requireSlots(executor, partition.getSlots()))
         .listStreams(partition.getGroupId(), filter.toBuilder().setCursor(cursor).build())
@@ -84,7 +68,7 @@ final class StreamLister {
               partitions.addFirst(halves.get(1));
               partitions.addFirst(halves.get(0));
               partitions.removeIf(this::isOutsideSlots);
-              return readPage(filter);
+              return readNextPage(filter);
             });
   }
 

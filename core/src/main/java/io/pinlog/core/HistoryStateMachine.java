@@ -38,7 +38,7 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
   /** A transaction spans a batch of entries, unless it grows beyond this size. */
   private static final long MAX_TRANSACTION_BYTES = 4 << 20;
 
-  /** From feature level 3, an entry that has written this much defers its other commands. */
+  /** An entry that has written this much defers its other commands. */
   private static final long ENTRY_BUDGET_BYTES = 64 << 20;
 
   private static final Response DEFERRED_RESPONSE =
@@ -139,9 +139,9 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
     }
     List<Supplier<Response>> responses = new ArrayList<>(entry.commands().size());
     MeteredTransaction metered = new MeteredTransaction(current);
-    boolean hasBudget = featureLevel >= FeatureLevels.THIRD_LEVEL;
+
     for (Command command : entry.commands()) {
-      if (metered.isExhausted() || (hasBudget && metered.getWrittenBytes() > ENTRY_BUDGET_BYTES)) {
+      if (metered.isExhausted() || metered.getWrittenBytes() > ENTRY_BUDGET_BYTES) {
         responses.add(() -> DEFERRED_RESPONSE);
         continue;
       }
@@ -285,7 +285,11 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
     reloadState();
   }
 
-  /** Stops the node at a level that it does not support, because this replica would diverge. */
+  /**
+   * An entry is applied only under its own level, or this replica would diverge. A later level
+   * stops the node. An earlier one, which the log of an idle partition can still have, needs a
+   * peer's state.
+   */
   private void applyFeatureLevel(HistoryTransaction current, long index, int entryLevel) {
     int oldLevel = StoredFeatureLevel.readLevel(current);
     featureLevel = StoredFeatureLevel.raiseLevel(current, entryLevel);
@@ -294,6 +298,17 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
           new IllegalStateException(
               "Log entry %d requires feature level %d, but this is %s"
                   .formatted(index, featureLevel, FeatureLevels.describeBuild(build)));
+      throw storageFailure;
+    }
+    if (featureLevel < build.getMinFeatureLevel()) {
+      storageFailure =
+          new CorruptDataException(
+              "Log entry %d has feature level %d, but this is %s, so the replica needs the state of a peer. If no peer has it, %s"
+                  .formatted(
+                      index,
+                      featureLevel,
+                      FeatureLevels.describeBuild(build),
+                      FeatureLevels.UPGRADE_STEPS));
       throw storageFailure;
     }
     if (featureLevel > oldLevel) {

@@ -63,36 +63,6 @@ final class ChangeLogResumeTest extends ChangeLogTestBase {
   }
 
   @Test
-  void restoredLineLeavesAFileOffsetAsTheCheckpointAtTheFirstLevel() throws Exception {
-    cluster.setFeatureLevel(FeatureLevels.FIRST_LEVEL);
-    appendText(formatInsert(1, "a") + formatInsert(3, "a"));
-    RunningImporter importer = startImporter();
-    assertVerified();
-    importer.stopImporter();
-
-    Files.writeString(logFile, formatInsert(1, "a") + formatInsert(2, "a") + formatInsert(3, "a"));
-    startImporter();
-
-    assertVerified();
-    assertThat(readEvents("2")).hasSize(1);
-    assertThat(readProgress().getCheckpoint()).isLessThanOrEqualTo(Files.size(logFile));
-  }
-
-  @Test
-  void definitionIsUnreadableForImportersBelowTheFeatureLevel() throws Exception {
-    ImportPlanner planner = new ImportPlanner(cluster, readConfiguration());
-    ImportDefinition definition = planner.getOrCreateImport();
-    assertThat(definition.getFormatVersion()).isEqualTo(1);
-    assertThat(definition.getNamespace().getConfiguration()).contains("\"verification\"");
-
-    cluster.setFeatureLevel(FeatureLevels.THIRD_LEVEL);
-    planner.getOrCreateImport();
-
-    assertThat(new ImportRegistry(cluster).getDefinition("test"))
-        .isEqualTo(definition.toBuilder().setFormatVersion(2).build());
-  }
-
-  @Test
   void restoredLineIsNeverAppendedOutOfOrder() throws Exception {
     String start = formatEvent("c", 1, null, "a");
     String end = formatEvent("c", 3, null, "b") + ONE_ROW_MARKER;
@@ -117,25 +87,6 @@ final class ChangeLogResumeTest extends ChangeLogTestBase {
     completeImport();
     assertThat(readEvents("1")).hasSize(1);
     assertThat(readProgress().getMarkerVerified()).as("verified without checksums").isFalse();
-  }
-
-  @Test
-  void importFromFeatureLevel1KeepsItsRecordsAfterTheUpgrade() throws Exception {
-    cluster.setFeatureLevel(FeatureLevels.FIRST_LEVEL);
-    String insert =
-        formatEvent("c", 1, null, "a")
-            .replace("\"lsn\"", "\"gtid\":\"0-1-1\",\"file\":\"binlog.1\",\"pos\"");
-    appendText(insert);
-    RunningImporter importer = startImporter();
-    assertVerified();
-    importer.stopImporter();
-
-    cluster.setFeatureLevel(FeatureLevels.SECOND_LEVEL);
-    appendText(insert + formatEvent("u", 2, "a", "b") + ONE_ROW_MARKER);
-    assertCutoverFails("started at feature level 1");
-    Files.writeString(logFile, Files.readString(logFile).replace(ONE_ROW_MARKER, MARKER));
-    completeImport();
-    assertThat(readField("1", "/after/note")).containsExactly("a", "b");
   }
 
   @Test

@@ -141,8 +141,9 @@ final class FenceMarkerTest extends ChangeLogTestBase {
     appendText(
         INSERT
             + formatMarker(
-                "\"checksums\":{\"note\":\"%d\"},\"duplicateRowIds\":%d"
-                    .formatted(computeChecksum("1|1|a"), duplicateCount)));
+                "\"checksums\":{\"id\":%d,\"note\":\"%d\"},\"values\":{\"id\":1,\"note\":1},\"duplicateRowIds\":%d"
+                    .formatted(
+                        computeChecksum("1|1|1"), computeChecksum("1|1|a"), duplicateCount)));
     if (duplicateCount > 0) {
       assertCutoverNeedsOverride("duplicateRowIds");
     } else {
@@ -152,7 +153,7 @@ final class FenceMarkerTest extends ChangeLogTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {FeatureLevels.SECOND_LEVEL, FeatureLevels.THIRD_LEVEL})
+  @ValueSource(ints = {FeatureLevels.THIRD_LEVEL})
   void columnThatTheMarkerOmitsLeavesTheCutoverUnverified(int level) throws Exception {
     cluster.setFeatureLevel(level);
     appendText(
@@ -236,13 +237,6 @@ final class FenceMarkerTest extends ChangeLogTestBase {
     assertThat(readField("1", "/after/note")).containsExactly(note, "b");
   }
 
-  @Test
-  void roundedChecksumAloneLeavesTheCutoverUnverified() throws Exception {
-    cluster.setFeatureLevel(FeatureLevels.SECOND_LEVEL);
-    appendPriceAndMarker("double", "1.0E-9", 2e-9);
-    assertCutoverNeedsOverride("the columns [price]");
-  }
-
   private void appendPriceAndMarker(String encoding, String loggedValue, double storedValue)
       throws Exception {
     String change = formatChange("r", 1, "null", "{\"id\":1,\"price\":" + loggedValue + "}");
@@ -290,7 +284,7 @@ final class FenceMarkerTest extends ChangeLogTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {FeatureLevels.SECOND_LEVEL, FeatureLevels.THIRD_LEVEL})
+  @ValueSource(ints = {FeatureLevels.THIRD_LEVEL})
   void resynchronizationEndsAQuarantineFromTheThirdLevel(int level) throws Exception {
     cluster.setFeatureLevel(level);
     RunningImporter importer = cutOverWithoutCompletion();

@@ -31,7 +31,7 @@ final class PostgresSetupTest extends PostgresTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, true", "3, false"})
+  @CsvSource({"3, false"})
   void importThatOmitsAGeneratedColumnIsUnverifiedFromLevel3(
       int featureLevel, boolean expectedVerified) throws Exception {
     cluster.setFeatureLevel(featureLevel);

@@ -96,12 +96,6 @@ final class DeliveryExtension implements WorkerExtension {
     Deliveries.validateFailRequest(request);
     DeliveryId id = request.getId();
     OwnedPartition partition = partitions.getPartitionOfSlot(Slots.computeSlot(id.getSenderId()));
-    if (partition.getFeatureLevel() < FeatureLevels.SECOND_LEVEL) {
-      throw createException(
-          ErrorCode.CONFLICT,
-          id,
-          "expected feature level 2, found 1; run `pinlog cluster finalize-upgrade`");
-    }
     Task task = readTask(id);
     boolean reservesId = partition.getFeatureLevel() >= FeatureLevels.FOURTH_LEVEL;
     if (requestId != null && reservesId) {

@@ -37,7 +37,6 @@ class DeletionFenceTest extends WorkerTestBase {
 
   @Test
   void workflowWithoutAFirstLevelDeliveryIsDeletedWithoutListingPendingSignals() {
-    partition.featureLevel = FeatureLevels.SECOND_LEVEL;
     restartWorker();
     worker.sendDeposit(STREAM, 0);
     worker.sendSignal(STREAM, "Transfer", "{'target':'account/b','count':1}");
@@ -55,7 +54,6 @@ class DeletionFenceTest extends WorkerTestBase {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void clusterInitializedAtTheThirdLevelListsPendingSignalsOnlyAfterARestore(boolean isRestored) {
-    partition.featureLevel = FeatureLevels.THIRD_LEVEL;
     partition.initialFeatureLevel = FeatureLevels.THIRD_LEVEL;
     restartWorker();
     worker.sendDeposit(STREAM, 0);

@@ -6,14 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
-import io.pinlog.api.FeatureLevels;
-import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.KeyValue;
 import io.pinlog.api.v1.ListDeliveriesRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.ResetWorkflowRequest;
@@ -21,6 +20,7 @@ import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.RetryTaskRequest;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.WriteValuesRequest;
 import io.pinlog.client.DeliveryClient;
 import io.pinlog.client.Futures;
 import java.util.List;
@@ -37,15 +37,9 @@ class DeliveryTest extends WorkerTestBase {
           request ->
               worker.host.handleRequest(request).thenCompose(TestPartition::convertResponse));
 
-  /** A level cannot be lowered, so each test raises it as needed. */
-  DeliveryTest() {
-    partition.featureLevel = FeatureLevels.FIRST_LEVEL;
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void signalsOnWhichTheShadowThrowsArriveAfterFinalization(int featureLevel) {
-    startPartition(featureLevel, AccountReleases.FAILING_TRANSFER);
+  @Test
+  void signalsOnWhichTheShadowThrowsArriveAfterFinalization() {
+    startPartition(AccountReleases.FAILING_TRANSFER);
     sendTransfer(OTHER_STREAM, 3);
     waitForPendingCause(ErrorCode.LOGIC_FAILED);
     var sender = assignVersion(2, AccountReleases.FAILING_TRANSFER);
@@ -58,27 +52,24 @@ class DeliveryTest extends WorkerTestBase {
     waitForBalance(OTHER_STREAM, 21);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void formerOwnerCannotDeliverARefusedSignal(int featureLevel) {
-    startPartition(featureLevel, AccountReleases.REFUSAL_HANDLER);
+  @Test
+  void formerOwnerCannotDeliverARefusedSignal() {
+    startPartition(AccountReleases.REFUSAL_HANDLER);
     Request delayed = holdDelivery();
     restartWorker();
     waitForBalance(STREAM, 1000);
     restartWorker();
     worker.sendDeposit(OTHER_STREAM, 50);
 
-    assertFailure(
-        partition.execute(delayed), featureLevel == 1 ? ErrorCode.CONFLICT : ErrorCode.REJECTED);
+    assertFailure(partition.execute(delayed), ErrorCode.REJECTED);
 
     assertThat(worker.getBalance(OTHER_STREAM)).isEqualTo(50);
     assertThat(worker.getBalance(STREAM)).isEqualTo(1000);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void refusalHoldsBeforeTheSenderHasRecordedIt(int featureLevel) {
-    startPartition(featureLevel, AccountReleases.REFUSAL_HANDLER);
+  @Test
+  void refusalHoldsBeforeTheSenderHasRecordedIt() {
+    startPartition(AccountReleases.REFUSAL_HANDLER);
     Request delivery = holdDelivery();
     Failure refusal = assertFailure(partition.execute(delivery), ErrorCode.REJECTED);
     worker.sendDeposit(OTHER_STREAM, 50);
@@ -86,45 +77,39 @@ class DeliveryTest extends WorkerTestBase {
     assertThat(assertFailure(partition.execute(delivery), ErrorCode.REJECTED)).isEqualTo(refusal);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void refusalAtTheFirstLevelHoldsUnderAnotherOwner(int laterFeatureLevel) {
-    startPartition(1, AccountReleases.REFUSAL_HANDLER);
+  @Test
+  void refusalOfTheFirstLevelHolds() {
+    startPartition(AccountReleases.REFUSAL_HANDLER);
     Request.Builder delivery = holdDelivery().toBuilder();
     // No task has this ID, so it stands for a delivery whose sender is slow to record the outcome.
     SignalRequest.Builder signal = delivery.getWorkflowBuilder().getSignalBuilder();
     signal.getDeliveryIdBuilder().setPosition(100);
     signal.setRequestId(Deliveries.createRequestId(signal.getDeliveryId()));
-    assertFailure(partition.execute(delivery.build()), ErrorCode.REJECTED);
+    Delivery.Builder refusal =
+        Deliveries.createDelivery(signal.getDeliveryId(), OTHER_STREAM, signal.getPayload(), 1)
+            .toBuilder()
+            .setFailure(Deliveries.createOperatorRefusal("refused"));
+    Futures.await(
+        partition.store.writeValues(
+            TestPartition.GROUP_ID,
+            WriteValuesRequest.newBuilder()
+                .setApplication(partition.getState().getApplications(0).getApplication())
+                .setOwner(worker.runtime.getContext().getOwner())
+                .setTable(Deliveries.FIRST_LEVEL_REFUSAL_TABLE)
+                .addEntries(
+                    KeyValue.newBuilder()
+                        .setSlot(Slots.computeSlot(OTHER_STREAM))
+                        .setKey(signal.getRequestIdBytes())
+                        .setValue(refusal.build().toByteString()))
+                .build()));
+    worker.sendDeposit(OTHER_STREAM, 0);
 
-    partition.featureLevel = laterFeatureLevel;
     restartWorker();
     waitForBalance(STREAM, 1000);
     worker.sendDeposit(OTHER_STREAM, 50);
 
     assertFailure(partition.execute(delivery.build()), ErrorCode.REJECTED);
     assertThat(worker.getBalance(OTHER_STREAM)).isEqualTo(50);
-  }
-
-  @Test
-  void delayedWriteOfARefusalDoesNotRefuseAnAppliedSignal() {
-    startPartition(1, AccountReleases.REFUSAL_HANDLER);
-    Request delivery = holdDelivery();
-    CompletableFuture<Request> write = new CompletableFuture<>();
-    worker.interceptNext(
-        request -> request.getStoreCommand().hasWriteValues(),
-        request -> {
-          write.complete(request);
-          return CompletableFuture.failedFuture(
-              new PinlogException(ErrorCode.UNAVAILABLE, "The request timed out"));
-        });
-    assertFailure(partition.execute(delivery), ErrorCode.UNAVAILABLE);
-    worker.sendDeposit(OTHER_STREAM, 50);
-    Response applied = Futures.await(partition.execute(delivery));
-
-    Futures.await(partition.execute(Futures.await(write)));
-
-    assertThat(Futures.await(partition.execute(delivery))).isEqualTo(applied);
   }
 
   @Test
@@ -144,7 +129,7 @@ class DeliveryTest extends WorkerTestBase {
 
   @Test
   void missingWorkflowIsAFinalRefusal() {
-    startPartition(2, AccountReleases.REFUSAL_HANDLER);
+    startPartition(AccountReleases.REFUSAL_HANDLER);
     sendTransfer("account/missing", 1);
 
     waitUntil(() -> partition.getHead(STREAM).getNextPosition() == 3);
@@ -159,7 +144,7 @@ class DeliveryTest extends WorkerTestBase {
 
   @Test
   void signalToAnUnknownTypeIsPendingUntilAnOperatorFailsIt() {
-    startPartition(2, AccountReleases.REFUSAL_HANDLER);
+    startPartition(AccountReleases.REFUSAL_HANDLER);
     sendTransfer("unknown/b", 2);
     waitForPendingCause(ErrorCode.NOT_FOUND);
     DeliveryId second = listDeliveries(false).get(1).getId();
@@ -174,7 +159,7 @@ class DeliveryTest extends WorkerTestBase {
 
   @Test
   void requestIdOfASignalsCancellationHasNoOtherUse() {
-    startPartition(FeatureLevels.THIRD_LEVEL, AccountReleases.REFUSAL_HANDLER);
+    startPartition(AccountReleases.REFUSAL_HANDLER);
     sendTransfer("unknown/b", 2);
     waitForPendingCause(ErrorCode.NOT_FOUND);
     // The second signal has no attempts, because the first is pending.
@@ -198,7 +183,7 @@ class DeliveryTest extends WorkerTestBase {
 
   @Test
   void cancelledSignalStaysRefusedAfterAResetDiscardsItsStep() {
-    startPartition(FeatureLevels.THIRD_LEVEL, AccountReleases.REFUSAL_HANDLER);
+    startPartition(AccountReleases.REFUSAL_HANDLER);
     sendTransfer("unknown/b", 1);
     waitForPendingCause(ErrorCode.NOT_FOUND);
     var id = listDeliveries(false).getFirst().getId();
@@ -215,8 +200,6 @@ class DeliveryTest extends WorkerTestBase {
 
   @Test
   void operatorCannotFailAnAppliedSignal() {
-    partition.featureLevel = FeatureLevels.SECOND_LEVEL;
-    partition.sendAssignment();
     worker.sendDeposit(STREAM, 0);
     Futures.await(partition.execute(holdDelivery()));
 
@@ -227,8 +210,6 @@ class DeliveryTest extends WorkerTestBase {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void operatorCannotFailASignalThatADeletedReceiverApplied(boolean isSenderReset) {
-    partition.featureLevel = FeatureLevels.SECOND_LEVEL;
-    partition.sendAssignment();
     worker.sendDeposit(STREAM, 0);
     if (isSenderReset) {
       Futures.await(partition.execute(holdDelivery()));
@@ -260,11 +241,13 @@ class DeliveryTest extends WorkerTestBase {
   @Test
   void receiverOfAFirstLevelSignalIsDeletedOnlyAfterItsSenderHasRecordedIt() {
     worker.sendDeposit(STREAM, 0);
-    Futures.await(partition.execute(holdDelivery()));
+    // A record of level 1 has the delivery's request ID, but not its ID.
+    Request.Builder delivery = holdDelivery().toBuilder();
+    delivery.getWorkflowBuilder().getSignalBuilder().clearDeliveryId();
+    Futures.await(partition.execute(delivery.build()));
     worker.sendSignal(OTHER_STREAM, "Close", "{}");
     // The sender's version is not served, so it cannot record the outcome.
     partition.deployVersions(assignVersion(2, AccountReleases.SECOND_VERSION));
-    partition.featureLevel = FeatureLevels.SECOND_LEVEL;
     restartWorker();
     worker.sendDeposit("account/handoff", 0);
 
@@ -279,7 +262,7 @@ class DeliveryTest extends WorkerTestBase {
 
   @Test
   void refusedDeliveryInABacklogDoesNotCostEverySignalAnAppend() {
-    startPartition(2, AccountReleases.REFUSAL_HANDLER);
+    startPartition(AccountReleases.REFUSAL_HANDLER);
     Request delivery = holdDelivery();
     assertFailure(partition.execute(delivery), ErrorCode.REJECTED);
     Runnable releaseAppend =
@@ -318,8 +301,7 @@ class DeliveryTest extends WorkerTestBase {
   }
 
   /** Creates the receiver on the original release, and the sender on {@code senderRelease}. */
-  private void startPartition(int featureLevel, ByteString senderRelease) {
-    partition.featureLevel = featureLevel;
+  private void startPartition(ByteString senderRelease) {
     worker.sendDeposit(OTHER_STREAM, 0);
     partition.deployVersions(
         assignVersion(1, AccountReleases.ORIGINAL), assignVersion(2, senderRelease));

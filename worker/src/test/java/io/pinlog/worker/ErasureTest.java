@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Digests;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.AcquireBucketRequest;
 import io.pinlog.api.v1.AppendFeedRequest;
@@ -58,8 +57,6 @@ class ErasureTest extends WorkerTestBase {
 
   @BeforeEach
   void createExtension() {
-    partition.featureLevel = FeatureLevels.THIRD_LEVEL;
-    partition.sendAssignment();
     retention = new RetentionExtension(worker.runtime.getContext());
     waitForHandoff(STREAM);
   }

@@ -3,7 +3,7 @@ package io.pinlog.worker;
 import static io.pinlog.client.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pinlog.api.FeatureLevels;
+import com.google.protobuf.ByteString;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.Delivery;
@@ -11,6 +11,8 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.PurgeReport;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.StoreCommand;
+import io.pinlog.core.history.Keys;
+import io.pinlog.core.history.Table;
 import io.pinlog.worker.retention.RetentionExtension;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,15 +38,6 @@ class IdlePartitionErasureTest extends WorkerTestBase {
   }
 
   @Test
-  void purgeWaitsForTheStoredFeatureLevelAndRaisesIt() {
-    assertThat(preparePurge().getPendingWorkList()).singleElement().asString().contains("level 3");
-
-    partition.featureLevel = FeatureLevels.THIRD_LEVEL;
-    assertThat(preparePurge().getPendingWorkList()).isEmpty();
-    assertThat(partition.getState().getFeatureLevel()).isEqualTo(FeatureLevels.THIRD_LEVEL);
-  }
-
-  @Test
   void receiverThatHasOnlyRefusalsCanBeDeleted() {
     Delivery.Builder delivery = Delivery.newBuilder().setReceiverId(STREAM);
     delivery.getIdBuilder().setSenderId(OTHER_STREAM);
@@ -55,8 +48,8 @@ class IdlePartitionErasureTest extends WorkerTestBase {
                 .setSlot(Slots.computeSlot(STREAM))
                 .setStoreCommand(StoreCommand.newBuilder().setRefuseDelivery(delivery))
                 .build()));
-    partition.featureLevel = FeatureLevels.THIRD_LEVEL;
-    assignThirdLevel();
+
+    assignPartition();
 
     Request.Builder request = Request.newBuilder().setSlot(Slots.computeSlot(STREAM));
     request.getRetentionBuilder().getDeleteWorkflowBuilder().setStreamId(STREAM);
@@ -85,14 +78,15 @@ class IdlePartitionErasureTest extends WorkerTestBase {
                   .setStoreCommand(command)
                   .build()));
     }
-    partition.featureLevel = FeatureLevels.THIRD_LEVEL;
+    partition.putValue(
+        Table.CATALOG, ByteString.copyFromUtf8("handoff-conversion"), Keys.encodeLong(0));
     assertThat(hasUnconvertedHandoffs()).isTrue();
 
     if (purges) {
       assertThat(preparePurge().getPendingWorkList()).isEmpty();
       assertThat(hasUnconvertedHandoffs()).isFalse();
     } else {
-      assignThirdLevel();
+      assignPartition();
       waitUntil(() -> !hasUnconvertedHandoffs());
     }
   }
@@ -106,9 +100,9 @@ class IdlePartitionErasureTest extends WorkerTestBase {
         .getHasUnconvertedHandoffs();
   }
 
-  private void assignThirdLevel() {
+  private void assignPartition() {
     Assignment.Builder assignment = worker.runtime.getContext().getAssignment().toBuilder();
-    assignment.getGroupsBuilder(0).setSlots(Slots.ALL).setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    assignment.getGroupsBuilder(0).setSlots(Slots.ALL);
     retention.onAssignmentChanged(assignment.build());
   }
 

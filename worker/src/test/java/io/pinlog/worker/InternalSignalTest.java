@@ -5,20 +5,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.v1.ErrorCode;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.api.Test;
 
 class InternalSignalTest extends WorkerTestBase {
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2})
-  void subtypeOfInternalInterfaceIsAcceptedOnlyFromWorkflows(int featureLevel) {
+  @Test
+  void subtypeOfInternalInterfaceIsAcceptedOnlyFromWorkflows() {
     String source =
         AccountReleases.SOURCE
             .replace("new Deposit(amount)", "new Withdraw(amount)")
             .replaceFirst(
                 "record Withdraw\\(.*?\\) implements ",
                 "@io.pinlog.sdk.Internal interface Debit {} $0 Debit, ");
-    partition.featureLevel = featureLevel;
+
     partition.deployVersions(
         assignVersion(1, AccountReleases.compileRelease(source.replace("handler-v1", "handler-v2")))
             .setShadowRelease(AccountReleases.compileRelease(source)));
@@ -32,8 +30,7 @@ class InternalSignalTest extends WorkerTestBase {
 
     assertThat(partition.readRecords(STREAM).getLast().getPayload().getType())
         .isEqualTo(Deliveries.DELIVERED_TYPE);
-    assertThat(partition.readRecords(receiverId).getLast().hasDeliveryId())
-        .isEqualTo(featureLevel > 1);
+    assertThat(partition.readRecords(receiverId).getLast().hasDeliveryId()).isTrue();
     assertFailure(
         worker.startSignal(receiverId, "client", "Withdraw", "{'amount':1}"),
         ErrorCode.INVALID_ARGUMENT);

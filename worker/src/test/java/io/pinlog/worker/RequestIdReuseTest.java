@@ -1,10 +1,7 @@
 package io.pinlog.worker;
 
-import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pinlog.api.FeatureLevels;
-import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.client.Futures;
@@ -35,23 +32,6 @@ class RequestIdReuseTest extends WorkerTestBase {
     restartWorker();
     assertFailure(startWithdrawal("shared"), ErrorCode.CONFLICT);
     assertThat(worker.getBalance(STREAM)).isEqualTo(10);
-  }
-
-  @Test
-  void clientRefusesAPartlyStoredAppendAtTheFirstFeatureLevel() {
-    try (TestPartition events = new TestPartition()) {
-      events.featureLevel = FeatureLevels.FIRST_LEVEL;
-      events.deployVersions(assignVersion(1, AccountReleases.ORIGINAL));
-      TestWorker owner = events.startWorker();
-      owner.sendDeposit(STREAM, 1);
-      owner.sendDeposit(STREAM, 2);
-      var retry =
-          AppendRequest.newBuilder().setStreamId(STREAM).addAllRecords(events.readRecords(STREAM));
-
-      assertThat(Futures.await(events.store.appendRecords(retry.build())).getDuplicate()).isTrue();
-      retry.addRecords(retry.getRecords(1).toBuilder().setRequestId("new"));
-      assertFailure(events.store.appendRecords(retry.build()), ErrorCode.CONFLICT);
-    }
   }
 
   private CompletableFuture<SignalResponse> startWithdrawal(String requestId) {

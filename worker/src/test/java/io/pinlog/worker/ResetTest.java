@@ -36,10 +36,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInfo;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,27 +80,6 @@ class ResetTest extends WorkerTestBase {
 
   @TempDir Path directory;
 
-  ResetTest() {
-    partition.featureLevel = FeatureLevels.FIRST_LEVEL;
-  }
-
-  @BeforeEach
-  void raiseFeatureLevel(TestInfo test) {
-    if (test.getTags().isEmpty()) {
-      setFeatureLevel(FeatureLevels.SECOND_LEVEL);
-    }
-  }
-
-  @Test
-  @Tag("first-level")
-  void resetNeedsTheSecondFeatureLevel() {
-    worker.sendDeposit(STREAM, 1);
-    assertThat(
-            assertFailure(startReset(createRequest().setToPosition(0)), ErrorCode.CONFLICT)
-                .getMessage())
-        .contains("finalize-upgrade");
-  }
-
   @Test
   void reopensAClosedWorkflowWithItsTimersAndChangesNoRecord() {
     worker.sendDeposit(STREAM, 5);
@@ -139,7 +115,8 @@ class ResetTest extends WorkerTestBase {
   @ParameterizedTest
   @ValueSource(ints = {FeatureLevels.THIRD_LEVEL, FeatureLevels.FOURTH_LEVEL})
   void actionsAreStoredFromTheFourthLevelAndARetryMustNotReverseThem(int featureLevel) {
-    setFeatureLevel(featureLevel);
+    partition.featureLevel = featureLevel;
+    partition.sendAssignment();
     worker.sendDeposit(STREAM, 0);
     startTimer("deadline", 3_600_000);
     worker.sendSignal(STREAM, "Close", "{}");
@@ -221,7 +198,6 @@ class ResetTest extends WorkerTestBase {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void refusalOfAResetHoldsOnlyIfTheResetIsStored(boolean isInterrupted) {
-    setFeatureLevel(FeatureLevels.THIRD_LEVEL);
     worker.sendDeposit(STREAM, 0);
     worker.sendDeposit(OTHER_STREAM, 0);
     CompletableFuture<Request> held = new CompletableFuture<>();
@@ -255,7 +231,6 @@ class ResetTest extends WorkerTestBase {
 
   @Test
   void attemptThatRacesWithAWithdrawalStoresNoFinalRefusal() {
-    setFeatureLevel(FeatureLevels.THIRD_LEVEL);
     worker.sendDeposit(STREAM, 0);
     worker.sendDeposit(OTHER_STREAM, 0);
     CompletableFuture<Request> held = new CompletableFuture<>();
@@ -323,7 +298,7 @@ class ResetTest extends WorkerTestBase {
   }
 
   @Test
-  void keptResultMayBeAsLargeAsAnEventFromTheThirdLevel() {
+  void keptResultMayBeAsLargeAsAnEvent() {
     worker.sendDeposit(STREAM, 0);
     callEffect("hourly", "fail");
     TaskAttempts.Builder attempts =
@@ -332,9 +307,7 @@ class ResetTest extends WorkerTestBase {
             .setBackoffMs(3_600_000)
             .setFailureTimeMs(System.currentTimeMillis());
     attempts.getResultBuilder().setData(ByteString.copyFrom(new byte[Protocol.MAX_EVENT_BYTES]));
-    assertFailure(recordAttempts(attempts), ErrorCode.LIMIT_EXCEEDED);
 
-    setFeatureLevel(FeatureLevels.THIRD_LEVEL);
     Futures.await(recordAttempts(attempts));
 
     assertThat(listTasks().getFirst().getAttempts().getResult().getData().size())
@@ -544,12 +517,12 @@ class ResetTest extends WorkerTestBase {
     worker.sendSignal(STREAM, "Close", "{}");
 
     assertThat(resetStream(request)).isEqualTo(reset);
+
     assertFailure(startReset(request.setUndoClose(true)), ErrorCode.CONFLICT);
   }
 
   @Test
   void requestIdOfATaskCancellationRepeatsOnlyThatCancellation() {
-    setFeatureLevel(FeatureLevels.THIRD_LEVEL);
     worker.sendDeposit(STREAM, 0);
     callEffect("hourly", "fail");
     startTimer("first", 3_600_000);
@@ -563,7 +536,6 @@ class ResetTest extends WorkerTestBase {
 
   @Test
   void retryOfAnEffectsCancellationSucceeds() {
-    setFeatureLevel(FeatureLevels.THIRD_LEVEL);
     worker.sendDeposit(STREAM, 0);
     callEffect("hourly", "fail");
 
@@ -576,7 +548,6 @@ class ResetTest extends WorkerTestBase {
 
   @Test
   void requestIdOfAnEffectsCancellationHasNoOtherUse() {
-    setFeatureLevel(FeatureLevels.THIRD_LEVEL);
     worker.sendDeposit(STREAM, 0);
     callEffect("hourly", "fail");
     callEffect("hourly", "fail");
@@ -593,7 +564,6 @@ class ResetTest extends WorkerTestBase {
 
   @Test
   void overlappingAttemptsOfAnEffectsCancellationSucceed() {
-    setFeatureLevel(FeatureLevels.THIRD_LEVEL);
     worker.sendDeposit(STREAM, 0);
     int effectCount = 20;
     for (int index = 0; index < effectCount; index++) {
@@ -613,7 +583,6 @@ class ResetTest extends WorkerTestBase {
 
   @Test
   void taskOfAnUnservedVersionCanBeCancelled() {
-    setFeatureLevel(FeatureLevels.THIRD_LEVEL);
     worker.sendDeposit(STREAM, 0);
     callEffect("hourly", "fail");
     partition.deployVersions(assignVersion(2, AccountReleases.SECOND_VERSION));
@@ -623,7 +592,6 @@ class ResetTest extends WorkerTestBase {
 
   @Test
   void summaryCountsTheEntriesThatItOmits() {
-    setFeatureLevel(FeatureLevels.THIRD_LEVEL);
     worker.sendDeposit(STREAM, 0);
     worker.sendSignal(STREAM, "Transfer", "{'target':'account/b','count':103}");
     waitUntil(() -> listTasks().isEmpty());
@@ -645,11 +613,6 @@ class ResetTest extends WorkerTestBase {
 
     assertThat(reset.getReset().getPreviousState().isEmpty()).isTrue();
     assertThat(worker.getBalance(STREAM)).isEqualTo(1);
-  }
-
-  private void setFeatureLevel(int featureLevel) {
-    partition.featureLevel = featureLevel;
-    partition.sendAssignment();
   }
 
   private static ResetWorkflowRequest.Builder createRequest() {
@@ -706,7 +669,6 @@ class ResetTest extends WorkerTestBase {
   }
 
   private void parkWithKeptResult() {
-    setFeatureLevel(FeatureLevels.THIRD_LEVEL);
     partition.deployVersions(
         assignVersion(
             1,

@@ -7,7 +7,6 @@ import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ListDueTasksRequest;
 import io.pinlog.api.v1.RecordKind;
@@ -270,7 +269,6 @@ class TaskTest extends WorkerTestBase {
   @ValueSource(booleans = {false, true})
   void resultThatParksTheStreamIsKeptUntilAnOperatorDiscardsIt(boolean discardsResult)
       throws IOException {
-    partition.featureLevel = FeatureLevels.THIRD_LEVEL;
     partition.deployVersions(
         assignVersion(
             1,
@@ -356,7 +354,6 @@ class TaskTest extends WorkerTestBase {
 
   @Test
   void outcomeWithoutAnEventIsKeptWhileItsStreamIsParked() throws IOException {
-    partition.featureLevel = FeatureLevels.THIRD_LEVEL;
     String source =
         AccountReleases.SOURCE.replace(
             "return new Deposit(call.mode()", "return true ? null : new Deposit(call.mode()");
@@ -403,7 +400,6 @@ class TaskTest extends WorkerTestBase {
 
   /** Deploys logic that throws on a successful effect's result, and returns its release. */
   private ByteString deployFailingLogic() {
-    partition.featureLevel = FeatureLevels.THIRD_LEVEL;
     ByteString release =
         AccountReleases.compileRelease(
             AccountReleases.SOURCE.replace(

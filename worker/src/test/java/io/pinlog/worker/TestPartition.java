@@ -22,6 +22,8 @@ import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
+import io.pinlog.core.history.HistoryTransaction;
+import io.pinlog.core.history.Table;
 import io.pinlog.core.history.keyvalue.InMemoryHistoryStore;
 import io.pinlog.core.partition.PartitionStateMachine;
 import java.time.Duration;
@@ -35,10 +37,11 @@ final class TestPartition implements RequestExecutor, AutoCloseable {
   static final int GROUP_ID = 1;
 
   final StoreClient store = new StoreClient(this);
+  private final InMemoryHistoryStore historyStore = new InMemoryHistoryStore();
   private final PartitionStateMachine stateMachine =
-      new PartitionStateMachine(new InMemoryHistoryStore(), Slots.ALL);
+      new PartitionStateMachine(historyStore, Slots.ALL);
   private final List<TestWorker> workers = new CopyOnWriteArrayList<>();
-  volatile int featureLevel = FeatureLevels.SECOND_LEVEL;
+  volatile int featureLevel = FeatureLevels.FOURTH_LEVEL;
   volatile int initialFeatureLevel;
   private volatile TestWorker leader;
   private long logIndex;
@@ -153,6 +156,15 @@ final class TestPartition implements RequestExecutor, AutoCloseable {
 
   StreamHead getHead(String streamId) {
     return Futures.await(store.loadHead(streamId)).getHead();
+  }
+
+  /** Stores what only an earlier feature level could write. */
+  void putValue(Table table, ByteString key, ByteString value) {
+    synchronized (stateMachine) {
+      HistoryTransaction transaction = historyStore.beginTransaction();
+      transaction.putValue(table, key, value);
+      transaction.commit(++logIndex, historyStore.getDescriptor());
+    }
   }
 
   PartitionState getState() {

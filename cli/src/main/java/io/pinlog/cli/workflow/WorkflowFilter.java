@@ -1,11 +1,8 @@
 package io.pinlog.cli.workflow;
 
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamStatus;
-import io.pinlog.client.ClusterClient;
-import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.server.http.ApiJson;
 import java.util.ArrayList;
@@ -59,12 +56,7 @@ final class WorkflowFilter {
 
   /** The heads that it returns must also pass {@link #matchesWorkflow}. */
   ListStreamsRequest.Builder createRequest(PinlogClient client) {
-    if (failing) {
-      // A node of release 0.1.0 would ignore the option.
-      FeatureLevels.requireSecondLevel(
-          FeatureLevels.getActiveLevel(Futures.await(new ClusterClient(client).getClusterMap())),
-          "--failing");
-    }
+
     var request =
         ListStreamsRequest.newBuilder()
             .setStreamType(streamType)

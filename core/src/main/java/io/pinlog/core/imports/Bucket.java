@@ -8,7 +8,6 @@ import static io.pinlog.api.v1.BucketPhase.BUCKET_LIVE;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Digests;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
@@ -28,7 +27,6 @@ import io.pinlog.api.v1.SettleRequest;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StoredStream;
 import io.pinlog.api.v1.StreamRecord;
-import io.pinlog.core.StoredFeatureLevel;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.KeyBuilder;
@@ -173,9 +171,7 @@ final class Bucket {
     }
     if (request.getLast()) {
       deleteGenerationState();
-      if (StoredFeatureLevel.readLevel(context.getTransaction()) >= FeatureLevels.THIRD_LEVEL) {
-        new FeedApplier(this).clearQuarantine();
-      }
+      new FeedApplier(this).clearQuarantine();
       state.setRetracting(false).setRetractionLogIndex(context.getLogIndex());
     }
   }
@@ -189,10 +185,8 @@ final class Bucket {
           .setPhase(BUCKET_ARMED)
           .setAttempt(attempt.getAttempt())
           .setFenceStartTimeMs(attempt.getTimeMs());
-      if (StoredFeatureLevel.readLevel(context.getTransaction()) >= FeatureLevels.SECOND_LEVEL) {
-        // Notifies the leader's fence watchdog, which does not poll between attempts.
-        context.raiseConfigurationIndex();
-      }
+      // Notifies the leader's fence watchdog, which does not poll between attempts.
+      context.raiseConfigurationIndex();
     }
   }
 

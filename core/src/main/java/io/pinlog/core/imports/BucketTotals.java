@@ -1,13 +1,11 @@
 package io.pinlog.core.imports;
 
 import com.google.protobuf.ByteString;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Imports;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.RowTotals;
 import io.pinlog.api.v1.SlotRange;
-import io.pinlog.core.StoredFeatureLevel;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.Table;
@@ -39,11 +37,9 @@ final class BucketTotals {
   void storeTotals(Bucket bucket) {
     if (!deltasById.isEmpty()) {
       HistoryTransaction transaction = bucket.getContext().getTransaction();
-      if (StoredFeatureLevel.readLevel(transaction) >= FeatureLevels.SECOND_LEVEL) {
-        ByteString key = bucket.startKey().build();
-        addDeltas(readTotals(transaction, key));
-        transaction.putValue(Table.IMPORT_TOTALS, key, encodeTotals(deltasById).toByteString());
-      }
+      ByteString key = bucket.startKey().build();
+      addDeltas(readTotals(transaction, key));
+      transaction.putValue(Table.IMPORT_TOTALS, key, encodeTotals(deltasById).toByteString());
     }
   }
 

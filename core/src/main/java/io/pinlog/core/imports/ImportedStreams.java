@@ -1,13 +1,11 @@
 package io.pinlog.core.imports;
 
 import com.google.protobuf.ByteString;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.BucketPhase;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.FeedRecord;
 import io.pinlog.api.v1.ImportNamespace;
-import io.pinlog.core.StoredFeatureLevel;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.Keys;
@@ -28,9 +26,7 @@ public final class ImportedStreams {
             namespace -> {
               BucketState bucket = findBucket(reader, namespace, stream);
               // A restore completes a live bucket, and keeps its state only with its first slot.
-              return bucket == null
-                  ? cutOver && StoredFeatureLevel.readLevel(reader) >= FeatureLevels.THIRD_LEVEL
-                  : bucket.getPhase() == BucketPhase.BUCKET_COMPLETED;
+              return bucket == null ? cutOver : bucket.getPhase() == BucketPhase.BUCKET_COMPLETED;
             })
         .orElse(true);
   }

@@ -1,13 +1,11 @@
 package io.pinlog.core.imports;
 
 import com.google.protobuf.ByteString;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BucketPhase;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FeedRecord;
-import io.pinlog.core.StoredFeatureLevel;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.Table;
@@ -40,10 +38,7 @@ final class RowFingerprints {
         throw createGapError(
             change,
             "expected a before-image that the earlier events produce, so a change is missing. If the source logs partial rows, "
-                + (StoredFeatureLevel.readLevel(transaction) < FeatureLevels.SECOND_LEVEL
-                    ? ""
-                    : "make it log full rows (REPLICA IDENTITY FULL) and resynchronize; only where the stream key is part of the primary key is it enough to declare that key in source.primaryKeys and ")
-                + "set source.checkBeforeImages to false");
+                + "make it log full rows (REPLICA IDENTITY FULL) and resynchronize; only where the stream key is part of the primary key is it enough to declare that key in source.primaryKeys and set source.checkBeforeImages to false");
       }
       writeRowCount(key, rowCount - 1);
     }
@@ -56,11 +51,7 @@ final class RowFingerprints {
             "expected each row in one snapshot only; the changes between two snapshots are missing");
       }
       // Under a deferrable key, two rows can be equal within a transaction.
-      writeRowCount(
-          key,
-          StoredFeatureLevel.readLevel(transaction) < FeatureLevels.THIRD_LEVEL
-              ? 1
-              : readRowCount(key) + 1);
+      writeRowCount(key, readRowCount(key) + 1);
     }
   }
 

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.Baseline;
@@ -15,7 +14,6 @@ import io.pinlog.api.v1.LoadSliceRequest;
 import io.pinlog.api.v1.SlicePhase;
 import io.pinlog.api.v1.SliceState;
 import io.pinlog.api.v1.TransactionSnapshot;
-import io.pinlog.core.StoredFeatureLevel;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.KeyBuilder;
 import io.pinlog.core.history.Table;
@@ -109,18 +107,12 @@ final class Slice {
     }
     if (!part.getLastPart()) {
       saveState(stagePart(part));
-    } else if (part.getPartIndex() < MAX_PUBLISHED_PART_COUNT
-        || !part.getIncremental()
-        || !tracksReadIds()) {
+    } else if (part.getPartIndex() < MAX_PUBLISHED_PART_COUNT || !part.getIncremental()) {
       publishBaselines(part);
     } else {
       return startPublication(part);
     }
     return Optional.empty();
-  }
-
-  private boolean tracksReadIds() {
-    return StoredFeatureLevel.readLevel(transaction) >= FeatureLevels.THIRD_LEVEL;
   }
 
   private SliceState.Builder stagePart(LoadSliceRequest part) {
@@ -129,12 +121,10 @@ final class Slice {
     SliceState.Builder newState =
         state.toBuilder()
             .setStagedPartCount(Math.max(state.getStagedPartCount(), part.getPartIndex() + 1));
-    if (tracksReadIds()) {
-      while (newState.getStagedReadIdsCount() < newState.getStagedPartCount()) {
-        newState.addStagedReadIds(0);
-      }
-      newState.setStagedReadIds(part.getPartIndex(), part.getReadId());
+    while (newState.getStagedReadIdsCount() < newState.getStagedPartCount()) {
+      newState.addStagedReadIds(0);
     }
+    newState.setStagedReadIds(part.getPartIndex(), part.getReadId());
     return newState;
   }
 

@@ -80,10 +80,8 @@ public final class MetadataStateMachine extends HistoryStateMachine {
     transaction.putValue(Table.METADATA_COUNTERS, REVISION_KEY, Keys.encodeLong(revision));
     transaction.putValue(Table.METADATA_RESPONSES, requestId, response.toByteString());
     transaction.putValue(Table.METADATA_REQUEST_IDS, Keys.encodeLong(revision), requestId);
-    if (getFeatureLevel() >= FeatureLevels.SECOND_LEVEL) {
-      transaction.putValue(
-          Table.METADATA_COMMAND_HASHES, requestId, Hashes.computeSha256(command.toByteArray()));
-    }
+    transaction.putValue(
+        Table.METADATA_COMMAND_HASHES, requestId, Hashes.computeSha256(command.toByteArray()));
     deleteResponse(transaction, Keys.encodeLong(revision - RETAINED_RESPONSE_COUNT));
     return response;
   }
@@ -195,9 +193,7 @@ public final class MetadataStateMachine extends HistoryStateMachine {
   private void deleteResponse(HistoryTransaction transaction, ByteString revisionKey) {
     ByteString requestId = transaction.getValue(Table.METADATA_REQUEST_IDS, revisionKey);
     if (requestId != null) {
-      if (getFeatureLevel() >= FeatureLevels.SECOND_LEVEL) {
-        transaction.deleteValue(Table.METADATA_COMMAND_HASHES, requestId);
-      }
+      transaction.deleteValue(Table.METADATA_COMMAND_HASHES, requestId);
       transaction.deleteValue(Table.METADATA_RESPONSES, requestId);
       transaction.deleteValue(Table.METADATA_REQUEST_IDS, revisionKey);
     }

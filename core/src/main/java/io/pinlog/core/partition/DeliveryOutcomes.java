@@ -5,7 +5,6 @@ import static io.pinlog.core.partition.Refusals.createRefusal;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.pinlog.api.Deliveries;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.Delivery;
@@ -70,19 +69,18 @@ final class DeliveryOutcomes {
    */
   static Delivery refuseDelivery(CommandContext context, StreamKey receiver, Delivery delivery) {
     Delivery outcome = getOutcome(context.transaction, receiver, delivery);
-    boolean hasRevocation = context.featureLevel >= FeatureLevels.THIRD_LEVEL;
+
     Delivery.Builder refusal;
     if (outcome.getStatus() == DeliveryStatus.DELIVERY_PENDING) {
       refusal = delivery.toBuilder().setStatus(DeliveryStatus.DELIVERY_REFUSED);
       Statistics.countRefusedDelivery(context);
-    } else if (hasRevocation
-        && Deliveries.canWithdrawRefusal(outcome)
+    } else if (Deliveries.canWithdrawRefusal(outcome)
         && Deliveries.isOperatorRefusal(delivery.getFailure())) {
       refusal = outcome.toBuilder().setRevocable(delivery.getRevocable()).clearLogIndex();
     } else {
       return outcome;
     }
-    if (hasRevocation && refusal.getRevocable()) {
+    if (refusal.getRevocable()) {
       refusal.setLogIndex(context.logIndex);
     }
     context.transaction.putValue(

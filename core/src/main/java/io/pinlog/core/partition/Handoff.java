@@ -78,7 +78,7 @@ final class Handoff {
   }
 
   private long applyOnce(int slot, Runnable change) {
-    ByteString key = HandoffKeys.createKey(context.featureLevel, slot, request);
+    ByteString key = HandoffKeys.createKey(slot, request);
     HandoffRequest identity = request.toBuilder().clearExpectedEpoch().build();
     StoredHandoff original =
         context.transaction.getMessage(Table.HANDOFFS, key, StoredHandoff.parser());

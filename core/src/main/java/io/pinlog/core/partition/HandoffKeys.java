@@ -34,25 +34,22 @@ final class HandoffKeys {
 
   private HandoffKeys() {}
 
-  static ByteString createKey(int featureLevel, int slot, HandoffRequest request) {
-    if (request.hasStreamId() && featureLevel >= FeatureLevels.THIRD_LEVEL) {
+  static ByteString createKey(int slot, HandoffRequest request) {
+    if (request.hasStreamId()) {
       return createStreamPrefix(slot, request.getStreamId())
           .concat(computeHash(request.getRequestId()));
     }
-    return createPlainPrefix(slot, request).addString(request.getRequestId()).build();
+    return createPlainKey(slot, request);
   }
 
   static @Nullable StoredHandoff findUnconvertedHandoff(
       HistoryReader reader, int slot, HandoffRequest request) {
     return isConverting(reader)
-        ? reader.getMessage(
-            Table.HANDOFFS,
-            createKey(FeatureLevels.SECOND_LEVEL, slot, request),
-            StoredHandoff.parser())
+        ? reader.getMessage(Table.HANDOFFS, createPlainKey(slot, request), StoredHandoff.parser())
         : null;
   }
 
-  /** Deletes the handoffs of {@code stream}. Needs feature level 3. */
+  /** Deletes the handoffs of {@code stream}. */
   static void deleteHandoffs(HistoryTransaction transaction, StreamKey stream) {
     transaction.deletePrefix(
         Table.HANDOFFS, createStreamPrefix(stream.getSlot(), stream.getStreamId()));
@@ -115,13 +112,17 @@ final class HandoffKeys {
       transaction.deleteValue(Table.HANDOFF_RING, ringKey);
     } else if (handoff.getRequest().hasStreamId()) {
       HandoffRequest request = handoff.getRequest();
-      ByteString newKey = createKey(FeatureLevels.THIRD_LEVEL, slot, request);
+      ByteString newKey = createKey(slot, request);
       transaction.deleteValue(Table.HANDOFFS, key);
       transaction.putValue(Table.HANDOFF_RING, ringKey, newKey);
       if (transaction.getTombstone(new StreamKey(request.getStreamId())) == null) {
         transaction.putValue(Table.HANDOFFS, newKey, handoff.toByteString());
       }
     }
+  }
+
+  static ByteString createPlainKey(int slot, HandoffRequest request) {
+    return createPlainPrefix(slot, request).addString(request.getRequestId()).build();
   }
 
   private static KeyBuilder createPlainPrefix(int slot, HandoffRequest request) {

@@ -2,7 +2,6 @@ package io.pinlog.core.partition;
 
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.RequestValidator;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
@@ -123,8 +122,7 @@ record PartitionImportContext(CommandContext context) implements ImportContext {
   @Override
   public void parkStream(StreamKey stream, Parking parking, long epoch, StreamRecord firstRecord) {
     StreamWriter writer = new StreamWriter(context, stream);
-    if (writer.getHead().getNextPosition() == 0
-        && context.featureLevel >= FeatureLevels.THIRD_LEVEL) {
+    if (writer.getHead().getNextPosition() == 0) {
       writer.appendRecord(EncodedRecord.fromMessage(firstRecord), epoch);
     }
     if (writer.getHead().getNextPosition() > 0) {

@@ -196,7 +196,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
 
   @Override
   protected void onFeatureLevelRaised(HistoryTransaction transaction, int oldLevel, int newLevel) {
-    if (oldLevel < FeatureLevels.THIRD_LEVEL && newLevel >= FeatureLevels.THIRD_LEVEL) {
+    if (oldLevel < FeatureLevels.THIRD_LEVEL) {
       HandoffKeys.convertToThirdLevel(transaction);
       DeliveryOutcomes.deleteOrphanedFirstLevelRefusals(transaction);
     }
@@ -242,10 +242,6 @@ public final class PartitionStateMachine extends HistoryStateMachine {
       // An older build parses it as a command without an operation.
       request = request.toBuilder().setStoreCommand(StoreCommand.getDefaultInstance()).build();
     }
-    if (context.featureLevel < FeatureLevels.THIRD_LEVEL
-        && request.getStoreCommand().hasRecordAttempts()) {
-      RequestValidator.checkAttemptsSize(request.getStoreCommand().getRecordAttempts());
-    }
     validateRequest(context.slots, request);
     if (!request.hasRestoreCommand()) {
       Restore.checkNotRestoring(context.getCatalog());
@@ -266,8 +262,6 @@ public final class PartitionStateMachine extends HistoryStateMachine {
 
   private static int getMinFeatureLevel(StoreCommand command) {
     return switch (command.getOperationCase()) {
-      case REFUSE_DELIVERY, RECORD_ATTEMPTS, RETENTION -> FeatureLevels.SECOND_LEVEL;
-      case WITHDRAW_REFUSAL -> FeatureLevels.THIRD_LEVEL;
       case STORE_OUTCOME, SWEEP_OUTCOMES -> FeatureLevels.FOURTH_LEVEL;
       default -> 0;
     };

@@ -2,7 +2,6 @@ package io.pinlog.core.partition;
 
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.BackupResponse;
@@ -96,9 +95,7 @@ final class Restore {
     batch.getImportEntriesList().stream()
         .filter(entry -> included.test(Table.getSlot(entry.getTableId(), entry.getKey())))
         .forEach(entry -> TableBackup.restoreEntry(context, entry));
-    if (context.featureLevel >= FeatureLevels.THIRD_LEVEL) {
-      WorkerStateBackup.loadBatch(context, batch);
-    }
+    WorkerStateBackup.loadBatch(context, batch);
   }
 
   private static void loadRecord(CommandContext context, StreamChange change) {
@@ -113,8 +110,7 @@ final class Restore {
             context.getCatalog());
     StreamIds.validateStreamId(change.getStreamId());
     StreamKey stream = new StreamKey(change.getStreamId());
-    if (record.getKind() == RecordKind.DELETED
-        && context.featureLevel >= FeatureLevels.SECOND_LEVEL) {
+    if (record.getKind() == RecordKind.DELETED) {
       StreamDeletion.removeStream(original, stream, record.getTombstone(), record.getTimeMs());
       return;
     } else if (StreamDeletion.findTombstone(context.transaction, stream) != null) {
@@ -149,14 +145,11 @@ final class Restore {
   private static void activatePartition(CommandContext context, BackupResponse backup) {
     StoredCatalog current = context.getCatalog().getStored();
     long offset =
-        context.featureLevel >= FeatureLevels.SECOND_LEVEL
-                && backup.getLogIndexOffset() > backup.getLogIndex()
+        backup.getLogIndexOffset() > backup.getLogIndex()
             ? backup.getLogIndexOffset()
             : Math.addExact(backup.getLogIndex(), SKIPPED_INDEX_COUNT);
     long epoch = offset + context.logIndex;
-    if (context.featureLevel >= FeatureLevels.THIRD_LEVEL) {
-      DeliveryOutcomes.deleteOrphanedFirstLevelRefusals(context.transaction);
-    }
+    DeliveryOutcomes.deleteOrphanedFirstLevelRefusals(context.transaction);
     context.updateCatalog(
         catalog -> {
           catalog

@@ -49,9 +49,7 @@ final class StreamCommands {
     EncodedRecord first = request.records().getFirst();
     StreamRecord original = findStoredRecord(first);
     if (original != null) {
-      if (context.featureLevel >= FeatureLevels.SECOND_LEVEL) {
-        checkRetry(request.records(), original.getPosition());
-      }
+      checkRetry(request.records(), original.getPosition());
       return new AppendResult(
           original.getPosition(),
           original.getEpoch(),
@@ -195,7 +193,7 @@ final class StreamCommands {
           context.transaction, stream, record.header().getDeliveryId());
     }
     if (Tasks.replacesState(kind)) {
-      writer.checkFeatureLevel(kind);
+
       context.raiseStreamEpoch(stream, epoch);
       epoch = context.logIndex;
     }
@@ -207,8 +205,7 @@ final class StreamCommands {
     StreamRecordOrBuilder record = encoded.header();
     boolean isCancelled =
         record.getKind() == RecordKind.CANCELLED
-            || (record.getKind() == RecordKind.TASK_CANCELLED
-                && context.featureLevel >= FeatureLevels.THIRD_LEVEL)
+            || record.getKind() == RecordKind.TASK_CANCELLED
             || writer.getHead().getStatus() == StreamStatus.STREAM_CANCELLED;
     if (isCancelled && record.getRelease().isEmpty()) {
       // A cancellation and the task outcomes after it run no logic, so they need no release.

@@ -16,7 +16,6 @@ import io.pinlog.api.v1.StreamInspection;
 import io.pinlog.api.v1.StreamState;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Tombstone;
-import io.pinlog.core.StoredFeatureLevel;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.StoredMessages;
@@ -52,12 +51,10 @@ final class StreamDeletion {
     boolean isEmpty = state.getNextPosition() == 0;
     // A receiver's refusals name their senders, even if it has never started.
     if (isEmpty
-        && !(isThirdLevel(reader) && DeliveryOutcomes.hasRefusals(reader, stream))
+        && !DeliveryOutcomes.hasRefusals(reader, stream)
         && !RequestOutcomes.hasOutcomes(reader, stream)) {
       return createRefusal(ErrorCode.NOT_FOUND, "Stream %s does not exist", stream).getFailure();
-    } else if (isImported(catalog, stream)
-        && isThirdLevel(reader)
-        && ImportedStreams.isAbandoned(reader, stream)) {
+    } else if (isImported(catalog, stream) && ImportedStreams.isAbandoned(reader, stream)) {
       return null; // It is read-only, so it can neither close nor have tasks.
     } else if (!isEmpty
         && state.getStatus() == StreamStatus.STREAM_OPEN
@@ -133,12 +130,8 @@ final class StreamDeletion {
     if (isImported(context.getCatalog(), stream)) {
       ImportedStreams.eraseQuarantinedChanges(transaction, stream);
     }
-    if (!tombstone.getExpired() || context.featureLevel >= FeatureLevels.THIRD_LEVEL) {
-      DeliveryOutcomes.deleteFirstLevelRefusals(transaction, stream);
-    }
-    if (context.featureLevel >= FeatureLevels.THIRD_LEVEL) {
-      HandoffKeys.deleteHandoffs(transaction, stream);
-    }
+    DeliveryOutcomes.deleteFirstLevelRefusals(transaction, stream);
+    HandoffKeys.deleteHandoffs(transaction, stream);
     RequestOutcomes.deleteOutcomes(transaction, stream);
     STREAM_TABLES.forEach(table -> transaction.deletePrefix(table, stream.toBytes()));
     transaction.deleteStream(
@@ -182,10 +175,6 @@ final class StreamDeletion {
     return !command.hasConfigurationIndex()
         && tombstone.getExpired()
         && tombstone.getArchiveNumber() == command.getArchiveNumber();
-  }
-
-  private static boolean isThirdLevel(HistoryReader reader) {
-    return StoredFeatureLevel.readLevel(reader) >= FeatureLevels.THIRD_LEVEL;
   }
 
   private static boolean isImported(Catalog catalog, StreamKey stream) {

@@ -3,7 +3,6 @@ package io.pinlog.core.partition;
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
 import com.google.protobuf.ByteString;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.HeadSnapshots;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.ErrorCode;
@@ -48,8 +47,7 @@ final class StreamWriter {
         state.getNextPosition() == 0 ? null : Statistics.Category.fromState(state);
     this.tasks = new PendingTasks(context.transaction, stream, state.getTaskCount());
     // A backup may hold more tasks, from an earlier feature level.
-    if (context.featureLevel >= FeatureLevels.THIRD_LEVEL
-        && !context.getCatalog().getStored().getRestoring()) {
+    if (!context.getCatalog().getStored().getRestoring()) {
       tasks.enableLimit();
     }
     if (originalCategory == null) {
@@ -115,10 +113,7 @@ final class StreamWriter {
    * them. Snapshots are a cache, so invalid {@code entries} count as none.
    */
   void replaceHeadSnapshots(ByteString entries) {
-    ByteString next =
-        context.featureLevel >= FeatureLevels.SECOND_LEVEL && HeadSnapshots.isValid(entries)
-            ? entries
-            : ByteString.EMPTY;
+    ByteString next = HeadSnapshots.isValid(entries) ? entries : ByteString.EMPTY;
     Snapshots.moveToTable(context.transaction, stream, state, next);
     state.setHeadSnapshots(next);
     headSnapshotsReplaced = true;
@@ -131,7 +126,7 @@ final class StreamWriter {
     StreamRecordOrBuilder record = encoded.header();
     long position = state.getNextPosition();
     RecordKind kind = record.getKind();
-    checkFeatureLevel(kind);
+
     if (position == 0 && (Tasks.replacesState(kind) || kind == RecordKind.CANCELLED)) {
       throw createRefusal(ErrorCode.NOT_FOUND, "Stream %s does not exist", stream);
     }
@@ -171,8 +166,7 @@ final class StreamWriter {
     if (kind == RecordKind.RESET) {
       ClosedStreams.removeFromIndex(context.transaction, stream, state);
     }
-    if (state.getStatus() != StreamStatus.STREAM_OPEN
-        && context.featureLevel >= FeatureLevels.SECOND_LEVEL) {
+    if (state.getStatus() != StreamStatus.STREAM_OPEN) {
       indexClosedStream(encoded);
     }
   }
@@ -212,23 +206,9 @@ final class StreamWriter {
     return state.getNextPosition() == 0 || Tasks.replacesState(record.getKind());
   }
 
-  /** Refuses the record kinds that release 0.1.0 refuses as unknown, while it may still run. */
-  void checkFeatureLevel(RecordKind kind) {
-    if (!FeatureLevels.isFirstLevelKind(kind)
-        && context.featureLevel < FeatureLevels.SECOND_LEVEL) {
-      throw createRefusal(
-          ErrorCode.INVALID_ARGUMENT,
-          "Stream %s: expected a known record kind, found %d",
-          stream,
-          kind.getNumber());
-    }
-  }
-
   /** Returns whether {@link DeliveryOutcomes} governs {@code record}. */
   boolean isDelivery(StreamRecordOrBuilder record) {
-    return record.hasDeliveryId()
-        && record.getKind() == RecordKind.SIGNAL
-        && context.featureLevel >= FeatureLevels.SECOND_LEVEL;
+    return record.hasDeliveryId() && record.getKind() == RecordKind.SIGNAL;
   }
 
   private static String describePin(Pin pin) {

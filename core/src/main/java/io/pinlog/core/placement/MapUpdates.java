@@ -3,7 +3,6 @@ package io.pinlog.core.placement;
 import static io.pinlog.api.ClusterMaps.describeNode;
 
 import io.pinlog.api.ClusterMaps;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.MapDeltas;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ClusterMap;
@@ -145,13 +144,11 @@ public final class MapUpdates {
   /** Keeps the address, by which a repeated removal may name the node. */
   private static void deleteEntry(ClusterMap map, NodeInfo node, ClusterMap.Builder next) {
     next.removeNodes(map.getNodesList().indexOf(node));
-    if (FeatureLevels.getActiveLevel(map) >= FeatureLevels.THIRD_LEVEL) {
-      if (next.getRemovedNodesCount() == MAX_REMOVED_ADDRESS_COUNT) {
-        next.removeRemovedNodes(0);
-      }
-      next.addRemovedNodes(
-          NodeInfo.newBuilder().setNodeId(node.getNodeId()).setAddress(node.getAddress()));
+    if (next.getRemovedNodesCount() == MAX_REMOVED_ADDRESS_COUNT) {
+      next.removeRemovedNodes(0);
     }
+    next.addRemovedNodes(
+        NodeInfo.newBuilder().setNodeId(node.getNodeId()).setAddress(node.getAddress()));
   }
 
   private static void changeSettings(

@@ -120,7 +120,7 @@ final class PartitionOffers {
     boolean overloadsBoth =
         overload != null
             && node.getReport(preferredId).getState() == LeadershipState.LEADERSHIP_SATURATED;
-    // Release 0.1.0 requests all its groups at once.
+
     if ((!group.isBusy()
             || (nowMs >= nextBusyReturnMs && (!overloadsBoth || mustShed(node, nowMs))))
         && tryGrantRequest(node, group, preferredId, nowMs)) {

@@ -4,12 +4,16 @@ import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.RaiseFeatureLevel;
+import io.pinlog.api.v1.ReplicaReport;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
@@ -49,6 +53,7 @@ public final class UpgradePlanner {
     if (level == FeatureLevels.getActiveLevel(map)) {
       return Optional.empty();
     }
+    checkGroups(map, nodes);
     RaiseFeatureLevel.Builder step = RaiseFeatureLevel.newBuilder().setRequiredFeatureLevel(level);
     if (level == FeatureLevels.getRequiredLevel(map)) {
       checkNodes(
@@ -60,6 +65,27 @@ public final class UpgradePlanner {
       step.setFeatureLevel(level);
     }
     return Optional.of(step.build());
+  }
+
+  /**
+   * A recovered replica has no unapplied entry of a level that only the previous build implements.
+   * A group without one may still need that build.
+   */
+  private static void checkGroups(ClusterMap map, List<NodeStatus> nodes) {
+    Set<Integer> recoveredIds =
+        nodes.stream()
+            .flatMap(node -> node.getReplicasList().stream())
+            .filter(replica -> !replica.getRecovering())
+            .map(ReplicaReport::getGroupId)
+            .collect(Collectors.toSet());
+    for (GroupInfo group : map.getGroupsList()) {
+      if (!recoveredIds.contains(group.getGroupId())) {
+        throw new PinlogException(
+            ErrorCode.UNAVAILABLE,
+            "Cannot finalize the upgrade: expected a recovered replica of group %d, found none"
+                .formatted(group.getGroupId()));
+      }
+    }
   }
 
   private static IntStream listMaxLevels(List<NodeStatus> nodes) {

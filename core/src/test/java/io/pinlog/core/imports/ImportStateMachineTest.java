@@ -287,13 +287,7 @@ final class ImportStateMachineTest {
     applyCommand(ImportCommand.newBuilder().setArm(createAttempt(1)));
     appendMarker(1, 1);
     appendFeed(2, createChange(2, 200));
-    partition.applyCommand(
-        partition.getAppliedIndex() + 1,
-        RequestBatch.newBuilder()
-            .setFormatVersion(Protocol.FORMAT_VERSION)
-            .setFeatureLevel(FeatureLevels.SECOND_LEVEL)
-            .build()
-            .toByteArray());
+
     Request.Builder deletion = Request.newBuilder();
     deletion
         .getStoreCommandBuilder()
@@ -372,6 +366,7 @@ final class ImportStateMachineTest {
     byte[] entry =
         RequestBatch.newBuilder()
             .setFormatVersion(Protocol.FORMAT_VERSION)
+            .setFeatureLevel(FeatureLevels.FOURTH_LEVEL)
             .addRequests(request.setGroupId(1))
             .build()
             .toByteArray();

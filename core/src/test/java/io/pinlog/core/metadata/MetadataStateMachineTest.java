@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 final class MetadataStateMachineTest {
   private final MetadataStateMachine stateMachine =
       new MetadataStateMachine(new InMemoryHistoryStore());
-  private int featureLevel = FeatureLevels.SECOND_LEVEL;
+  private int featureLevel = FeatureLevels.FOURTH_LEVEL;
 
   @Test
   void commandWritesEveryEntryOrNone() {
@@ -59,12 +59,7 @@ final class MetadataStateMachineTest {
   }
 
   @Test
-  void anotherCommandCannotReuseARequestIdFromTheSecondFeatureLevel() {
-    featureLevel = FeatureLevels.FIRST_LEVEL;
-    Response original = writeEntries("1", createEntry("a", "", 0));
-    assertThat(writeEntries("1", createEntry("b", "", 0))).isEqualTo(original);
-
-    featureLevel = FeatureLevels.SECOND_LEVEL;
+  void anotherCommandCannotReuseARequestId() {
     writeEntries("2", createEntry("c", "", 0));
     assertThat(writeEntries("2", createEntry("d", "", 0)).getFailure().getCode())
         .isEqualTo(ErrorCode.CONFLICT);

@@ -16,7 +16,6 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ListDeliveriesRequest;
 import io.pinlog.api.v1.ListDeliveriesResponse;
 import io.pinlog.api.v1.Request;
-import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.RestoreBatch;
 import io.pinlog.api.v1.RestoreCommand;
 import io.pinlog.api.v1.StoreCommand;
@@ -33,7 +32,6 @@ class DeliveryOutcomesTest extends PartitionFixture {
 
   @Test
   void firstOutcomeHolds() {
-    raiseFeatureLevel();
     Delivery refusal = applySuccessfully(createRefusal(CLAIM, 1, "first")).getDelivery();
 
     assertRefused(ErrorCode.REJECTED, createAppend(CLAIM, epoch, 0, createSignal(1)));
@@ -50,7 +48,6 @@ class DeliveryOutcomesTest extends PartitionFixture {
 
   @Test
   void withdrawalDeletesOnlyTheRevocableRefusalThatItHasRead() {
-    raiseFeatureLevel(FeatureLevels.THIRD_LEVEL);
     Request signal = createAppend(CLAIM, epoch, 0, createSignal(1));
     Delivery first = applySuccessfully(createOperatorRefusal(/* revocable= */ true)).getDelivery();
     Delivery second = applySuccessfully(createOperatorRefusal(/* revocable= */ true)).getDelivery();
@@ -65,7 +62,6 @@ class DeliveryOutcomesTest extends PartitionFixture {
 
   @Test
   void operatorMakesARevocableRefusalFinal() {
-    raiseFeatureLevel(FeatureLevels.THIRD_LEVEL);
     for (boolean revocable : List.of(true, false, true)) {
       applySuccessfully(createOperatorRefusal(revocable));
     }
@@ -77,40 +73,14 @@ class DeliveryOutcomesTest extends PartitionFixture {
   }
 
   @Test
-  void secondFeatureLevelHasNoWithdrawal() {
-    raiseFeatureLevel();
-    Response unknownCommand = applyEntry(createRequest(StoreCommand.newBuilder())).getFirst();
-    Delivery refusal =
-        applySuccessfully(createOperatorRefusal(/* revocable= */ true)).getDelivery();
-
-    assertThat(Deliveries.canWithdrawRefusal(refusal)).isFalse();
-    assertThat(applyEntry(createWithdrawal(refusal))).containsExactly(unknownCommand);
-  }
-
-  @Test
   void deliveryCannotFollowALaterOne() {
-    raiseFeatureLevel();
     applySuccessfully(createAppend(CLAIM, epoch, 0, createSignal(2)));
 
     assertRefused(ErrorCode.REJECTED, createAppend(CLAIM, epoch, 1, createSignal(1)));
   }
 
   @Test
-  void firstFeatureLevelKeepsItsResults() {
-    Response unknownCommand = applyEntry(createRequest(StoreCommand.newBuilder())).getFirst();
-
-    assertThat(applyEntry(createRefusal(CLAIM, 1, "reason"))).containsExactly(unknownCommand);
-    applySuccessfully(createAppend(CLAIM, epoch, 0, createSignal(2), createSignal(1)));
-    assertThat(
-            applySuccessfully(createAppend(CLAIM, epoch, 0, createSignal(2), createSignal(3)))
-                .getAppend()
-                .getDuplicate())
-        .isTrue();
-  }
-
-  @Test
   void listingFiltersAndContinuesAtItsCursor() {
-    raiseFeatureLevel();
     for (int position = 0; position < 6; position++) {
       applySuccessfully(createRefusal(position % 2 == 0 ? CLAIM : "other/1", position, "reason"));
     }
@@ -130,7 +100,6 @@ class DeliveryOutcomesTest extends PartitionFixture {
 
   @Test
   void restoreKeepsRefusalsAndOrder() {
-    raiseFeatureLevel();
     applySuccessfully(createAppend(CLAIM, epoch, 0, createSignal(2)));
     applySuccessfully(createRefusal(CLAIM, 3, "reason"));
     BackupResponse catalog =
@@ -149,7 +118,6 @@ class DeliveryOutcomesTest extends PartitionFixture {
                     .getImportEntriesList());
 
     machine = new PartitionStateMachine(new InMemoryHistoryStore(), Slots.ALL);
-    raiseFeatureLevel();
     applyRestore(RestoreCommand.newBuilder().setBegin(Empty.getDefaultInstance()));
     applyRestore(RestoreCommand.newBuilder().setLoad(batch));
     applyRestore(RestoreCommand.newBuilder().setActivate(catalog));

@@ -25,6 +25,7 @@ class KeyedRowsTest extends PartitionFixture {
 
   @BeforeEach
   void deployProjection() {
+    featureLevel = FeatureLevels.THIRD_LEVEL;
     Request.Builder installation = createInstallation(1, RELEASE_A).toBuilder();
     installation
         .getStoreCommandBuilder()
@@ -64,7 +65,7 @@ class KeyedRowsTest extends PartitionFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void listsKeysInByteOrderWhateverBytesTheyContain(boolean isDivided) {
-    raiseFeatureLevel(FeatureLevels.FOURTH_LEVEL);
+    featureLevel = FeatureLevels.FOURTH_LEVEL;
     List<String> keys = List.of("", "\0", "a", "a\0", "a\0b", "a\1", "a\2", "ab", "é");
     applySuccessfully(createWrite("", "first", isDivided, keys.reversed(), 0));
 
@@ -82,7 +83,7 @@ class KeyedRowsTest extends PartitionFixture {
 
   @Test
   void eachHalfOfASplitHasTheCheckpointAndOnlyItsFragments() {
-    raiseFeatureLevel(FeatureLevels.FOURTH_LEVEL);
+    featureLevel = FeatureLevels.FOURTH_LEVEL;
     applySuccessfully(createWrite("", "first", true, List.of("a", "b"), 0, UPPER_SLOT));
     assertThat(readRows(createQuery(true).setMaxKeyCount(1)).getFragmentsList()).hasSize(2);
 
@@ -116,7 +117,7 @@ class KeyedRowsTest extends PartitionFixture {
     Request write = createWrite("old", "first", false, List.of("a"), 0);
     assertRefused(ErrorCode.CONFLICT, write);
 
-    raiseFeatureLevel(FeatureLevels.FOURTH_LEVEL);
+    featureLevel = FeatureLevels.FOURTH_LEVEL;
     applySuccessfully(write);
     assertThat(machine.canSplit(2)).isFalse();
 
@@ -128,7 +129,7 @@ class KeyedRowsTest extends PartitionFixture {
 
   @Test
   void refusesTheWriteOfAFormerOwner() {
-    raiseFeatureLevel(FeatureLevels.FOURTH_LEVEL);
+    featureLevel = FeatureLevels.FOURTH_LEVEL;
     Request.Builder write = createWrite("", "first", true, List.of("a"), 0).toBuilder();
     write.getStoreCommandBuilder().getWriteRowsBuilder().setOwner("former");
     assertRefused(ErrorCode.STALE_EPOCH, write.build());

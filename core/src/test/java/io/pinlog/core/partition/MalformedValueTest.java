@@ -24,7 +24,6 @@ class MalformedValueTest extends PartitionFixture {
   @Test
   void deletionSkipsAMalformedRefusal() {
     long epoch = deployApplication();
-    raiseFeatureLevel();
     applySuccessfully(
         createAppend(
             CLAIM,
@@ -62,7 +61,6 @@ class MalformedValueTest extends PartitionFixture {
   @ParameterizedTest
   @ValueSource(ints = {33, 52})
   void restoreRefusesAMalformedValue(int tableId) {
-    raiseFeatureLevel();
     applySuccessfully(
         createRestore(RestoreCommand.newBuilder().setBegin(Empty.getDefaultInstance())));
     RestoreCommand.Builder load = RestoreCommand.newBuilder();

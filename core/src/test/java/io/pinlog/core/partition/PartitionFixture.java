@@ -56,6 +56,10 @@ abstract class PartitionFixture {
 
   InMemoryHistoryStore store = new InMemoryHistoryStore();
   PartitionStateMachine machine = new PartitionStateMachine(store, Slots.ALL);
+
+  /** The level of the next entries. A partition never returns to a lower one. */
+  int featureLevel = FeatureLevels.FOURTH_LEVEL;
+
   private int handoffCount;
 
   static ByteString createHash(String text) {
@@ -180,16 +184,17 @@ abstract class PartitionFixture {
     return handOff(createApplicationHandoff("worker", 0, 1));
   }
 
-  static byte[] encodeEntry(List<Request> requests) {
+  byte[] encodeEntry(List<Request> requests) {
     return RequestBatch.newBuilder()
         .setFormatVersion(Protocol.FORMAT_VERSION)
+        .setFeatureLevel(featureLevel)
         .addAllRequests(requests)
         .build()
         .toByteArray();
   }
 
   /** Marks the entry as validated, if it is valid. */
-  static byte[] encodeLikeLeader(List<Request> requests) {
+  byte[] encodeLikeLeader(List<Request> requests) {
     try {
       requests.forEach(RequestValidator::validateRequest);
     } catch (PinlogException e) {
@@ -205,18 +210,6 @@ abstract class PartitionFixture {
     machine.finishBatch();
     assertThat(responses).hasSameSizeAs(requests);
     return responses;
-  }
-
-  /** A partition is at feature level 1 until this call. */
-  void raiseFeatureLevel() {
-    raiseFeatureLevel(FeatureLevels.SECOND_LEVEL);
-  }
-
-  void raiseFeatureLevel(int level) {
-    var entry =
-        RequestBatch.newBuilder().setFormatVersion(Protocol.FORMAT_VERSION).setFeatureLevel(level);
-    machine.applyCommand(machine.getAppliedIndex() + 1, entry.build().toByteArray());
-    machine.finishBatch();
   }
 
   /** Returns the child. */

@@ -114,14 +114,11 @@ class QueryTest extends PartitionFixture {
   }
 
   @Test
-  void storesValidHeadSnapshotsFromTheSecondLevelAndLosesNone() {
+  void storesValidHeadSnapshotsAndLosesNone() {
     long epoch = deployApplication();
     LoadStreamRequest.Builder load =
         LoadStreamRequest.newBuilder().setStreamId(CLAIM).setRelease(RELEASE_A);
     appendStep(epoch, 0, "a", HeadSnapshots.encodeEntry(createSnapshot(0, "a")));
-    assertThat(loadStream(load).hasSnapshot()).isFalse();
-
-    raiseFeatureLevel();
     appendStep(epoch, 1, "b", HeadSnapshots.encodeEntry(createSnapshot(1, "b")));
     assertThat(loadStream(load).getSnapshot()).isEqualTo(createSnapshot(1, "b"));
     assertThat(loadStream(load.clone().setRelease(RELEASE_B)).hasSnapshot()).isFalse();

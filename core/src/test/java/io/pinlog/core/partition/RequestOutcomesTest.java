@@ -53,7 +53,6 @@ class RequestOutcomesTest extends PartitionFixture {
   void startPartition() {
     store = new InMemoryHistoryStore();
     machine = new PartitionStateMachine(store, Slots.ALL);
-    raiseFeatureLevel(FeatureLevels.FOURTH_LEVEL);
     deployApplication();
   }
 
@@ -163,7 +162,6 @@ class RequestOutcomesTest extends PartitionFixture {
             .getImportEntriesList();
 
     RestoredPartition restored = new RestoredPartition(this);
-    restored.raiseFeatureLevel(FeatureLevels.FOURTH_LEVEL);
     restored.applySuccessfully(
         RestoredPartition.createRestore(
             RestoreCommand.newBuilder()
@@ -189,7 +187,7 @@ class RequestOutcomesTest extends PartitionFixture {
   @Test
   void thirdLevelKeepsItsResults() {
     machine = new PartitionStateMachine(new InMemoryHistoryStore(), Slots.ALL);
-    raiseFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    featureLevel = FeatureLevels.THIRD_LEVEL;
     deployApplication();
     Response unknownCommand = applyEntry(createRequest(StoreCommand.newBuilder())).getFirst();
 

@@ -6,8 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import io.pinlog.api.Deliveries;
-import io.pinlog.api.FeatureLevels;
-import io.pinlog.api.Protocol;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.BackupQuery;
 import io.pinlog.api.v1.BackupResponse;
@@ -18,7 +16,6 @@ import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.ImportQuery;
 import io.pinlog.api.v1.KeyValue;
 import io.pinlog.api.v1.Request;
-import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.RestoreBatch;
 import io.pinlog.api.v1.RestoreCommand;
 import io.pinlog.api.v1.StoreQuery;
@@ -31,8 +28,6 @@ import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.history.StreamStates;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RestoreTest extends PartitionFixture {
   private static final Request BEGIN =
@@ -122,8 +117,6 @@ class RestoreTest extends PartitionFixture {
     applySuccessfully(createAppend("log/1", acquireEventType(), 0, createEvent("a")));
     RestoredPartition first = new RestoredPartition(this);
     RestoredPartition second = new RestoredPartition(this);
-    first.raiseFeatureLevel();
-    second.raiseFeatureLevel();
     first.activateAndCompare(1L << 49);
     second.activateAndCompare((1L << 49) + 1_000_000);
 
@@ -133,19 +126,17 @@ class RestoreTest extends PartitionFixture {
   }
 
   @Test
-  void refusesTheBackupOfAnOlderCommandBeforeFinalization() {
+  void refusesTheBackupOfAnOlderCommand() {
     BackupQuery.Builder query =
         BackupQuery.newBuilder().setReadImportEntries(TableEntry.getDefaultInstance());
-    raiseFeatureLevel();
 
     assertFailure(
         ErrorCode.UNKNOWN_VERSION,
         machine.executeQuery(Request.newBuilder().setBackupQuery(query).build()));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {FeatureLevels.SECOND_LEVEL, FeatureLevels.THIRD_LEVEL})
-  void loadsAttemptsAndFirstLevelRefusalsFromTheThirdLevel(int level) {
+  @Test
+  void loadsAttemptsAndFirstLevelRefusals() {
     applySuccessfully(
         createAppend(
             CLAIM,
@@ -160,19 +151,17 @@ class RestoreTest extends PartitionFixture {
             .addFailingTasks(task.setTaskId("effect:9:0"))
             .addFirstLevelRefusals(KeyValue.newBuilder().setValue(RELEASE_A));
     RestoredPartition target = new RestoredPartition(this);
-    applyLevel(target, level);
 
     target.applySuccessfully(createRestore(RestoreCommand.newBuilder().setLoad(batch)));
     target.applySuccessfully(
         createRestore(
             RestoreCommand.newBuilder().setActivate(BackupResponse.getDefaultInstance())));
 
-    boolean loaded = level == FeatureLevels.THIRD_LEVEL;
-    assertThat(readTask(target).getAttempts().getFailedCount()).isEqualTo(loaded ? 2 : 0);
+    assertThat(readTask(target).getAttempts().getFailedCount()).isEqualTo(2);
     StoreQuery.Builder query = StoreQuery.newBuilder();
     query.getReadValuesBuilder().setTable(Deliveries.FIRST_LEVEL_REFUSAL_TABLE);
     assertThat(getResult(target.executeQuery(query)).getReadValues().getEntriesList())
-        .isEqualTo(loaded ? batch.getFirstLevelRefusalsList() : List.of());
+        .isEqualTo(batch.getFirstLevelRefusalsList());
 
     RestoreBatch.Builder copy = RestoreBatch.newBuilder();
     BackupResponse page = BackupResponse.getDefaultInstance();
@@ -188,15 +177,15 @@ class RestoreTest extends PartitionFixture {
               .getBackup();
       copy.mergeFrom(page.getWorkerState());
     } while (page.hasNext());
-    assertThat(copy.getFailingTasksCount()).isEqualTo(loaded ? 1 : 0);
-    assertThat(copy.getFirstLevelRefusalsCount()).isEqualTo(loaded ? 1 : 0);
+    assertThat(copy.getFailingTasksCount()).isEqualTo(1);
+    assertThat(copy.getFirstLevelRefusalsCount()).isEqualTo(1);
   }
 
   @Test
   void deletesAStreamOfACompletedBucketWhoseStateIsInAnotherPartition() {
     int slot = Slots.computeSlot("log/1");
     machine = new PartitionStateMachine(store, Slots.createRange(slot, slot + 1));
-    applyLevel(this, FeatureLevels.THIRD_LEVEL);
+
     ImportNamespace namespace =
         ImportNamespace.newBuilder()
             .setImportName("logs")
@@ -237,16 +226,6 @@ class RestoreTest extends PartitionFixture {
                 .getImportResponse()
                 .getNamespacesList())
         .containsExactly(namespace.toBuilder().setCompleted(true).build());
-  }
-
-  private static void applyLevel(PartitionFixture partition, int level) {
-    RequestBatch entry =
-        RequestBatch.newBuilder()
-            .setFormatVersion(Protocol.FORMAT_VERSION)
-            .setFeatureLevel(level)
-            .build();
-    partition.machine.applyCommand(partition.machine.getAppliedIndex() + 1, entry.toByteArray());
-    partition.machine.finishBatch();
   }
 
   private static Task readTask(PartitionFixture partition) {

@@ -3,7 +3,6 @@ package io.pinlog.core.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
@@ -29,7 +28,6 @@ class RetryTest extends PartitionFixture {
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "OPERATION_NOT_SET")
   void retryGetsTheOriginalResponseAndChangesNothing(StoreCommand.OperationCase operation) {
-    raiseFeatureLevel();
     long epoch = deployApplication();
     long eventEpoch = acquireEventType();
     applySuccessfully(createAppend(CLAIM, epoch, 0, createStep("a")));
@@ -56,7 +54,6 @@ class RetryTest extends PartitionFixture {
 
   @Test
   void appendIsADuplicateOnlyIfAllItsRecordsAreStored() {
-    raiseFeatureLevel();
     long epoch = acquireEventType();
     applySuccessfully(
         createAppend("log/a", epoch, 0, createEvent("a"), createEvent("b"), createEvent("c")));
@@ -94,12 +91,10 @@ class RetryTest extends PartitionFixture {
         yield createRequest(command);
       }
       case REFUSE_DELIVERY -> DeliveryOutcomesTest.createRefusal(CLAIM, 1, "reason");
-      case WITHDRAW_REFUSAL -> {
-        raiseFeatureLevel(FeatureLevels.THIRD_LEVEL);
-        yield DeliveryOutcomesTest.createWithdrawal(
-            applySuccessfully(DeliveryOutcomesTest.createOperatorRefusal(/* revocable= */ true))
-                .getDelivery());
-      }
+      case WITHDRAW_REFUSAL ->
+          DeliveryOutcomesTest.createWithdrawal(
+              applySuccessfully(DeliveryOutcomesTest.createOperatorRefusal(/* revocable= */ true))
+                  .getDelivery());
       case RECORD_ATTEMPTS -> {
         StreamRecord.Builder step = createStep("b");
         step.addDecisionsBuilder()
@@ -132,18 +127,14 @@ class RetryTest extends PartitionFixture {
             .setRecordCount(2);
         yield createRequest(command);
       }
-      case WRITE_ROWS -> {
-        raiseFeatureLevel(FeatureLevels.FOURTH_LEVEL);
-        yield KeyedRowsTest.createWrite("", "first", /* isDivided= */ true, List.of("all"), 0);
-      }
-      case STORE_OUTCOME -> {
-        raiseFeatureLevel(FeatureLevels.FOURTH_LEVEL);
-        yield RequestOutcomesTest.createRefusal(CLAIM, "b", "reason", 1);
-      }
+      case WRITE_ROWS ->
+          KeyedRowsTest.createWrite("", "first", /* isDivided= */ true, List.of("all"), 0);
+      case STORE_OUTCOME -> RequestOutcomesTest.createRefusal(CLAIM, "b", "reason", 1);
       case SWEEP_OUTCOMES -> {
         applySuccessfully(createCommand(StoreCommand.OperationCase.STORE_OUTCOME, epoch));
         yield RequestOutcomesTest.createSweep(Long.MAX_VALUE, ByteString.EMPTY);
       }
+
       case WRITE_VALUES ->
           createRequest(
               StoreCommand.newBuilder()

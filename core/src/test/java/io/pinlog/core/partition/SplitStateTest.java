@@ -90,7 +90,6 @@ class SplitStateTest extends PartitionFixture {
 
   @Test
   void eachHalfKeepsTheRefusalsOfItsReceiversAndAListingCrossesBoth() {
-    raiseFeatureLevel();
     List<String> receiverIds = STREAM_IDS.subList(0, 20);
     receiverIds.forEach(
         id -> applySuccessfully(DeliveryOutcomesTest.createRefusal(id, 1, "reason")));

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.RetentionPolicies;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.BackupResponse;
@@ -16,6 +15,7 @@ import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.IndexStreamsCommand;
 import io.pinlog.api.v1.InspectStreamRequest;
 import io.pinlog.api.v1.InspectionPage;
@@ -34,13 +34,19 @@ import io.pinlog.api.v1.RetentionQuery;
 import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StoreQuery;
+import io.pinlog.api.v1.StoredHandoff;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamInspection;
+import io.pinlog.api.v1.StreamState;
 import io.pinlog.api.v1.SubscriptionCursor;
 import io.pinlog.api.v1.Tombstone;
 import io.pinlog.api.v1.TrimNoticesCommand;
 import io.pinlog.api.v1.WriteValuesRequest;
+import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.HistoryView;
+import io.pinlog.core.history.Keys;
+import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.history.StreamStates;
 import io.pinlog.core.history.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -63,7 +69,6 @@ class StreamDeletionTest extends PartitionFixture {
 
   @Test
   void removesEveryEntryAndCountOfAStreamAndRefusesItsRevival() {
-    raiseFeatureLevel();
     DeliveryId delivery = DeliveryId.newBuilder().setSenderId("claim/sender").build();
     Request start = createAppend(CLAIM, epoch, 0, createStep("a").setDeliveryId(delivery));
     applySuccessfully(start);
@@ -118,7 +123,6 @@ class StreamDeletionTest extends PartitionFixture {
 
   @Test
   void keepsAWorkflowThatIsOpenOrHasTasksOrHasChangedSinceItsInspection() {
-    raiseFeatureLevel();
     applySuccessfully(
         createAppend(
             CLAIM,
@@ -144,7 +148,6 @@ class StreamDeletionTest extends PartitionFixture {
 
   @Test
   void expiresOnlyUnderTheCurrentPolicyAndForgetsACloseThatAResetUndid() {
-    raiseFeatureLevel();
     closeWorkflow(CLAIM, 5_000);
     closeWorkflow("claim/reset", 4_000);
     applySuccessfully(
@@ -170,16 +173,18 @@ class StreamDeletionTest extends PartitionFixture {
   }
 
   @Test
-  void firstLevelStoresNothingAndItsClosedWorkflowsAreIndexedLater() {
+  void closedWorkflowsOfTheFirstLevelAreIndexedLater() {
     closeWorkflow(CLAIM, 5_000);
-    assertThat(
-            assertRefused(
-                ErrorCode.INVALID_ARGUMENT,
-                createDeletion(DeleteStreamsCommand.newBuilder(), CLAIM)))
-        .contains("a known operation");
+    revertToSecondLevel(
+        transaction -> {
+          StreamKey stream = new StreamKey(CLAIM);
+          StreamState.Builder state =
+              StreamStates.parseState(transaction.getStreamState(stream)).toBuilder();
+          ClosedStreams.removeFromIndex(transaction, stream, state);
+          transaction.putStreamState(stream, state.build().toByteString());
+        });
     assertThat(listTablesThatName(CLAIM)).isEmpty();
 
-    raiseFeatureLevel();
     InspectionPage page = listClosedStreams(ClosedStreamSource.UNINDEXED_HEADS, Long.MAX_VALUE);
     applySuccessfully(
         createRetentionRequest(
@@ -192,7 +197,6 @@ class StreamDeletionTest extends PartitionFixture {
 
   @Test
   void subscriptionGetsEachDeletionOnceOrIsRefusedAfterItsNoticePeriod() {
-    raiseFeatureLevel();
     long eventEpoch = acquireEventType();
     List<String> streamIds = new ArrayList<>();
     for (int key = 0; key < 5; key++) {
@@ -238,8 +242,7 @@ class StreamDeletionTest extends PartitionFixture {
   }
 
   @Test
-  void thirdLevelKeepsNoIdOfADeletedStreamInItsHandoffs() {
-    raiseFeatureLevel();
+  void handoffsKeepNoIdOfADeletedStream() {
     long typeEpoch = acquireEventType();
     Map<String, Request> handoffs = new HashMap<>();
     Map<String, Long> epochs = new HashMap<>();
@@ -251,11 +254,12 @@ class StreamDeletionTest extends PartitionFixture {
           applySuccessfully(createAppend(streamId, epochs.get(streamId), 0, createEvent("a")));
         };
     List.of("log/a", "log/b", "log/kept").forEach(createStream);
+    Map<ByteString, StoredHandoff> ring = readHandoffRing();
     deleteStream("log/a");
+    revertToSecondLevel(transaction -> writePlainHandoffs(transaction, ring));
     assertThat(listTablesThatName("log/a"))
         .containsExactly(Table.HANDOFFS, Table.DELETION_NOTICES, Table.HANDOFF_RING);
 
-    raiseFeatureLevel(FeatureLevels.THIRD_LEVEL);
     List.of("log/c", "log/late").forEach(createStream);
     deleteStream("log/b");
     deleteStream("log/c");
@@ -272,7 +276,6 @@ class StreamDeletionTest extends PartitionFixture {
 
   @Test
   void handoffsAreConvertedInBatchesBetweenRetriesAndDeletions() {
-    raiseFeatureLevel();
     long typeEpoch = acquireEventType();
     Map<Request, Long> epochs = new HashMap<>();
     for (int index = 0; index < 2 * HandoffKeys.CONVERSION_BATCH_COUNT; index++) {
@@ -286,10 +289,11 @@ class StreamDeletionTest extends PartitionFixture {
       long streamEpoch = handOff(createHandoff("other", typeEpoch).setStreamId(streamId));
       applySuccessfully(createAppend(streamId, streamEpoch, 0, createEvent("a")));
     }
+    Map<ByteString, StoredHandoff> ring = readHandoffRing();
     deleteStream("log/early");
+    revertToSecondLevel(transaction -> writePlainHandoffs(transaction, ring));
     assertThat(hasUnconvertedHandoffs()).isTrue();
 
-    raiseFeatureLevel(FeatureLevels.THIRD_LEVEL);
     deleteStream("log/late");
     assertThat(listTablesThatName("log/late"))
         .containsExactly(Table.DELETION_NOTICES, Table.HANDOFF_RING);
@@ -309,19 +313,56 @@ class StreamDeletionTest extends PartitionFixture {
     assertThat(listTablesThatName("-kept")).containsExactly(Table.HANDOFFS);
   }
 
+  private Map<ByteString, StoredHandoff> readHandoffRing() {
+    Map<ByteString, StoredHandoff> ring = new HashMap<>();
+    try (HistoryView view = store.openView()) {
+      view.scanPrefix(
+          Table.HANDOFF_RING,
+          ByteString.EMPTY,
+          (ringKey, key) -> {
+            ring.put(ringKey, view.getMessage(Table.HANDOFFS, key, StoredHandoff.parser()));
+            return true;
+          });
+    }
+    return ring;
+  }
+
+  /** Stores the handoffs of streams under the keys of feature levels 1 and 2. */
+  private static void writePlainHandoffs(
+      HistoryTransaction transaction, Map<ByteString, StoredHandoff> ring) {
+    ring.forEach(
+        (ringKey, handoff) -> {
+          HandoffRequest request = handoff.getRequest();
+          if (request.hasStreamId()) {
+            int slot = Slots.computeSlot(request.getStreamId());
+            ByteString key = HandoffKeys.createPlainKey(slot, request);
+            transaction.deleteValue(Table.HANDOFFS, HandoffKeys.createKey(slot, request));
+            transaction.putValue(Table.HANDOFFS, key, handoff.toByteString());
+            transaction.putValue(Table.HANDOFF_RING, ringKey, key);
+          }
+        });
+  }
+
+  /** Leaves the state of a partition that has been idle since feature level 2. */
+  private void revertToSecondLevel(Consumer<HistoryTransaction> writer) {
+    HistoryTransaction transaction = store.beginTransaction();
+    writer.accept(transaction);
+    transaction.putValue(
+        Table.FEATURE_LEVEL, ByteString.copyFromUtf8("feature-level"), Keys.encodeLong(2));
+    transaction.commit(store.getAppliedIndex() + 1, store.getDescriptor());
+    machine = new PartitionStateMachine(store, Slots.ALL);
+  }
+
   private boolean hasUnconvertedHandoffs() {
     var query = StoreQuery.newBuilder().setGetPartitionState(Empty.getDefaultInstance());
     return getResult(executeQuery(query)).getPartitionState().getHasUnconvertedHandoffs();
   }
 
   @Test
-  void thirdLevelDeletesAReceiverThatHasOnlyRefusals() {
-    raiseFeatureLevel();
+  void deletesAReceiverThatHasOnlyRefusals() {
     applySuccessfully(DeliveryOutcomesTest.createRefusal(CLAIM, 1, "reason"));
-    deleteStream(CLAIM);
     assertThat(listTablesThatName("shipment/1")).containsExactly(Table.REFUSED_DELIVERIES);
 
-    raiseFeatureLevel(FeatureLevels.THIRD_LEVEL);
     deleteStream(CLAIM);
     assertThat(listTablesThatName("shipment/1")).isEmpty();
     assertRefused(ErrorCode.STREAM_DELETED, createAppend(CLAIM, epoch, 0, createStep("a")));
@@ -330,10 +371,8 @@ class StreamDeletionTest extends PartitionFixture {
   }
 
   @Test
-  void thirdLevelKeepsNoFirstLevelRefusalOfADeletedReceiver() {
-    raiseFeatureLevel();
-    List.of("claim/early", "claim/late", "claim/unstarted", "claim/kept")
-        .forEach(this::storeFirstLevelRefusal);
+  void keepsNoFirstLevelRefusalOfADeletedReceiver() {
+
     closeWorkflow("claim/early", 1);
     closeWorkflow("claim/late", 1);
     var expiry =
@@ -341,10 +380,11 @@ class StreamDeletionTest extends PartitionFixture {
             .setConfigurationIndex(setPolicy(1, 1_000))
             .setTimeMs(6_000);
     applySuccessfully(createDeletion(expiry, "claim/early"));
-    deleteStream("claim/unstarted");
+    List.of("claim/early", "claim/late", "claim/unstarted", "claim/kept")
+        .forEach(this::storeFirstLevelRefusal);
+    revertToSecondLevel(_ -> {});
     assertThat(listFirstLevelRefusals(this)).hasSize(4);
 
-    raiseFeatureLevel(FeatureLevels.THIRD_LEVEL);
     applySuccessfully(createDeletion(expiry, "claim/late"));
     deleteStream("claim/unstarted");
 
@@ -353,9 +393,7 @@ class StreamDeletionTest extends PartitionFixture {
 
   @Test
   void restoreKeepsNoFirstLevelRefusalOfADeletedReceiver() {
-    raiseFeatureLevel();
     RestoredPartition target = new RestoredPartition(this);
-    target.raiseFeatureLevel(FeatureLevels.THIRD_LEVEL);
     closeWorkflow(CLAIM, 1);
     deleteStream(CLAIM);
     RestoreCommand.Builder load = RestoreCommand.newBuilder();

@@ -2,7 +2,6 @@ package io.pinlog.server.cluster;
 
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Splits;
 import io.pinlog.api.v1.ClusterMap;
@@ -121,7 +120,7 @@ final class ClusterInitializer {
         InitialPlacement.createMap(nodes.values(), parameters).toBuilder()
             .setFeatureLevel(featureLevel)
             .setRequiredFeatureLevel(featureLevel)
-            .setInitialFeatureLevel(featureLevel >= FeatureLevels.THIRD_LEVEL ? featureLevel : 0)
+            .setInitialFeatureLevel(featureLevel)
             .build();
     Futures.await(
         control.sendRequest(

@@ -32,7 +32,6 @@ import io.pinlog.server.group.GroupTable;
 import io.pinlog.server.group.LocalGroup;
 import io.pinlog.server.group.ReplicaManager;
 import io.pinlog.server.leadership.LeadershipManager;
-import io.pinlog.server.leadership.LeadershipReports;
 import io.pinlog.server.leadership.WarmUp;
 import io.pinlog.server.leadership.WorkerMonitor;
 import io.pinlog.server.membership.ClusterNodeConfig;
@@ -217,8 +216,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   public ClusterTime readClusterTime() {
     ClusterMap map = membership.getMap();
     return transport.readClusterTime(
-        map.getNodesList().stream().map(NodeInfo::getNodeId).collect(Collectors.toSet()),
-        FeatureLevels.getActiveLevel(map));
+        map.getNodesList().stream().map(NodeInfo::getNodeId).collect(Collectors.toSet()));
   }
 
   @Override
@@ -344,9 +342,10 @@ final class NodeRuntime implements ClusterNode, PeerListener {
 
   @Override
   public PeerHeartbeat createHeartbeat() {
-    return LeadershipReports.addReport(
-        membership.createHeartbeat().toBuilder().setDisk(disk.getDiskStatus()),
-        leadership.getReport());
+    return membership.createHeartbeat().toBuilder()
+        .setDisk(disk.getDiskStatus())
+        .setLeadership(leadership.getReport())
+        .build();
   }
 
   @Override

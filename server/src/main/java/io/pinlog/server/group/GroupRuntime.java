@@ -45,11 +45,6 @@ public final class GroupRuntime implements LocalGroup {
           ErrorCode.INVALID_ARGUMENT,
           "Only nodes write the metadata keys that start with " + RESERVED_KEY_PREFIX);
 
-  private static final Response NEW_RECORD_KIND_RESPONSE =
-      Failures.createResponse(
-          ErrorCode.UNKNOWN_VERSION,
-          "The record's kind needs feature level 2; run `pinlog cluster finalize-upgrade`");
-
   private final int groupId;
 
   private final Replica<List<Response>> replica;
@@ -148,18 +143,9 @@ public final class GroupRuntime implements LocalGroup {
       return replicateExcept(commands, GroupRuntime::writesReservedKey, RESERVED_KEY_RESPONSE);
     }
     Response diskFull = diskFullResponse;
-    if (diskFull != null) {
-      return replicateExcept(commands, FullDiskPolicy::addsData, diskFull);
-    }
-    return FeatureLevels.getActiveLevel(membership.getMap()) < FeatureLevels.SECOND_LEVEL
-        ? replicateExcept(commands, GroupRuntime::appendsNewRecordKind, NEW_RECORD_KIND_RESPONSE)
-        : replicateCommands(commands);
-  }
-
-  /** An older replica trusts the leader's validation, so it would store what newer ones refuse. */
-  private static boolean appendsNewRecordKind(Request command) {
-    return command.getStoreCommand().getAppend().getRecordsList().stream()
-        .anyMatch(record -> !FeatureLevels.isFirstLevelKind(record.getKind()));
+    return diskFull == null
+        ? replicateCommands(commands)
+        : replicateExcept(commands, FullDiskPolicy::addsData, diskFull);
   }
 
   private CompletableFuture<List<Response>> replicateExcept(

@@ -6,7 +6,6 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.pinlog.api.Deliveries;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.FailDeliveryRequest;
 import io.pinlog.api.v1.GetProjectionRequest;
@@ -15,8 +14,6 @@ import io.pinlog.api.v1.ListDeliveriesRequest;
 import io.pinlog.api.v1.ListRowsRequest;
 import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.SignalRequest;
-import io.pinlog.client.ClusterClient;
-import io.pinlog.client.Futures;
 import java.time.Duration;
 
 /** The routes that a worker answers: workflows and projections. */
@@ -145,22 +142,15 @@ final class WorkflowRoutes {
     if (query.hasField("after")) {
       String after = query.getString("after");
       page.setAfterKey(
-          RowCursors.isEncoded(after) && supportsRowCursors(call)
+          RowCursors.isEncoded(after)
               ? query.decodeString("after", "a page's next", RowCursors::decodeKey)
               : after);
     }
     ObjectNode json = readProjection(call, GetProjectionRequest.newBuilder().setListRows(page));
     String nextKey = json.path("next").asText("");
-    return RowCursors.needsEncoding(nextKey) && supportsRowCursors(call)
+    return RowCursors.needsEncoding(nextKey)
         ? json.put("next", RowCursors.encodeKey(nextKey))
         : json;
-  }
-
-  /** A node of an earlier release would read an encoded key literally, and skip rows. */
-  private static boolean supportsRowCursors(HttpCall call) {
-    ClusterClient cluster = new ClusterClient(call.forwarder().getExecutor());
-    return FeatureLevels.getActiveLevel(Futures.await(cluster.getClusterMap()))
-        >= FeatureLevels.THIRD_LEVEL;
   }
 
   private static ObjectNode readProjection(HttpCall call, GetProjectionRequest.Builder request) {

@@ -239,7 +239,21 @@ public final class LeadershipManager {
         delayMillis,
         cpu.samplePercent(nowMs),
         hostedGroups,
-        LeadershipReports.readReports(transport.getHeartbeats(), infos));
+        readPeerReports());
+  }
+
+  /** Omits the peers whose first heartbeat has not arrived. */
+  private Map<Long, LeadershipReport> readPeerReports() {
+    Map<Long, LeadershipReport> reports = new HashMap<>();
+    transport
+        .getHeartbeats()
+        .forEach(
+            (peerId, heartbeat) -> {
+              if (heartbeat.hasLeadership()) {
+                reports.put(peerId, heartbeat.getLeadership());
+              }
+            });
+    return reports;
   }
 
   private void advanceWarmUp(NodeObservation node) {

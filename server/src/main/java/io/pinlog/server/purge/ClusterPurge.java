@@ -1,7 +1,6 @@
 package io.pinlog.server.purge;
 
 import io.pinlog.api.ClusterMaps;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ControlRequest;
@@ -50,13 +49,7 @@ public final class ClusterPurge {
     this.mapReader = mapReader;
     requestId = request.getRequestId();
     this.map = map;
-    if (FeatureLevels.getActiveLevel(map) < FeatureLevels.SECOND_LEVEL
-        && FeatureLevels.getActiveLevel(mapReader.get()) < FeatureLevels.SECOND_LEVEL) {
-      throw new PinlogException(
-          ErrorCode.UNKNOWN_VERSION,
-          "A purge needs feature level 2; run `pinlog cluster finalize-upgrade`");
-    }
-    if (!request.getPrepared() && FeatureLevels.getActiveLevel(map) >= FeatureLevels.THIRD_LEVEL) {
+    if (!request.getPrepared()) {
       throw new PinlogException(
           ErrorCode.UNKNOWN_VERSION,
           "This purge would keep data that feature level 3 removes. Purge again with a pinlog command or client of release 0.3.0 or later");

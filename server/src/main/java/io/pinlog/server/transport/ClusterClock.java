@@ -1,7 +1,6 @@
 package io.pinlog.server.transport;
 
 import io.pinlog.api.ClockLimits;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ClockProbe;
 import io.pinlog.api.v1.ClusterTime;
 import java.time.Duration;
@@ -76,7 +75,7 @@ final class ClusterClock {
   }
 
   /** Prefers this node's own clock, if a majority of {@code memberIds} agrees with it. */
-  synchronized ClusterTime readTime(Set<Long> memberIds, int featureLevel) {
+  synchronized ClusterTime readTime(Set<Long> memberIds) {
     // A machine gets a new ID with each empty disk, and must keep only one vote.
     samples.keySet().retainAll(memberIds);
     probeTimesMs.keySet().retainAll(memberIds);
@@ -117,10 +116,8 @@ final class ClusterClock {
       Sample peer = samples.values().iterator().next();
       boolean peerMatches = matchesLastMajority(peer.offsetMs(), peer);
       if (peerMatches == matchesLastMajority(localOffsetMs, peer)) {
-        // Either clock may be wrong. Below level 3, healthy nodes of earlier releases send no
-        // probe,
-        // so a refusal would let one wrong clock stop a rolling upgrade.
-        time.setContradicted(featureLevel >= FeatureLevels.THIRD_LEVEL);
+        // Either clock may be wrong.
+        time.setContradicted(true);
       } else if (peerMatches) {
         time.setMonotonicOffsetMs(peer.offsetMs());
       }

@@ -123,8 +123,8 @@ public final class PeerTransport implements Transport, AutoCloseable {
     return heartbeats;
   }
 
-  public ClusterTime readClusterTime(Set<Long> memberIds, int featureLevel) {
-    return clock.readTime(memberIds, featureLevel);
+  public ClusterTime readClusterTime(Set<Long> memberIds) {
+    return clock.readTime(memberIds);
   }
 
   /** Sends a heartbeat to each peer now, and disconnects the peers that have become excluded. */

@@ -2,7 +2,6 @@ package io.pinlog.server.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ClockProbe;
 import io.pinlog.api.v1.ClusterTime;
 import java.time.Duration;
@@ -69,8 +68,7 @@ class ClusterClockTest {
     receiveProbe(1, 5_000, 0);
     assertThat(readTime().getContradicted()).isFalse();
     receiveProbe(1, DAY_MS, 0);
-    assertThat(clock.readTime(Set.of(1L, 2L), FeatureLevels.SECOND_LEVEL).getContradicted())
-        .isFalse();
+    assertThat(readTime().getContradicted()).isTrue();
     receiveProbe(2, -DAY_MS, 0);
     assertThat(readTime().getContradicted()).isTrue();
     receiveProbe(2, 5_000, 0);
@@ -159,7 +157,7 @@ class ClusterClockTest {
   }
 
   private ClusterTime readTime() {
-    return clock.readTime(Set.of(1L, 2L), FeatureLevels.THIRD_LEVEL);
+    return clock.readTime(Set.of(1L, 2L));
   }
 
   private void assertTime(long expectedSkewMs, boolean expectedDispute) {

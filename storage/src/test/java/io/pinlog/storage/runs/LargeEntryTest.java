@@ -3,6 +3,7 @@ package io.pinlog.storage.runs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.Empty;
@@ -35,7 +36,9 @@ class LargeEntryTest {
   @Test
   void anEntryOfManyDeclarationsWritesTheCatalogOnce() {
     RequestBatch.Builder entry =
-        RequestBatch.newBuilder().setFormatVersion(Protocol.FORMAT_VERSION);
+        RequestBatch.newBuilder()
+            .setFormatVersion(Protocol.FORMAT_VERSION)
+            .setFeatureLevel(FeatureLevels.FOURTH_LEVEL);
     for (int index = 0; index < 300; index++) {
       entry
           .addRequestsBuilder()

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.TextFormat;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ErrorCode;
@@ -52,6 +53,7 @@ public final class LogEntryTarget implements FuzzTarget {
     RequestBatch entry =
         RequestBatch.newBuilder()
             .setFormatVersion(Protocol.FORMAT_VERSION)
+            .setFeatureLevel(FeatureLevels.FOURTH_LEVEL)
             .addRequests(request)
             .build();
     Response response =

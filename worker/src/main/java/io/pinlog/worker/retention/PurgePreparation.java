@@ -43,10 +43,7 @@ record PurgePreparation(RequestExecutor executor) {
       }
     }
     PurgeReport.Builder report = PurgeReport.newBuilder();
-    // The entry that raises the level removes the handoffs of streams that were deleted earlier.
-    if (!new RetentionStore(executor, slots).raiseToThirdLevel()) {
-      report.addPendingWork("Partition %d is waiting for feature level 3".formatted(groupId));
-    }
+    new RetentionStore(executor, slots).convertHandoffs();
     for (String name : RemovedProjections.listNamesWithRows(executor, groupId, slots)) {
       report.addPendingWork(
           "Partition %d is deleting the rows of the removed projection %s"

@@ -2,7 +2,6 @@ package io.pinlog.worker.retention;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RetentionPolicies;
@@ -152,11 +151,7 @@ public final class RetentionExtension implements WorkerExtension {
       if (request.hasSlot()
           ? Slots.containsSlot(group.getSlots(), request.getSlot())
           : group.getGroupId() == request.getGroupId()) {
-        if (!request.getRetention().hasGetStatus()) {
-          FeatureLevels.requireSecondLevel(
-              Math.max(FeatureLevels.FIRST_LEVEL, group.getFeatureLevel()),
-              "Deletion and retention");
-        }
+
         return entry.getValue();
       }
     }

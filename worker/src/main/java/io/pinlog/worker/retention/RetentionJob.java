@@ -3,7 +3,6 @@ package io.pinlog.worker.retention;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import com.google.common.collect.Multiset;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RetentionPolicies;
 import io.pinlog.api.v1.ErrorCode;
@@ -64,9 +63,7 @@ final class RetentionJob implements AutoCloseable {
             "retention-" + group.getGroupId(),
             RETRY_INTERVAL,
             this::runIteration);
-    if (group.getFeatureLevel() >= FeatureLevels.SECOND_LEVEL) {
-      loop.start();
-    }
+    loop.start();
   }
 
   /** A change of policy raises the index. Calls must be serialized. */
@@ -114,10 +111,7 @@ final class RetentionJob implements AutoCloseable {
     runners
         .keySet()
         .retainAll(state.getTypesList().stream().map(TypeRetention::getPolicy).toList());
-    Duration delay =
-        !hasConvertedHandoffs && group.getFeatureLevel() >= FeatureLevels.THIRD_LEVEL
-            ? convertHandoffs()
-            : IDLE_INTERVAL;
+    Duration delay = hasConvertedHandoffs ? IDLE_INTERVAL : convertHandoffs();
     for (TypeRetention type : state.getTypesList()) {
       delay = Comparators.min(delay, holds.isHeld() ? RETRY_INTERVAL : processType(state, type));
     }

@@ -4,7 +4,6 @@ import static io.pinlog.client.Futures.await;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
 import io.pinlog.api.Tasks;
@@ -142,23 +141,13 @@ record RetentionStore(RequestExecutor executor, SlotRange slots) {
   }
 
   /**
-   * A partition stores the cluster's feature level only with its next command, so this sends an
-   * empty one if the stored level is below 3. Returns whether the partition then has level 3, once
-   * its handoffs of lower levels no longer contain the IDs of deleted streams.
+   * Returns once no handoff of feature level 1 or 2 contains the ID of a deleted stream. The first
+   * command of an idle partition raises its stored level, which starts the conversion.
    */
-  boolean raiseToThirdLevel() {
-    if (readPartitionState().getFeatureLevel() < FeatureLevels.THIRD_LEVEL) {
+  void convertHandoffs() {
+    while (readPartitionState().getHasUnconvertedHandoffs()) {
       advanceConversion();
     }
-    for (PartitionState state = readPartitionState();
-        state.getFeatureLevel() >= FeatureLevels.THIRD_LEVEL;
-        state = readPartitionState()) {
-      if (!state.getHasUnconvertedHandoffs()) {
-        return true;
-      }
-      advanceConversion();
-    }
-    return false;
   }
 
   /** Sends the empty command that stores the cluster's level and converts a batch of handoffs. */

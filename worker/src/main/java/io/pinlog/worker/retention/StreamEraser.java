@@ -1,7 +1,6 @@
 package io.pinlog.worker.retention;
 
 import com.google.common.collect.Multiset;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
@@ -59,11 +58,7 @@ final class StreamEraser {
       UnindexedDeliveries unindexedDeliveries,
       Multiset<String> uploadingStreamIds) {
     StreamInspection stream = store.inspectStream(streamId);
-    if (stream.hasRefusal() && group.getFeatureLevel() >= FeatureLevels.THIRD_LEVEL) {
-      // The refusal depends on the partition's stored feature level.
-      store.raiseToThirdLevel();
-      stream = store.inspectStream(streamId);
-    }
+
     checkKind(stream, expectsWorkflow);
     while (!stream.hasTombstone() || stream.getTombstone().getExpired()) {
       Optional<Failure> refusal = store.findRefusal(stream, unindexedDeliveries);

@@ -74,7 +74,7 @@ final class UnindexedDeliveries {
 
   /** Only a restore adds such records to a cluster that has never run at level 1. */
   private boolean mayHaveFirstLevelRecords(String streamId) {
-    return context.getAssignment().getInitialFeatureLevel() < FeatureLevels.SECOND_LEVEL
+    return context.getAssignment().getInitialFeatureLevel() <= FeatureLevels.FIRST_LEVEL
         || RetentionStore.forSlot(context.getExecutor(), Slots.computeSlot(streamId))
             .readState()
             .getRestored();

@@ -328,10 +328,7 @@ final class StepExecution {
   private void addUpdate(HydratedState state, WorkflowInstance next) {
 
     SnapshotWriter snapshots = session.services.snapshots();
-    Snapshot small =
-        session.canStoreHeadSnapshots()
-            ? SnapshotWriter.createIfSmall(state, next, session.runner)
-            : null;
+    Snapshot small = SnapshotWriter.createIfSmall(state, next, session.runner);
     if (small != null) {
       headSnapshots = headSnapshots.concat(HeadSnapshots.encodeEntry(small));
       updates.add(new StateUpdate(state, next, small, true));

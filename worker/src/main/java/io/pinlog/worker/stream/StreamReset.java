@@ -53,12 +53,11 @@ final class StreamReset implements ResetPlanner.InputExecutor {
 
   private final StreamSession session;
   private final ResetWorkflowRequest request;
-  private final int featureLevel;
+
   private final StoreClient store;
   private final LogicWatchdog watchdog;
 
-  StreamReset(StreamSession session, ResetWorkflowRequest request, int featureLevel) {
-    this.featureLevel = featureLevel;
+  StreamReset(StreamSession session, ResetWorkflowRequest request) {
     this.session = session;
     this.request = request;
     store = session.services.store();
@@ -267,7 +266,7 @@ final class StreamReset implements ResetPlanner.InputExecutor {
 
   private StreamRecord commitRecord(StreamRecord planned, List<Task> discardedTasks) {
     StreamRecord.Builder record = planned.toBuilder();
-    if (featureLevel < FeatureLevels.FOURTH_LEVEL) {
+    if (session.getFeatureLevel() < FeatureLevels.FOURTH_LEVEL) {
       record.getResetBuilder().clearTasks().clearOmittedTaskCount();
     }
     for (Task task : discardedTasks) {
@@ -294,7 +293,7 @@ final class StreamReset implements ResetPlanner.InputExecutor {
         Deliveries.fromTask(task).toBuilder()
             .setTimeMs(session.getTimeMs())
             .setFailure(Deliveries.createOperatorRefusal("its sender was reset"))
-            .setRevocable(featureLevel >= FeatureLevels.THIRD_LEVEL)
+            .setRevocable(true)
             .build();
     return Futures.await(store.refuseDelivery(refusal)).getStatus()
         != DeliveryStatus.DELIVERY_APPLIED;

@@ -1,7 +1,6 @@
 package io.pinlog.worker.stream;
 
 import io.pinlog.api.Deployments;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.CancelTaskRequest;
@@ -106,11 +105,7 @@ public final class StreamService {
             callId,
             signal.getRequestId(),
             null,
-            // At level 1, the sender may run release 0.1.0.
-            timeMs ->
-                partition.getFeatureLevel() < FeatureLevels.SECOND_LEVEL
-                    ? Inputs.inferDelivery(Inputs.createSignal(signal, timeMs))
-                    : Inputs.createSignal(signal, timeMs),
+            timeMs -> Inputs.createSignal(signal, timeMs),
             new CompletableFuture<>());
     scheduler.submitOperation(partition, signal.getStreamId(), step);
     return step.result();
@@ -144,12 +139,11 @@ public final class StreamService {
 
   public CompletableFuture<ResetWorkflowResponse> resetWorkflow(
       OwnedPartition partition, ResetWorkflowRequest request) {
-    FeatureLevels.requireSecondLevel(
-        partition.getFeatureLevel(), "Reset of " + request.getStreamId());
+
     return submitAction(
         partition,
         request.getStreamId(),
-        session -> new StreamReset(session, request, partition.getFeatureLevel()).resetStream());
+        session -> new StreamReset(session, request).resetStream());
   }
 
   /** Deletes a pending timer or effect without an event for the logic. */

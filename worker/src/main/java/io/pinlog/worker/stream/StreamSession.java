@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Failures;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.AppendRequest;
@@ -230,8 +229,8 @@ final class StreamSession {
     return services.standbys().findStandby(partition, streamType);
   }
 
-  boolean canStoreHeadSnapshots() {
-    return partition.getFeatureLevel() >= FeatureLevels.SECOND_LEVEL;
+  int getFeatureLevel() {
+    return partition.getFeatureLevel();
   }
 
   /** Returns the time of a new record, from which close times and due times follow. */
@@ -341,7 +340,7 @@ final class StreamSession {
     if (snapshot != null) {
       services.snapshots().writeSnapshot(state, snapshot);
     }
-    if (canStoreHeadSnapshots() && stream.findSnapshot(state.getRelease()) == null) {
+    if (stream.findSnapshot(state.getRelease()) == null) {
       Snapshot small = SnapshotWriter.createIfSmall(state, state.getInstance(), runner);
       if (small != null) {
         stream.addSnapshot(small);

@@ -2,7 +2,6 @@ package io.pinlog.worker.task;
 
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.Failures;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.CancelTaskRequest;
@@ -69,8 +68,7 @@ public final class TaskRepair {
 
   public CompletableFuture<GetWorkflowResponse> cancelTask(
       OwnedPartition partition, CancelTaskRequest request) {
-    FeatureLevels.requireSecondLevel(
-        partition.getFeatureLevel(), "Cancellation of " + request.getTaskId());
+
     return runAndQuery(partition, request.getStreamId(), () -> endTask(partition, request));
   }
 
@@ -223,10 +221,7 @@ public final class TaskRepair {
       throw Waits.translateInterrupt(e);
     }
     // The store indexes one request ID for each record, and refuses its reuse.
-    String requestId =
-        partition.getFeatureLevel() >= FeatureLevels.THIRD_LEVEL
-            ? request.getRequestId()
-            : Tasks.createRequestId(task);
+    String requestId = request.getRequestId();
     Futures.await(
         streams.finishTask(
             partition,

@@ -8,7 +8,6 @@ import io.pinlog.api.ClockLimits;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Failures;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.Tasks;
@@ -252,9 +251,7 @@ final class TaskRunner {
    * earlier one that has not cancelled the task is fenced.
    */
   private boolean confirmRefusal(Task task) {
-    if (partition.getFeatureLevel() < FeatureLevels.SECOND_LEVEL) {
-      return true;
-    }
+
     Delivery outcome = Futures.await(store.getDelivery(Deliveries.fromTask(task)));
     if (!Deliveries.canWithdrawRefusal(outcome)) {
       return outcome.getStatus() == DeliveryStatus.DELIVERY_REFUSED;
@@ -296,9 +293,7 @@ final class TaskRunner {
       boolean isRefused =
           e.getCode() == ErrorCode.STREAM_PARKED
               || (!partition.isRevoked() && e.getCode() != ErrorCode.STREAM_DELETED);
-      if (isRefused
-          && partition.getFeatureLevel() >= FeatureLevels.THIRD_LEVEL
-          && outcome.inputFactory() instanceof EffectInputFactory effect) {
+      if (isRefused && outcome.inputFactory() instanceof EffectInputFactory effect) {
         keepResult(task, attempt, effect, e.getFailure());
       }
       throw e;
@@ -348,9 +343,7 @@ final class TaskRunner {
 
   private void recordFailure(Task task, int attempt, Failure failure, TaskAttempts.Builder attempts)
       throws InterruptedException {
-    if (partition.getFeatureLevel() < FeatureLevels.SECOND_LEVEL) {
-      return;
-    }
+
     RecordAttemptsRequest request =
         RecordAttemptsRequest.newBuilder()
             .setStreamId(task.getStreamId())

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ApplicationState;
@@ -183,6 +184,7 @@ class ApplicationRepositoryTest {
     RequestBatch entry =
         RequestBatch.newBuilder()
             .setFormatVersion(Protocol.FORMAT_VERSION)
+            .setFeatureLevel(FeatureLevels.FOURTH_LEVEL)
             .addRequests(request)
             .build();
     Response response =

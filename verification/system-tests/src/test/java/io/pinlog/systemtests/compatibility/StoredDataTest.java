@@ -7,42 +7,44 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
-import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.api.v1.ListStreamsRequest;
-import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamRecord;
-import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
-import io.pinlog.client.RetentionClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.local.cluster.LocalCluster;
 import io.pinlog.local.cluster.LocalClusterOptions;
 import io.pinlog.systemtests.worker.AccountClient;
-import io.pinlog.testkit.ReleaseCompiler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Opens what releases 0.1.0 and 0.2.0 wrote under {@code scripts/create-compatibility-fixture}. */
+/**
+ * Opens what each release wrote under {@code scripts/create-compatibility-fixture}, and what 0.3.0
+ * made of the earlier ones under {@code scripts/upgrade-compatibility-fixture}.
+ */
 @Timeout(600)
 class StoredDataTest {
-  private static final int FIXTURE_BASE_PORT = 23_971;
-  private static final int SECOND_FIXTURE_BASE_PORT = 16_971;
+  /** The cluster maps of the fixtures hold these ports. */
+  private static final Map<String, Integer> BASE_PORTS =
+      Map.of("0.1.0", 23_971, "0.2.0", 16_971, "0.3.0", 10_971);
 
   /** The fixture's archive URL is relative to a node's working directory. */
   private static final Path ARCHIVE_PATH = Path.of("target/compatibility-archive");
@@ -52,7 +54,13 @@ class StoredDataTest {
   @TempDir Path directory;
 
   private void extractFixture(String release) throws Exception {
-    Path archive = Path.of("src/test/resources/compatibility/" + release + ".tar.gz");
+    extractArchive(release);
+    Files.deleteIfExists(ARCHIVE_PATH);
+    Files.createSymbolicLink(ARCHIVE_PATH, directory.resolve(ARCHIVE_PATH));
+  }
+
+  private void extractArchive(String name) throws Exception {
+    Path archive = Path.of("src/test/resources/compatibility/" + name + ".tar.gz");
     Process tar =
         new ProcessBuilder(
                 "tar", "--no-same-owner", "-xzf", archive.toString(), "-C", directory.toString())
@@ -60,51 +68,73 @@ class StoredDataTest {
     assertThat(tar.waitFor()).isZero();
   }
 
-  @Test
-  void opensDataDirectoriesAndContinuesTheirWork() throws Exception {
-    extractFixture("0.1.0");
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0", "0.2.0"})
+  void refusesADirectoryOfAnEarlierLevelAndChangesNoByte(String release) throws Exception {
+    extractFixture(release);
+    Path nodeDirectory = directory.resolve("node-1");
+    Map<Path, ByteString> expectedFiles = readFiles(nodeDirectory);
+    String address = "127.0.0.1:" + BASE_PORTS.get(release);
+
+    assertThatThrownBy(
+            () ->
+                new CliProcess(
+                        directory,
+                        Map.of(),
+                        "node",
+                        "--data-dir",
+                        nodeDirectory.toString(),
+                        "--listen",
+                        address,
+                        "--join",
+                        address)
+                    .awaitResult(COMMAND_TIMEOUT)
+                    .requireSuccess())
+        .hasMessageContainingAll("release 0.3.0", "finalize-upgrade");
+    assertThat(readFiles(nodeDirectory)).isEqualTo(expectedFiles);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+  void opensDataDirectoriesAndContinuesTheirWork(String release) throws Exception {
+    extractFixture(release);
+    if (!release.equals("0.3.0")) {
+      for (int index = 1; index <= 3; index++) {
+        MoreFiles.deleteRecursively(directory.resolve("node-" + index));
+      }
+      extractArchive(release + "-through-0.3.0");
+    }
     try (LocalCluster cluster =
-            LocalCluster.start(createOptions(directory).setBasePort(FIXTURE_BASE_PORT));
+            LocalCluster.start(createOptions(directory).setBasePort(BASE_PORTS.get(release)));
         PinlogClient client = cluster.connectClient()) {
       assertThat(FeatureLevels.getActiveLevel(await(client.getClusterMap())))
-          .isEqualTo(FeatureLevels.FIRST_LEVEL);
-      assertContent(cluster, client, 20);
-      ListStreamsRequest failing = ListStreamsRequest.newBuilder().setFailingOnly(true).build();
-      assertThatThrownBy(() -> new StoreClient(client).scanStreams(failing).toList())
-          .hasMessageContaining("finalize-upgrade");
-      Path jar =
-          Files.write(
-              directory.resolve("logging.jar"),
-              ReleaseCompiler.compileRelease(
-                  Files.readString(Path.of("src/test/resources/compatibility/Wallet.java.txt"))
-                      .replace("long change = 0;", "long change = 0; context.logInfo(\"step\");")));
-      assertThatThrownBy(
-              () -> runCommand(cluster, "deploy", jar.toString(), "--takeover", "--dry-run"))
-          .hasMessageContainingAll("finalize-upgrade", "Context.logInfo");
+          .isEqualTo(FeatureLevels.THIRD_LEVEL);
+      assertContent(cluster, client, release);
 
-      var reset =
-          AppendRequest.newBuilder()
-              .setStreamId("wallet/3")
-              .addRecords(
-                  StreamRecord.newBuilder().setRequestId("reset").setKind(RecordKind.RESET));
-      assertThatThrownBy(() -> await(new StoreClient(client).appendRecords(reset.build())))
-          .hasMessageContaining("needs feature level 2");
-
-      RetentionClient retention = new RetentionClient(client);
-      await(new WorkflowClient(client).cancelWorkflow("wallet/completed:1", "cancel", ""));
-      assertThatThrownBy(() -> await(retention.deleteWorkflow("wallet/completed:1")))
-          .hasMessageContaining("finalize-upgrade");
       runCommand(cluster, "cluster", "finalize-upgrade");
-      runCommand(cluster, "retention", "set", "wallet", "--closed-after", "1s");
+      // The logs are complete, so this node would apply the entries of every level again.
+      cluster.getNode(0).stop();
+      MoreFiles.deleteRecursively(directory.resolve("node-1/groups"));
+      cluster.getNode(0).start();
+      cluster.waitUntilHealthy();
+      runCommand(cluster, "cluster", "scrub");
+      assertContent(cluster, client, release);
+
       Files.writeString(
           directory.resolve("unfinished.jsonl"),
           "{\"pinlog\":\"fence\"}\n",
           StandardOpenOption.APPEND);
       runCommand(
           cluster, "import", "start", directory.resolve("unfinished.yaml").toString(), "--cutover");
-      AccountClient wallets = new AccountClient(client);
       // One imported row, and the transfer that was pending.
-      waitUntil(() -> wallets.getBalance("wallet/unfinished:1") == 31);
+      waitUntil(() -> new AccountClient(client).getBalance("wallet/unfinished:1") == 31);
+      runCommand(cluster, "finalize", "wallet");
+      runCommand(cluster, "replay");
+      await(new WorkflowClient(client).cancelWorkflow("wallet/completed:1", "cancel", ""));
+      // The later fixtures have this policy.
+      if (release.equals("0.1.0")) {
+        runCommand(cluster, "retention", "set", "wallet", "--closed-after", "1s");
+      }
       waitUntil(
           () ->
               await(
@@ -115,37 +145,22 @@ class StoredDataTest {
                               error != null
                                   && PinlogException.from(error).getCode()
                                       == ErrorCode.STREAM_DELETED)));
-      runCommand(cluster, "finalize", "wallet");
-      runCommand(cluster, "replay");
       assertThat(Files.getPosixFilePermissions(directory.resolve("node-1")))
           .isEqualTo(PosixFilePermissions.fromString("rwx------"));
     }
   }
 
-  @Test
-  void firstLevelRefusesWhatANodeOfUnknownBuildWouldNotCheck() throws Exception {
-    extractFixture("0.1.0");
-    try (LocalCluster cluster =
-            LocalCluster.start(createOptions(directory).setBasePort(FIXTURE_BASE_PORT));
-        PinlogClient client = cluster.connectClient()) {
-      cluster.getNode(2).stop();
-      String problem = "found no answer at " + cluster.getNode(2).getAddress();
-      DeployClient deploys = new DeployClient(client);
-
-      assertThatThrownBy(() -> await(deploys.finalizeTakeover("wallet")))
-          .hasMessageContaining(problem);
-    }
-  }
-
-  @Test
-  void restoresBackupAndRollsBackItsTakeover() throws Exception {
-    extractFixture("0.1.0");
+  @ParameterizedTest
+  @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
+  void restoresBackupAndRollsBackItsTakeover(String release) throws Exception {
+    extractFixture(release);
     try (LocalCluster cluster =
             LocalCluster.start(
                 createOptions(directory.resolve("restored")).setNodeCount(1).setPartitionCount(4));
         PinlogClient client = cluster.connectClient()) {
       runCommand(cluster, "backup", "restore", directory.resolve("backup").toString());
-      assertContent(cluster, client, 20);
+
+      assertContent(cluster, client, release);
       runCommand(cluster, "rollback", "wallet");
       assertThat(new AccountClient(client).sendDeposit("wallet/3", 1).getPosition()).isEqualTo(1);
 
@@ -157,42 +172,22 @@ class StoredDataTest {
     }
   }
 
-  @Test
-  void opensAndUpgradesTheDataOfTheSecondLevel() throws Exception {
-    extractFixture("0.2.0");
-    Files.deleteIfExists(ARCHIVE_PATH);
-    Files.createSymbolicLink(ARCHIVE_PATH, directory.resolve(ARCHIVE_PATH));
-    try (LocalCluster cluster =
-            LocalCluster.start(createOptions(directory).setBasePort(SECOND_FIXTURE_BASE_PORT));
-        PinlogClient client = cluster.connectClient()) {
-      assertThat(FeatureLevels.getActiveLevel(await(client.getClusterMap())))
-          .isEqualTo(FeatureLevels.SECOND_LEVEL);
-      assertSecondLevelContent(cluster, client);
-      runCommand(cluster, "cluster", "finalize-upgrade");
-      Files.writeString(
-          directory.resolve("unfinished.jsonl"),
-          "{\"pinlog\":\"fence\"}\n",
-          StandardOpenOption.APPEND);
-      runCommand(
-          cluster, "import", "start", directory.resolve("unfinished.yaml").toString(), "--cutover");
-      waitUntil(() -> new AccountClient(client).getBalance("wallet/unfinished:1") == 31);
-      runCommand(cluster, "finalize", "wallet");
-    }
-    try (LocalCluster cluster =
-            LocalCluster.start(
-                createOptions(directory.resolve("restored")).setNodeCount(1).setPartitionCount(4));
-        PinlogClient client = cluster.connectClient()) {
-      runCommand(cluster, "backup", "restore", directory.resolve("backup").toString());
-      assertSecondLevelContent(cluster, client);
+  private void assertContent(LocalCluster cluster, PinlogClient client, String release)
+      throws IOException {
+    boolean isFirstRelease = release.equals("0.1.0");
+    assertHistories(cluster, client, isFirstRelease ? 20 : 21);
+    if (!isFirstRelease) {
+      assertResetsAndDeletions(cluster, client);
     }
   }
 
-  private void assertSecondLevelContent(LocalCluster cluster, PinlogClient client)
-      throws IOException {
-    assertContent(cluster, client, 21);
+  private void assertResetsAndDeletions(LocalCluster cluster, PinlogClient client) {
     AccountClient wallets = new AccountClient(client);
     // After a deposit, a cancellation and a reset.
-    assertThat(wallets.sendDeposit("wallet/reset", 0).getPosition()).isEqualTo(3);
+    assertThat(
+            await(wallets.startSignal("wallet/reset", "after-reset", "Deposit", "{'amount':0}"))
+                .getPosition())
+        .isEqualTo(3);
     for (String streamId : List.of("wallet/deleted", "wallet/archived")) {
       assertThatThrownBy(() -> wallets.sendDeposit(streamId, 1))
           .isInstanceOfSatisfying(
@@ -204,7 +199,7 @@ class StoredDataTest {
     runCommand(cluster, "replay", "wallet/archived", "--archived");
   }
 
-  private void assertContent(LocalCluster cluster, PinlogClient client, int streamCount)
+  private void assertHistories(LocalCluster cluster, PinlogClient client, int streamCount)
       throws IOException {
     StoreClient store = new StoreClient(client);
     JsonNode heads =
@@ -231,6 +226,16 @@ class StoredDataTest {
     // 53 deposits, a transfer, the timer and the effect.
     waitUntil(() -> runCommand(cluster, "projection", "show", "deposits", "all").contains("5322"));
     runCommand(cluster, "replay");
+  }
+
+  private static Map<Path, ByteString> readFiles(Path root) throws IOException {
+    Map<Path, ByteString> contents = new HashMap<>();
+    try (Stream<Path> paths = Files.walk(root)) {
+      for (Path path : paths.filter(Files::isRegularFile).toList()) {
+        contents.put(path, ByteString.copyFrom(Files.readAllBytes(path)));
+      }
+    }
+    return contents;
   }
 
   private static void assertPrivate(Path root) throws IOException {

@@ -3,8 +3,6 @@ package io.pinlog.systemtests.deploy;
 import static io.pinlog.client.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pinlog.api.FeatureLevels;
-import io.pinlog.api.v1.ProjectionBuild;
 import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.ProjectionClient;
@@ -12,12 +10,10 @@ import io.pinlog.local.cluster.LocalNode;
 import io.pinlog.local.cluster.Polling;
 import io.pinlog.local.postgres.LocalPostgres;
 import io.pinlog.systemtests.ClusterExtension;
-import io.pinlog.testsupport.faults.NextBuild;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
@@ -42,16 +38,6 @@ class JdbcRestartTest {
                   .putEnvironmentVariable("PINLOG_SECRET_REPORTS", REPORTS_URL)
                   .putEnvironmentVariable(
                       "PINLOG_SECRET_WAREHOUSE", REPORTS_URL.replace("/postgres?", "/warehouse?")));
-
-  @RegisterExtension
-  static final ClusterExtension SECOND_LEVEL_CLUSTER =
-      new ClusterExtension(
-          options ->
-              options
-                  .setNodeCount(1)
-                  .setPartitionCount(1)
-                  .setBuildDirectory(compileSecondLevelBuild())
-                  .putEnvironmentVariable("PINLOG_SECRET_REPORTS", REPORTS_URL));
 
   /** The records sum to 1, so only tables that were not rebuilt have this total. */
   private static final long EDITED_TOTAL = 7;
@@ -86,38 +72,6 @@ class JdbcRestartTest {
     await(new DeployClient(cluster.getClient()).rollBackApplication(application.name));
 
     waitForStatus(status -> status.getGeneration() > generation && !status.getRebuilding());
-    assertThat(ledger.readTotal()).isEqualTo(EDITED_TOTAL);
-  }
-
-  @Test
-  void rebuildIsNotRepeatedAfterASecondUpgrade() throws IOException {
-    startProjection(SECOND_LEVEL_CLUSTER, "upgraded");
-    assertThat(FeatureLevels.getActiveLevel(await(cluster.getClient().getClusterMap())))
-        .isEqualTo(FeatureLevels.SECOND_LEVEL);
-    rebuildProjection();
-    editTotal();
-    getNode().stop();
-
-    // A later rebuild by release 0.2.0 leaves a live build without a start time.
-    String condition =
-        " WHERE build_id = (SELECT build_id FROM pinlog_projections.builds WHERE name = 'upgraded' AND state = 'live')";
-    String progress =
-        ledger
-            .queryColumn(
-                "SELECT encode(progress, 'hex') FROM pinlog_projections.checkpoints" + condition)
-            .getFirst();
-    ProjectionBuild build =
-        ProjectionBuild.parseFrom(HexFormat.of().parseHex(progress)).toBuilder()
-            .clearStartTimeMs()
-            .build();
-    ledger.queryColumn(
-        "UPDATE pinlog_projections.checkpoints SET progress = decode('%s', 'hex') %s"
-            .formatted(HexFormat.of().formatHex(build.toByteArray()), condition));
-    getNode().start();
-    cluster.getCluster().waitUntilHealthy();
-
-    waitForCommit();
-    waitForStatus(status -> !status.getRebuilding());
     assertThat(ledger.readTotal()).isEqualTo(EDITED_TOTAL);
   }
 
@@ -228,14 +182,6 @@ class JdbcRestartTest {
 
   private ProjectionResponse getStatus() {
     return await(projections.getStatus(application.name)).getPartitions(0);
-  }
-
-  private static Path compileSecondLevelBuild() {
-    try {
-      return NextBuild.compileSecondLevelBuild(Path.of("target").toAbsolutePath());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private static LocalPostgres startPostgres() {
