@@ -5,6 +5,8 @@ streamPrefix: "claim/logged:"
 source:
   type: changelog
   path: changes.jsonl
+  # Declares that no write has followed the marker with this ID. Omit it for a running database.
+  firstCutoverId: sample
 
 tables:
   - name: claims

@@ -86,14 +86,3 @@ class BinlogFixture(Fixture):
             return changes if len(changes) == change_count else None
 
         return wait_until(read_changes, 120, "%d changes with op %s" % (change_count, operation))
-
-    def cut_over(self):
-        """Imports the table claims up to a new marker. Returns the importer's exit code and output."""
-        self.write_configuration({"claims": "id"}, "{type: changelog, path: changes.jsonl}")
-        sql = self.cluster.run_checked("import", "marker-sql", self.configuration, "--dialect", "mysql")
-        with open(self.log_path, "a") as file:
-            file.write(self.execute_sql(sql))
-        exit_code = self.start_importer("--cutover").wait(120)
-        output = self.read_importer_log()
-        assert exit_code == 0 or "IMPORT_GAP" in output, "Expected exit code 0 or IMPORT_GAP: " + output
-        return exit_code, output

@@ -211,6 +211,6 @@ def append_change(log_path, table, operation, before, after, lsn):
 
 
 def append_marker(fixture, log_path):
-    sql = fixture.cluster.run_checked("import", "marker-sql", fixture.configuration, "--dialect", "postgres")
+    sql = fixture.cluster.run_checked("import", "marker-sql", fixture.configuration, "--dialect", "postgres", "--cutover-id", "first")
     with open(log_path, "a") as file:
         file.write(fixture.postgres.execute_sql(sql)[-1][0] + "\n")

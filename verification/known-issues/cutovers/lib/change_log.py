@@ -12,7 +12,7 @@ class ChangeLogFixture(Fixture):
         self.start_postgres().execute_sql(ddl)
         for (row,) in self.postgres.execute_sql("SELECT to_json(claims) FROM claims"):
             append_change(self.log_path, "claims", "r", None, self.convert_row(json.loads(row)), 1)
-        self.write_configuration({"claims": stream_key}, "{type: changelog, path: changes.jsonl}")
+        self.write_configuration({"claims": stream_key}, "{type: changelog, path: changes.jsonl, firstCutoverId: first}")
 
     def convert_row(self, row):
         return row

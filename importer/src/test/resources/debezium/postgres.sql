@@ -11,6 +11,14 @@ INSERT INTO claims VALUES (1, 100, 'OPEN', -12.50, 1500.50, '{"a": 1.50, "b": "Ã
   '2020-01-02 03:04:05.12', '2020-01-02 03:04:05.12+02', '1969-01-02', 'infinity',
   '3eabd2d1-ce37-4a85-a0ba-774329501634', repeat('scan', 20)::bytea, 'ab', true, '{1.50,NULL}');
 INSERT INTO items VALUES (1, 1, 'crushed'), (2, 1, 'wet'), (3, 1, 'late');
+CREATE DOMAIN labels AS varchar(9)[];
+CREATE TABLE payees (token uuid PRIMARY KEY, claim_id int NOT NULL, "Name" text, is_first bool, share numeric(3, 2), ratio real,
+  distance float8, since date, iban bytea, tags labels, numbers bigint[], flags bool[], fees numeric(5, 2)[], rates real[],
+  days date[], times timestamptz[], statuses claim_status[], tokens uuid[], scans bytea[], codes char(3)[], details jsonb[]);
+ALTER TABLE payees REPLICA IDENTITY FULL;
+INSERT INTO payees VALUES (md5('a')::uuid, 1, 'Ã© "a"|', true, 0.25, 0.1, -0.3, '2020-01-02', 'iban', '{"a\",\"b",NULL,"NULL"}', '{2,1}',
+  '{t,f}', '{1.50,NULL}', '{0.1}', '{2020-01-02}', '{2020-01-02 03:04:05.12+02}', '{PAID}', ARRAY[md5('')::uuid], '{scan}', '{ab}', '{"[1.50]"}');
+INSERT INTO payees (token, claim_id, is_first, tags, fees) VALUES (md5('b')::uuid, 1, false, '{}', '{NULL}');
 -- These keep the default replica identity.
 CREATE TABLE deleted_items (id int PRIMARY KEY, claim_id bigint NOT NULL);
 CREATE TABLE moved_items (LIKE deleted_items INCLUDING ALL);
@@ -35,6 +43,7 @@ UPDATE integer_arrays SET amount = 1;
 UPDATE uuid_arrays SET amount = 1;
 UPDATE items SET claim_id = 2 WHERE id = 2;
 DELETE FROM items WHERE id = 3;
+UPDATE payees SET is_first = NOT is_first;
 UPDATE items SET note = 'last change' WHERE id = 1;
 
 -- Debezium logs the default instead of NULL.

@@ -14,7 +14,6 @@ import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.ImportPhase;
 import io.pinlog.api.v1.ImportProgress;
-import io.pinlog.importer.config.ConfigurationParser;
 import io.pinlog.importer.cutover.AttemptResolver;
 import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.environment.ParallelTasks;
@@ -125,12 +124,6 @@ public final class ImportAdministrator {
     }
   }
 
-  /** Returns a warning if this import reads a change log, and will skip a bare fence marker. */
-  public Optional<String> findBareMarkerWarning() {
-    return SharedLogs.findBareMarkerWarning(
-        registry, ConfigurationParser.parseMapping(namespace.getConfiguration()));
-  }
-
   /** Cuts every bucket over, at any lag, and waits for the import to complete. */
   public ImportStatus cutOverImport(Consumer<ImportStatus> listener) throws InterruptedException {
     return cutOverBuckets(namespace.getBucketCount(), listener);
@@ -178,8 +171,9 @@ public final class ImportAdministrator {
           progress -> {
             if (progress.getPhase() != ImportPhase.IMPORT_PHASE_COMPLETED) {
               requireInProgress(progress.getPhase());
-              VoidMarkers.assignCutoverId(
-                  progress, source, () -> SharedLogs.isEveryMarkerAmbiguous(registry, namespace));
+              if (source.getFence() instanceof Fence.Manual) {
+                CutoverIds.assignId(progress);
+              }
               recordAction(progress, "cutover", environment)
                   .setPhase(ImportPhase.IMPORT_PHASE_CUTTING_OVER)
                   .setCutoverBucketCount(Math.max(bucketCount, progress.getCutoverBucketCount()));
@@ -194,7 +188,7 @@ public final class ImportAdministrator {
   }
 
   private void stopCutover(String action) {
-    withdrawMarkers(
+    fenceMarkers(
         progress -> {
           requireInProgress(progress.getPhase());
           recordAction(progress, action, environment)
@@ -239,7 +233,7 @@ public final class ImportAdministrator {
             .toList();
     // The importer's session may have started while these buckets were live.
     if (!live.isEmpty()) {
-      withdrawMarkers(_ -> {});
+      fenceMarkers(_ -> {});
     }
     resolveAttempts();
     if (!refusals.isEmpty()) {
@@ -348,8 +342,8 @@ public final class ImportAdministrator {
         ImportAction.newBuilder().setAction(action).setTimeMs(environment.getTimeMs()));
   }
 
-  /** Applies {@code update}, and voids a change log's markers, including those in flight. */
-  private void withdrawMarkers(Consumer<ImportProgress.Builder> update) {
+  /** Applies {@code update}, and fences the markers of a change log that are in flight. */
+  private void fenceMarkers(Consumer<ImportProgress.Builder> update) {
     try (ChangeSource source = environment.createSource(namespace)) {
       if (source.getFence() instanceof Fence.Manual) {
         ImporterEpochs.fenceBuckets(
@@ -358,7 +352,7 @@ public final class ImportAdministrator {
                 name,
                 progress -> {
                   update.accept(progress);
-                  VoidMarkers.withdrawMarkers(progress, source);
+
                   ImporterEpochs.renewEpoch(progress);
                 }));
       } else {

@@ -1,5 +1,6 @@
 package io.pinlog.importer;
 
+import com.google.common.collect.Maps;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Digests;
 import io.pinlog.api.FeatureLevels;
@@ -10,6 +11,7 @@ import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Splits;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.ColumnNames;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.ImportDefinition;
@@ -94,9 +96,7 @@ public final class ImportPlanner {
     try (ChangeSource source = environment.createSource(mapping)) {
       CheckReport report = source.checkPreconditions(setup);
       errors.addAll(report.errors());
-      List<String> warnings = new ArrayList<>(report.warnings());
-      SharedLogs.findBareMarkerWarning(registry, mapping).ifPresent(warnings::add);
-      return new CheckReport(errors, warnings, report.sql());
+      return new CheckReport(errors, report.warnings(), report.sql());
     }
   }
 
@@ -136,10 +136,7 @@ public final class ImportPlanner {
       ImportDefinition next =
           AlteredColumns.recordChanges(
               previous,
-              createDefinition(namespace, source.prepareImport(setup)).toBuilder()
-                  .addAllFormerLogConfigurations(
-                      SharedLogs.listFormerConfigurations(previous, namespace))
-                  .build(),
+              createDefinition(namespace, source.prepareImport(setup)),
               buckets.listBuckets());
       new AttemptResolver(buckets, source.getFence(), setup.getOwner()).restoreFences();
       registry.replaceDefinition(
@@ -159,19 +156,16 @@ public final class ImportPlanner {
             progress
                 .clear()
                 .addAllActions(ended.getActionsList())
-                .setCutoverId(ended.getCutoverId())
                 .setImporterEpoch(ended.getImporterEpoch() + 1)
                 .setGeneration(namespace.getGeneration())
                 .setCheckpoint(next.getSource().getStartOffset());
-            boolean wasCuttingOver = ended.getPhase() == ImportPhase.IMPORT_PHASE_CUTTING_OVER;
-            if (wasCuttingOver && continuesCutover) {
+            if (continuesCutover && ended.getPhase() == ImportPhase.IMPORT_PHASE_CUTTING_OVER) {
               progress
                   .setPhase(ended.getPhase())
-                  .setCutoverBucketCount(ended.getCutoverBucketCount());
-            }
-            // The new generation's log may hold the void markers, at any offset.
-            if (VoidMarkers.hasVoidMarkers(ended) || (wasCuttingOver && !continuesCutover)) {
-              VoidMarkers.withdrawMarkers(progress, source);
+                  .setCutoverBucketCount(ended.getCutoverBucketCount())
+                  .setCutoverId(ended.getCutoverId())
+                  .setMinMarkerOffset(ended.getMinMarkerOffset());
+              CutoverIds.discardMarkerOffset(progress);
             }
           });
     }
@@ -281,7 +275,9 @@ public final class ImportPlanner {
     ImportNamespace namespace = createNamespace(setup);
     new BucketClient(environment, executor, namespace).checkNamespace();
     try (ChangeSource source = environment.createSource(mapping)) {
-      registry.createImport(createDefinition(namespace, source.prepareImport(setup)));
+      registry.createImport(
+          createDefinition(namespace, source.prepareImport(setup)),
+          configuration.exemptions().firstCutoverId());
     }
     return registry.getDefinition(mapping.name());
   }
@@ -294,6 +290,10 @@ public final class ImportPlanner {
         .setNamespace(namespace.toBuilder().setChunkCount(description.getChunkCount()))
         .setSource(description)
         .setFeatureLevel(featureLevel)
+        .putAllExcludedColumns(
+            Maps.transformValues(
+                configuration.exemptions().excludedColumns(),
+                names -> ColumnNames.newBuilder().addAllNames(names).build()))
         .build();
   }
 
@@ -302,8 +302,8 @@ public final class ImportPlanner {
   }
 
   private static int selectFormatVersion(int featureLevel) {
-    return featureLevel < FeatureLevels.THIRD_LEVEL
-        ? ImportRegistry.FIRST_FORMAT_VERSION
+    return featureLevel < FeatureLevels.FOURTH_LEVEL
+        ? ImportRegistry.THIRD_LEVEL_FORMAT_VERSION
         : ImportRegistry.FORMAT_VERSION;
   }
 
@@ -330,8 +330,7 @@ public final class ImportPlanner {
     return stored.toBuilder()
         .setNamespace(
             stored.getNamespace().toBuilder()
-                .setConfiguration(
-                    ConfigurationParser.formatStoredMapping(mapping, stored.getFeatureLevel())))
+                .setConfiguration(ConfigurationParser.formatMapping(mapping)))
         .build();
   }
 
@@ -385,7 +384,7 @@ public final class ImportPlanner {
               MIN_DEFAULT_CHUNK_ROW_COUNT,
               MIN_DEFAULT_CHUNK_ROW_COUNT * BucketPlacement.computeScaleFactor(bucketCount));
     }
-    return new SourceSetup(clusterId, bucketCount, chunkRowCount);
+    return new SourceSetup(clusterId, bucketCount, chunkRowCount, configuration.exemptions());
   }
 
   private ImportNamespace createNamespace(SourceSetup setup) {
@@ -394,7 +393,7 @@ public final class ImportPlanner {
         .setStreamPrefix(mapping.streamPrefix())
         .setBucketCount(setup.bucketCount())
         .setPin(selectPin(StreamIds.getType(mapping.streamPrefix())))
-        .setConfiguration(ConfigurationParser.formatStoredMapping(mapping, readFeatureLevel()))
+        .setConfiguration(ConfigurationParser.formatMapping(mapping))
         .build();
   }
 

@@ -96,7 +96,8 @@ final class ImportSession implements CutoverContext, AutoCloseable {
             progress.getImporterEpoch(),
             buckets,
             spool,
-            configuration.cutover().allowUnverified()));
+            definition,
+            configuration.exemptions()));
     this.sender =
         new FeedSender(spool, buckets, states, configuration.feed().maxChangesPerSecond());
     this.retractor = new RowRetractor(buckets, configuration.copy().maxRowsPerSecond());
@@ -122,10 +123,7 @@ final class ImportSession implements CutoverContext, AutoCloseable {
     source.resumeImport(definition, initialProgress, initialStates);
     startPeriodicTask(this::checkSource, SOURCE_CHECK_INTERVAL);
     verifier.loadState(initialStates);
-    // Until then, the feed would also skip the markers that follow the withdrawal.
-    if (initialProgress.getMarkerWithdrawn()) {
-      voidMarkers();
-    }
+
     startTask(() -> source.readFeed(definition, initialProgress.getCheckpoint(), gate));
     startPeriodicTask(source::emitHeartbeat, HEARTBEAT_INTERVAL);
     startPeriodicTask(this::storeProgress, REPORT_INTERVAL);
@@ -150,14 +148,11 @@ final class ImportSession implements CutoverContext, AutoCloseable {
   @Override
   public void refuseCutover(Failure mappingFailure) {
     ownership.updateProgress(
-        progress -> {
-          VoidMarkers.withdrawMarkers(progress, source);
-          VoidMarkers.raiseMinMarkerOffset(progress, source);
-          progress
-              .setPhase(ImportPhase.IMPORT_PHASE_IMPORTING)
-              .clearCutoverBucketCount()
-              .setVerification(verifier.getProgress());
-        });
+        progress ->
+            progress
+                .setPhase(ImportPhase.IMPORT_PHASE_IMPORTING)
+                .clearCutoverBucketCount()
+                .setVerification(verifier.getProgress()));
     if (stopsOnRefusal) {
       throw ImportStatus.createRefusal(mappingFailure.getCode(), mappingFailure.getMessage());
     }
@@ -166,11 +161,6 @@ final class ImportSession implements CutoverContext, AutoCloseable {
   @Override
   public void checkSource() {
     source.requireIntactSource(definition, initialProgress);
-  }
-
-  @Override
-  public void voidMarkers() {
-    ownership.updateProgress(progress -> VoidMarkers.raiseMinMarkerOffset(progress, source));
   }
 
   private void startWriters() throws InterruptedException {

@@ -1,6 +1,5 @@
 package io.pinlog.importer;
 
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BucketPhase;
@@ -27,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  *     before its cutover if it is live
  * @param mappingFailure why a cutover would be refused
  * @param maxFenceMs the longest time for which any bucket was writable in neither system
- * @param cutoverId what the fence marker of the current cutover must contain; null if it needs none
+ * @param cutoverId what the fence marker of the current cutover must contain; null outside a change
+ *     log's cutover
  * @param failure why the last importer stopped
  * @param actions what operators have requested, oldest first
  */
@@ -176,11 +176,9 @@ public record ImportStatus(
             .toList());
   }
 
-  /** An earlier import keeps its status, because its operator's script may wait for it. */
   private static boolean omitsGeneratedColumns(ImportDefinition definition) {
-    return definition.getFeatureLevel() >= FeatureLevels.THIRD_LEVEL
-        && definition.getSource().getTablesList().stream()
-            .anyMatch(table -> table.getGeneratedColumnsCount() > 0);
+    return definition.getSource().getTablesList().stream()
+        .anyMatch(table -> table.getGeneratedColumnsCount() > 0);
   }
 
   /** Returns empty unless a cutover is in progress whose fence marker needs an ID. */

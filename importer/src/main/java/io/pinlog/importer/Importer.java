@@ -179,13 +179,8 @@ public final class Importer {
     if (progress.getPhase() == ImportPhase.IMPORT_PHASE_COMPLETED) {
       return;
     }
-    // An abort, a rollback and a retry each start a session, and so repeat the warning.
-    SharedLogs.findBareMarkerWarning(new ImportRegistry(executor), configuration.mapping())
-        .ifPresent(LOG::warn);
-    // The previous session may have a marker in flight, which this one can void.
-    if (progress.getImporterEpoch() == sessionEpoch
-        && configuration.mapping().source() instanceof ImportMapping.ChangeLog) {
-      progress = ownership.updateProgress(ImporterEpochs::renewEpoch);
+    if (configuration.mapping().source() instanceof ImportMapping.ChangeLog) {
+      progress = ownership.updateProgress(this::prepareMarkerSession);
     }
     sessionEpoch = progress.getImporterEpoch();
     BucketClient buckets =
@@ -222,5 +217,16 @@ public final class Importer {
                 .clearSpooledChangeCount()
                 .clearRetainedSourceBytes()
                 .clearWaitingFor());
+  }
+
+  private void prepareMarkerSession(ImportProgress.Builder progress) {
+    // Release 0.3.0 requests a first cutover without an ID.
+    if (progress.getPhase() == ImportPhase.IMPORT_PHASE_CUTTING_OVER) {
+      CutoverIds.assignId(progress);
+    }
+    // The previous session may have a marker in flight, which this one can void.
+    if (progress.getImporterEpoch() == sessionEpoch) {
+      ImporterEpochs.renewEpoch(progress);
+    }
   }
 }

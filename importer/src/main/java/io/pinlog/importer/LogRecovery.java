@@ -6,12 +6,11 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.AcquireBucketRequest;
 import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ImportCommand;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.ImportProgress;
-import io.pinlog.client.ClusterClient;
-import io.pinlog.client.Futures;
 import io.pinlog.importer.config.ImportConfiguration;
 import io.pinlog.importer.config.ImportMapping;
 import io.pinlog.importer.connector.changelog.ChangeLogSource;
@@ -58,9 +57,18 @@ final class LogRecovery {
     List<BucketState> states =
         new BucketClient(environment, executor, definition.getNamespace()).listBuckets();
     try (ChangeLogSource source = new ChangeLogSource(mapping, settings)) {
+      if (Imports.hasEnded(progress)) {
+        return definition;
+      }
+      if (definition.getFeatureLevel() < FeatureLevels.THIRD_LEVEL
+          && states.stream().noneMatch(state -> Imports.isLive(state.getPhase()))) {
+        throw new PinlogException(
+            ErrorCode.CONFLICT,
+            "Import %s began below feature level 3, so it lacks the totals that a fence marker verifies; run pinlog import resync"
+                .formatted(mapping.name()));
+      }
       // A second pass would apply the marker of an earlier attempt again.
-      if (Imports.hasEnded(progress)
-          || states.stream().anyMatch(state -> state.getAttempt() > 0)
+      if (states.stream().anyMatch(state -> state.getAttempt() > 0)
           || source.isUnchanged(definition, progress, states)) {
         return definition;
       }
@@ -85,12 +93,7 @@ final class LogRecovery {
             .setAcquire(AcquireBucketRequest.newBuilder().setNamespace(namespace)));
     RestoredLogCheck.Result result = RestoredLogCheck.compareLog(source, definition, buckets);
     ImportProgress previous = ownership.readProgress();
-    // Release 0.1.0 would take the number of the pass in a checkpoint for part of a file offset.
-    if (result == RestoredLogCheck.Result.APPENDABLE
-        && FeatureLevels.getActiveLevel(Futures.await(new ClusterClient(executor).getClusterMap()))
-            < FeatureLevels.SECOND_LEVEL) {
-      result = RestoredLogCheck.Result.OUT_OF_ORDER;
-    }
+
     switch (result) {
       case APPENDABLE -> {
         // The partitions drop the changes that they already have as redeliveries.
@@ -103,15 +106,11 @@ final class LogRecovery {
             progress -> {
               ownership.requireOwner(progress.build());
               progress.setCheckpoint(startOffset).clearCheckpointChecksum();
-              // The offsets of the void markers have shifted.
-              if (VoidMarkers.hasVoidMarkers(progress)) {
-                VoidMarkers.withdrawMarkers(progress, source);
-              }
+              CutoverIds.discardMarkerOffset(progress);
             });
       }
       case OUT_OF_ORDER -> {
-        LOG.warn(
-            "A restored line precedes changes that its stream already has, or the cluster is at feature level 1. Resynchronizing");
+        LOG.warn("A restored line precedes changes that its stream already has. Resynchronizing");
         new ImportPlanner(environment, executor, configuration)
             .resynchronizeImport(/* continuesCutover= */ true);
       }

@@ -2,16 +2,16 @@ package io.pinlog.importer;
 
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.FindRecordRequest;
+import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
+import io.pinlog.importer.config.Exemptions;
 import io.pinlog.importer.feed.Spool;
 import io.pinlog.importer.source.FeedTarget;
 import io.pinlog.importer.state.BucketClient;
-import io.pinlog.importer.state.ImportRegistry;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /** The {@link FeedTarget} of an {@link ImportSession}. */
@@ -20,7 +20,8 @@ record SessionFeedTarget(
     long sessionEpoch,
     BucketClient buckets,
     Spool spool,
-    boolean allowsUnverifiedCutover)
+    ImportDefinition definition,
+    Exemptions exemptions)
     implements FeedTarget {
   @Override
   public ImportProgress readProgress() {
@@ -60,11 +61,11 @@ record SessionFeedTarget(
   }
 
   @Override
-  public Optional<String> findVoidingImport(List<String> markerTables) {
-    return SharedLogs.findVoidingImport(
-        new ImportRegistry(buckets.getExecutor()),
-        buckets.getNamespace().getImportName(),
-        markerTables);
+  public boolean isValidMarker(long offset, String cutoverId) {
+    ImportProgress progress = readProgress();
+    return !cutoverId.isEmpty()
+        && cutoverId.equals(CutoverIds.getValidId(progress))
+        && offset >= progress.getMinMarkerOffset();
   }
 
   @Override

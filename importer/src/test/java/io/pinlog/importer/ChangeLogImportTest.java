@@ -36,7 +36,7 @@ final class ChangeLogImportTest extends ChangeLogTestBase {
                 "{\"schema\":{\"type\":\"struct\"},\"payload\":$0}\n{\"schema\":null,\"payload\":null}\nnull")
             + MARKER,
         HISTORY + HISTORY + MARKER + HISTORY,
-        HISTORY.replaceAll(",\"lsn\":[0-9]", "") + MARKER,
+        HISTORY.replace(",\"lsn\":0", "") + MARKER,
         HISTORY
                 .replace("\"schema\"", "\"file\":\"bin.000003\",\"pos\":154,\"db\"")
                 .replace("lsn", "row")
@@ -46,7 +46,7 @@ final class ChangeLogImportTest extends ChangeLogTestBase {
             + HISTORY
             + "{\"ts_ms\":1}\n"
             + HISTORY.replace("public", "archive")
-            + "{\"op\":\"m\",\"source\":{\"table\":\"\"},\"message\":{\"prefix\":\"pinlog.fence\",\"content\":\"\"}}\n");
+            + "{\"op\":\"m\",\"source\":{\"table\":\"\"},\"message\":{\"prefix\":\"pinlog.fence\",\"content\":\"{\\\"cutoverId\\\":\\\"first\\\"}\"}}\n");
   }
 
   @ParameterizedTest(name = "variant {index}")
@@ -130,6 +130,7 @@ final class ChangeLogImportTest extends ChangeLogTestBase {
       {} {}                                                             | one JSON value per line
       {"id":1,"note":"flattened"}                                       | found the fields [id, note]
       {"id":1,"payload":null}                                           | found the fields [id, payload]
+      {"op":"c",SOURCE,"after":{"id":2}}                                | expected a log position
       {"op":"x",SOURCE}                                                 | expected op r, c, u or d
       {"op":"t",SOURCE}                                                 | truncated
       {"op":"c",SOURCE,"after":null}                                    | object in "after"

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Test;
 /** Imports that continue after a gap, a refused marker, an upgrade or a backlog. */
 final class ChangeLogResumeTest extends ChangeLogTestBase {
   private static final String ONE_ROW_MARKER =
-      "{\"pinlog\":\"fence\",\"tables\":{\"public.claims\":{\"rows\":1}}}\n";
+      "{\"pinlog\":\"fence\",\"cutoverId\":\"first\",\"tables\":{\"public.claims\":{\"rows\":1}}}\n";
 
   @Test
   void verificationTimesOutBehindAMarkerAndWithoutAnImporter() throws Exception {
@@ -63,6 +63,19 @@ final class ChangeLogResumeTest extends ChangeLogTestBase {
   }
 
   @Test
+  void definitionIsUnreadableForImportersBelowTheFeatureLevel() throws Exception {
+    cluster.setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    ImportPlanner planner = new ImportPlanner(cluster, readConfiguration());
+    ImportDefinition definition = planner.getOrCreateImport();
+    assertThat(definition.getFormatVersion()).isEqualTo(2);
+
+    cluster.setFeatureLevel(FeatureLevels.FOURTH_LEVEL);
+    planner.getOrCreateImport();
+    assertThat(new ImportRegistry(cluster).getDefinition("test"))
+        .isEqualTo(definition.toBuilder().setFormatVersion(3).build());
+  }
+
+  @Test
   void restoredLineIsNeverAppendedOutOfOrder() throws Exception {
     String start = formatEvent("c", 1, null, "a");
     String end = formatEvent("c", 3, null, "b") + ONE_ROW_MARKER;
@@ -87,6 +100,28 @@ final class ChangeLogResumeTest extends ChangeLogTestBase {
     completeImport();
     assertThat(readEvents("1")).hasSize(1);
     assertThat(readProgress().getMarkerVerified()).as("verified without checksums").isFalse();
+  }
+
+  @Test
+  void importFromBelowTheThirdLevelNeedsAResynchronization() throws Exception {
+    appendText(formatEvent("c", 1, null, "a"));
+    RunningImporter importer = startImporter();
+    assertVerified();
+    importer.stopImporter();
+    ImportRegistry registry = new ImportRegistry(cluster);
+    ImportDefinition definition = registry.getDefinition("test");
+    registry.replaceDefinition(
+        definition, definition.toBuilder().setFormatVersion(1).setFeatureLevel(2).build(), _ -> {});
+    assertFails(ErrorCode.CONFLICT, "run pinlog import resync", this::startImporter);
+
+    resynchronizeImport();
+    startImporter();
+    administrator.requestCutover(256);
+    appendText(formatEvent("u", 2, "a", "b") + formatCurrentMarker());
+    administrator.cutOverImport(_ -> {});
+
+    assertVerified();
+    assertThat(readField("1", "/after/note")).containsExactly("a", "", "a", "b");
   }
 
   @Test
@@ -134,15 +169,16 @@ final class ChangeLogResumeTest extends ChangeLogTestBase {
     administrator.awaitStatus(status -> status.appliedChangeCount() == 4);
     importer.stopImporter();
 
-    Files.writeString(logFile, formatEvent("r", 5, null, "d") + MARKER);
+    Files.writeString(logFile, formatEvent("r", 5, null, "d"));
     resynchronizeImport();
+    administrator.requestCutover(256);
+    appendText(formatCurrentMarker());
     completeImport();
     assertThat(readEvents("1").get(4).path("tables").findValuesAsText("note")).containsExactly("c");
   }
 
   @Test
   void rowsMayBeEqualWithinATransaction() throws Exception {
-    cluster.setFeatureLevel(FeatureLevels.THIRD_LEVEL);
     appendText(
         formatEvent("c", 1, null, "a")
             + formatEvent("c", 2, null, "b")

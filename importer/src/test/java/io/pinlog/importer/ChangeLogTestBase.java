@@ -13,21 +13,35 @@ import org.junit.jupiter.api.BeforeEach;
 
 /** Gives each test an empty change log, and a configuration that maps {@code public.claims}. */
 abstract class ChangeLogTestBase extends ImportTestBase {
-  static final String MARKER = "{\"pinlog\":\"fence\"}\n";
+  /** Is valid for the first cutover. It has no totals, and so needs {@code allowUnverified}. */
+  static final String MARKER = "{\"pinlog\":\"fence\",\"cutoverId\":\"first\"}\n";
 
   Path logFile;
+  Path trialFile;
 
   @BeforeEach
   void writeConfiguration() throws IOException {
     logFile = Files.writeString(directory.resolve("changes.jsonl"), "");
+    trialFile = Files.writeString(directory.resolve("changes.jsonl.trial"), MARKER);
     Files.writeString(
         directory.resolve("import.yaml"),
         """
         name: test
         streamPrefix: "claim/legacy:"
-        source: {type: changelog, path: changes.jsonl, fenceRequestPath: fence-request}
+        source: {type: changelog, path: changes.jsonl, fenceRequestPath: fence-request, firstCutoverId: first}
+        cutover: {allowUnverified: true}
         tables: [{name: public.claims, streamKey: id}]
         """);
+  }
+
+  void requireVerification() throws IOException {
+    editConfiguration("cutover: {allowUnverified: true}", "");
+    Files.delete(trialFile);
+  }
+
+  void excludeColumns(String columnsByTable) throws IOException {
+    editConfiguration(
+        "name: test", "name: test\nverification: {excludeColumns: %s}".formatted(columnsByTable));
   }
 
   void completeImport() throws IOException, InterruptedException {

@@ -3,18 +3,14 @@ package io.pinlog.importer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.importer.source.LegacyPayloads;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -36,15 +32,23 @@ final class DebeziumLogTest extends ChangeLogTestBase {
   void copyConfiguration() throws IOException {
     Files.writeString(
         directory.resolve("import.yaml"), Files.readString(CAPTURES.resolve("import.yaml")));
+    Files.delete(trialFile);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"postgres", "mysql", "mariadb"})
-  void completeLogIsImported(String server) throws Exception {
-    Files.write(logFile, exemptColumnsWithoutChecksums(readLog(server, 1)));
+  @CsvSource({
+    "postgres, expires",
+    "mysql, 'detail, history, ratio, volume'",
+    "mariadb, 'ratio, volume'"
+  })
+  void completeLogIsImportedOnceItsColumnsWithoutChecksumsAreNamed(String server, String columns)
+      throws Exception {
+    Files.write(logFile, readLog(server, 1));
+    assertCutoverFails("the columns [" + columns + "] have values without a checksum");
+
+    excludeColumns("{claims: [" + columns + "]}");
     completeImport();
-    // The log still has the exempted columns, which the marker no longer covers.
-    assertThat(readProgress().getMarkerVerified()).isFalse();
+
     assertThat(administrator.getStatus().verified()).isFalse();
     assertThat(readField("1", "/after/amount"))
         .filteredOn(amount -> !amount.isEmpty())
@@ -54,39 +58,50 @@ final class DebeziumLogTest extends ChangeLogTestBase {
 
   @ParameterizedTest
   @ValueSource(strings = {"postgres", "mysql", "mariadb"})
-  void columnsWithChecksumsAreVerified(String server) throws Exception {
-    List<String> lines = exemptColumnsWithoutChecksums(readLog(server, 1));
-    Files.write(logFile, lines);
-    assertCutoverIsVerified(parseJson(lines.getLast()));
+  void childRowsAndArraysAreVerified(String server) throws Exception {
+    Files.write(logFile, selectPayees(server));
+    completeImport();
+    assertThat(administrator.getStatus().verified()).isTrue();
   }
 
   @ParameterizedTest
-  @CsvSource({"postgres, ratio", "postgres, distance", "mysql, distance", "mariadb, distance"})
-  void floatChecksumAloneVerifiesItsColumn(String server, String column) throws Exception {
-    cluster.setFeatureLevel(FeatureLevels.THIRD_LEVEL);
-    List<String> lines = readLog(server, 1);
-    JsonNode marker = parseJson(lines.removeLast());
-    marker.withObject("/tables/claims/outOfRange").removeAll();
-    marker.withObject("/tables/claims/checksums").retain("id", "id:decimal");
-    assertThat(marker.withObject("/tables/claims/values").retain("id", column).get(column).asInt())
-        .isPositive();
-    lines.add(marker.toString());
+  @ValueSource(strings = {"postgres", "mysql", "mariadb"})
+  void markerRevealsThatChildRowsHaveExchangedValues(String server) throws Exception {
+    List<String> lines = selectPayees(server);
+    lines.removeIf(line -> line.contains("\"table\":\"payees\"") && line.contains("\"op\":\"u\""));
     Files.write(logFile, lines);
-    assertCutoverIsVerified(marker);
+    assertCutoverFails("table payees: the row checksums differ");
   }
 
   @Test
-  void logWithoutSchemasIsImportedButItsEncodedColumnsAreUnverified() throws Exception {
-    Files.write(logFile, removeSchemas(exemptColumnsWithoutChecksums(readLog("mysql", 1))));
-    assertCutoverNeedsOverride("price");
+  void thirdLevelImportVerifiesChildRowsAfterAResynchronization() throws Exception {
+    cluster.setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    List<String> lines = selectPayees("postgres");
+    String marker = lines.removeLast();
+    Files.write(logFile, lines);
+    startStreaming().stopImporter();
+    cluster.setFeatureLevel(FeatureLevels.FOURTH_LEVEL);
+    Files.writeString(trialFile, marker);
+    assertCutoverFails("finalize-upgrade and pinlog import resync");
+
+    resynchronizeImport();
+    administrator.requestCutover(256);
+    appendText(marker.replace("\"first\"", '"' + readProgress().getCutoverId() + '"'));
+    completeImport();
+    assertThat(administrator.getStatus().verified()).isTrue();
   }
 
   @Test
-  void logWithoutSchemasIsVerifiedWithoutItsEncodedColumns() throws Exception {
-    List<String> lines = readLog("mysql", 1);
-    lines.add(lines.removeLast().replaceAll(", \"\\w+:(time|bytes|decimal)\": \"\\d+\"", ""));
-    Files.write(logFile, removeSchemas(exemptColumnsWithoutChecksums(lines)));
-    assertCutoverIsVerified(parseJson(lines.getLast()));
+  void logWithoutSchemasHasNoChecksumOfItsEncodedColumns() throws Exception {
+    excludeColumns("{claims: [detail, history, ratio, volume]}");
+    Files.write(logFile, removeSchemas(readLog("mysql", 1)));
+    assertCutoverNeedsOverride("the columns [due, filed, paid, price, scan]");
+  }
+
+  @Test
+  void logWithoutSchemasHasNoChecksumOfItsEncodedArrays() throws Exception {
+    Files.write(logFile, removeSchemas(selectPayees("postgres")));
+    assertCutoverNeedsOverride("the columns [days, fees, iban, rates, scans, share, since, times]");
   }
 
   @Test
@@ -95,16 +110,6 @@ final class DebeziumLogTest extends ChangeLogTestBase {
     lines.removeIf(line -> line.contains("last change"));
     Files.write(logFile, removeSchemas(lines));
     assertCutoverFails("table items: the checksums of the columns [note] differ");
-  }
-
-  @Test
-  void columnWithoutAChecksumLeavesTheCutoverUnverified() throws Exception {
-    List<String> lines = exemptColumnsWithoutChecksums(readLog("postgres", 1));
-    JsonNode marker = parseJson(lines.removeLast());
-    marker.withObject("/tables/claims/values").put("ratio", "1");
-    lines.add(marker.toString());
-    Files.write(logFile, lines);
-    assertCutoverNeedsOverride("the columns [ratio]");
   }
 
   @Test
@@ -154,36 +159,19 @@ final class DebeziumLogTest extends ChangeLogTestBase {
 
   @Test
   void markerMayBeTheContentOfAMessage() throws Exception {
-    List<String> lines = exemptColumnsWithoutChecksums(readLog("postgres", 1));
-    JsonNode marker = parseJson(lines.getLast());
+    List<String> lines = selectPayees("postgres");
     String content = Base64.getEncoder().encodeToString(lines.removeLast().getBytes(UTF_8));
     lines.add(
         "{\"op\":\"m\",\"message\":{\"prefix\":\"pinlog.fence\",\"content\":\"" + content + "\"}}");
     Files.write(logFile, lines);
-    assertCutoverIsVerified(marker);
+    completeImport();
+    assertThat(administrator.getStatus().verified()).isTrue();
   }
 
-  /**
-   * First removes the columns that the marker omits, as the connector's column.exclude.list does.
-   */
-  private void assertCutoverIsVerified(JsonNode marker) throws Exception {
-    List<String> lines = new ArrayList<>();
-    for (String line : Files.readAllLines(logFile)) {
-      JsonNode root = LegacyPayloads.EXACT_READER.readTree(line);
-      JsonNode event = root.has("payload") ? root.get("payload") : root;
-      JsonNode columns =
-          marker.path("tables").path(event.at("/source/table").asText()).path("values");
-      for (String image : List.of("before", "after")) {
-        if (columns.isObject() && event.path(image) instanceof ObjectNode row) {
-          row.retain(columns.propertyStream().map(Map.Entry::getKey).toList());
-        }
-      }
-      lines.add(root.toString());
-    }
-    Files.write(logFile, lines);
-    completeImport();
-    assertThat(readProgress().getMarkerVerified()).isTrue();
-    assertThat(administrator.getStatus().verified()).isTrue();
+  /** Maps only the table whose columns all have checksums, and returns the complete log. */
+  private List<String> selectPayees(String server) throws IOException {
+    editConfiguration("{name: claims, streamKey: id}, {name: items, streamKey: claim_id}, ", "");
+    return readLog(server, 1);
   }
 
   /** Returns the lines up to and including the {@code markerCount}-th marker. */
@@ -192,25 +180,6 @@ final class DebeziumLogTest extends ChangeLogTestBase {
     String marker =
         lines.stream().filter(line -> line.contains("\"pinlog\"")).toList().get(markerCount - 1);
     return new ArrayList<>(lines.subList(0, lines.indexOf(marker) + 1));
-  }
-
-  /** Edits the marker in the last line as an operator does who accepts those columns unchecked. */
-  private static List<String> exemptColumnsWithoutChecksums(List<String> lines) throws IOException {
-    JsonNode marker = parseJson(lines.removeLast());
-    for (JsonNode table : marker.get("tables")) {
-      table.withObjectProperty("outOfRange").removeAll();
-      table.withObjectProperty("floatChecksums").removeAll();
-      table
-          .withObjectProperty("values")
-          .retain(
-              table
-                  .get("checksums")
-                  .propertyStream()
-                  .map(entry -> entry.getKey().replaceFirst(":.*", ""))
-                  .toList());
-    }
-    lines.add(marker.toString());
-    return lines;
   }
 
   private static List<String> removeSchemas(List<String> lines) {

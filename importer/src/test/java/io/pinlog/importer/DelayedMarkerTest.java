@@ -6,9 +6,10 @@ import static org.awaitility.Awaitility.await;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FeedRecord;
+import io.pinlog.api.v1.ImportPhase;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
-import io.pinlog.importer.config.ImportConfiguration;
+import io.pinlog.importer.state.ImportRegistry;
 import java.nio.file.Files;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -16,15 +17,13 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Markers that reach the log, or the buckets, after their cutover has ended. */
 final class DelayedMarkerTest extends ChangeLogTestBase {
   private static final String INSERT = formatEvent("c", 1, null, "a");
   private static final String UPDATE = formatEvent("u", 2, "a", "b");
-  private static final String MARKER_WITH_TOTALS =
-      MARKER.replace("}", ",\"tables\":{\"public.claims\":{\"rows\":1}}}");
+  private static final String BARE_MARKER = "{\"pinlog\":\"fence\"}\n";
 
   private final Queue<Request> delayedRequests = new ConcurrentLinkedQueue<>();
   private volatile int firstDelayedBucket;
@@ -201,7 +200,7 @@ final class DelayedMarkerTest extends ChangeLogTestBase {
   @Test
   void markerOfAnEndedCutoverDoesNotSupersedeTheCurrentOne() throws Exception {
     RunningImporter importer = awaitMarkerRequest();
-    assertThat(administrator.getStatus().cutoverId()).isNull();
+
     administrator.abortCutover();
     administrator.requestCutover(256);
     administrator.awaitStatus(
@@ -212,126 +211,51 @@ final class DelayedMarkerTest extends ChangeLogTestBase {
     startImporter().awaitExit();
   }
 
-  @Test
-  void newImportSkipsTheMarkerOfAnAbandonedOne() throws Exception {
-    appendText(INSERT + MARKER);
-    editConfiguration(
-        "name: test\nstreamPrefix: \"claim/legacy", "name: old\nstreamPrefix: \"claim/old");
-    Importer.acquireImport(cluster, readConfiguration());
-    new ImportAdministrator(cluster, "old").abandonImport();
-    editConfiguration(
-        "name: old\nstreamPrefix: \"claim/old", "name: test\nstreamPrefix: \"claim/legacy");
-    startImporter();
+  /** Such a marker may be any import's, from a cutover that has long been aborted. */
+  @ParameterizedTest
+  @ValueSource(strings = {BARE_MARKER, MARKER})
+  void firstCutoverSkipsAMarkerFromBeforeTheStart(String marker) throws Exception {
+    editConfiguration(", firstCutoverId: first", "");
+    appendText(INSERT + marker);
+    assertThat(checkImport().warnings()).singleElement().asString().contains("firstCutoverId");
 
+    startImporter();
     assertNewMarkerIsNeeded(0);
   }
 
   @ParameterizedTest
-  @CsvSource({"changes.jsonl, orders", "moved.jsonl, Claims", "moved.jsonl, orders"})
-  void importSkipsTheMarkerOfAnotherImportsAbortedCutover(String path, String table)
-      throws Exception {
-    appendText(INSERT + MARKER);
-    ImportAdministrator other = createOtherImport(path, table);
-    other.requestCutover(256);
-    startImporter();
-    other.abortCutover();
+  @ValueSource(strings = {BARE_MARKER, MARKER})
+  void firstCutoverSkipsAndReportsALateMarkerWithoutItsId(String marker) throws Exception {
+    editConfiguration(", firstCutoverId: first", "");
+    awaitMarkerRequest();
+    deliverDelayedRequests();
+    appendText(marker);
 
+    administrator.awaitStatus(status -> String.valueOf(status.waitingFor()).contains("skipped"));
     assertNewMarkerIsNeeded(0);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void abortOfAnotherImportVoidsTheMarkerOfARequestedCutover(boolean hasTotals) throws Exception {
-    ImportAdministrator other = createOtherImport("changes.jsonl", "claims");
-    other.requestCutover(256);
-    awaitMarkerRequest().stopImporter();
-    appendText(hasTotals ? MARKER_WITH_TOTALS : MARKER);
-    other.abortCutover();
-    startImporter();
+  void cutoverThatAnEarlierReleaseRequestedGetsAnId(boolean restartsImporter) throws Exception {
+    editConfiguration(", firstCutoverId: first", "");
+    appendText(INSERT + BARE_MARKER);
+    RunningImporter importer = startStreaming();
+    if (restartsImporter) {
+      importer.stopImporter();
+    }
+    new ImportRegistry(cluster)
+        .updateProgress(
+            "test",
+            progress ->
+                progress
+                    .setPhase(ImportPhase.IMPORT_PHASE_CUTTING_OVER)
+                    .setCutoverBucketCount(256));
+    if (restartsImporter) {
+      startImporter();
+    }
 
-    assertNewMarkerIsNeeded(0);
-  }
-
-  @Test
-  void importSkipsAMarkerThatAlsoHasTheTablesOfAnAbandonedImport() throws Exception {
-    appendText(INSERT + MARKER_WITH_TOTALS.replace("}}}", "},\"orders\":{\"rows\":0}}}"));
-    createOtherImport("other.jsonl", "orders").abandonImport();
-    startImporter();
-
-    assertNewMarkerIsNeeded(0);
-  }
-
-  @Test
-  void importSkipsAVoidMarkerInAnEarlierCopyOfACompletedImportsLog() throws Exception {
-    appendText(INSERT + MARKER);
-    ImportAdministrator other = createOtherImport("other.jsonl", "claims");
-    other.abortCutover();
-    other.requestCutover(256);
-    Files.writeString(
-        directory.resolve("other.jsonl"),
-        INSERT
-            + MARKER
-            + UPDATE
-            + MARKER.replace("}", ",\"cutoverId\":\"" + other.getStatus().cutoverId() + "\"}"));
-    Importer.acquireImport(cluster, createOtherConfiguration("other.jsonl", "claims")).runImport();
-    startImporter();
-
-    assertNewMarkerIsNeeded(0);
-  }
-
-  @Test
-  void importSkipsTheMarkerOfAnAbandonedImportWhoseNameWasReused() throws Exception {
-    appendText(INSERT + MARKER);
-    createOtherImport("changes.jsonl", "claims").abandonImport();
-    new ImportPlanner(cluster, createOtherConfiguration("other.jsonl", "orders"))
-        .resynchronizeImport();
-    startImporter();
-
-    assertNewMarkerIsNeeded(0);
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"orders", "archive.claims"})
-  void abandonedImportOfAnotherSourceVoidsNoMarkerWithTotals(String table) throws Exception {
-    createOtherImport("other.jsonl", table).abandonImport();
-    assertMarkerNeedsNoId(MARKER_WITH_TOTALS);
-  }
-
-  @Test
-  void checkWarnsThatABareMarkerWillBeSkipped() throws Exception {
-    appendText(INSERT);
-    ImportAdministrator other = createOtherImport("other.jsonl", "orders");
-    assertThat(checkImport().warnings()).isEmpty();
-
-    other.abandonImport();
-    assertThat(checkImport().warnings())
-        .singleElement()
-        .asString()
-        .contains("cutoverId", "import other");
-  }
-
-  @Test
-  void checkWarnsOfBareMarkersAfterTheImportsOwnAbort() throws Exception {
-    awaitMarkerRequest();
-    assertThat(checkImport().warnings()).isEmpty();
-
-    administrator.abortCutover();
-    assertThat(checkImport().warnings())
-        .singleElement()
-        .asString()
-        .contains("cutoverId", "import test");
-  }
-
-  @Test
-  void concurrentCutoverOfTheSameLogVoidsNoMarker() throws Exception {
-    createOtherImport("changes.jsonl", "claims").requestCutover(256);
-    assertMarkerNeedsNoId(MARKER);
-  }
-
-  @Test
-  void markerOfAnotherImportSupersedesOneWithoutAnId() throws Exception {
-    appendText(INSERT + MARKER + "{\"pinlog\":\"fence\",\"cutoverId\":\"abandoned\"}\n");
-    startImporter();
+    awaitMarkerPrompt();
     assertNewMarkerIsNeeded(0);
   }
 
@@ -365,33 +289,6 @@ final class DelayedMarkerTest extends ChangeLogTestBase {
     administrator.requestCutover(256);
     awaitMarkerPrompt();
     return importer;
-  }
-
-  private ImportAdministrator createOtherImport(String path, String table) throws Exception {
-    Importer.acquireImport(cluster, createOtherConfiguration(path, table));
-    return new ImportAdministrator(cluster, "other");
-  }
-
-  private ImportConfiguration createOtherConfiguration(String path, String table) throws Exception {
-    if (Files.notExists(directory.resolve(path))) {
-      Files.createFile(directory.resolve(path));
-    }
-    String original = Files.readString(directory.resolve("import.yaml"));
-    editConfiguration("name: test", "name: other");
-    editConfiguration("claim/legacy", "claim/other");
-    editConfiguration("changes.jsonl", path);
-    editConfiguration("public.claims", table);
-    ImportConfiguration configuration = readConfiguration();
-    Files.writeString(directory.resolve("import.yaml"), original);
-    return configuration;
-  }
-
-  private void assertMarkerNeedsNoId(String marker) throws Exception {
-    appendText(INSERT + marker);
-    RunningImporter importer = startImporter();
-    administrator.requestCutover(256);
-    assertThat(readProgress().getCutoverId()).isEmpty();
-    importer.awaitExit();
   }
 
   private void awaitMarkerPrompt() throws InterruptedException {

@@ -1,7 +1,6 @@
 package io.pinlog.importer;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
 
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
@@ -71,8 +70,7 @@ final class FenceMarkerTest extends ChangeLogTestBase {
     administrator.requestCutover(256);
     appendText(UPDATE + formatCurrentMarker());
     startImporter();
-    await().forever().until(() -> !readProgress().getMarkerWithdrawn());
-    assertThat(readProgress().getMinMarkerOffset()).isEqualTo((INSERT + MARKER).length());
+
     administrator.cutOverImport(_ -> {}).requireNoQuarantine();
     assertThat(readField("1", "/after/note")).containsExactly("a", "b");
   }
@@ -104,6 +102,7 @@ final class FenceMarkerTest extends ChangeLogTestBase {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void rowWithOnlyNullsLeavesTheChecksumsEnabled(boolean lacksChange) throws Exception {
+    requireVerification();
     appendText(
         formatChange("c", 1, "null", "{\"id\":1,\"note\":null}")
             + formatChange("u", 2, "{\"id\":1,\"note\":null}", "{\"id\":1,\"note\":\"a\"}")
@@ -121,6 +120,7 @@ final class FenceMarkerTest extends ChangeLogTestBase {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void valueThatIsOutOfRangeLeavesTheCutoverUnverified(boolean outOfRange) throws Exception {
+    requireVerification();
     appendText(
         formatChange("c", 1, "null", "{\"id\":1,\"due\":%s}".formatted(outOfRange ? 1.7e12 : 1.5))
             + formatMarker(
@@ -137,9 +137,10 @@ final class FenceMarkerTest extends ChangeLogTestBase {
 
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
-  void duplicateRowIdsLeaveTheCutoverUnverified(int duplicateCount) throws Exception {
+  void duplicateRowIdsWithoutARowChecksumStopTheCutover(int duplicateCount) throws Exception {
+    requireVerification();
     appendText(
-        INSERT
+        formatChange("c", 1, "null", "{\"id\":1,\"note\":\"a\"}")
             + formatMarker(
                 "\"checksums\":{\"id\":%d,\"note\":\"%d\"},\"values\":{\"id\":1,\"note\":1},\"duplicateRowIds\":%d"
                     .formatted(
@@ -152,25 +153,57 @@ final class FenceMarkerTest extends ChangeLogTestBase {
     }
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {FeatureLevels.THIRD_LEVEL})
-  void columnThatTheMarkerOmitsLeavesTheCutoverUnverified(int level) throws Exception {
-    cluster.setFeatureLevel(level);
+  @Test
+  void columnThatTheMarkerOmitsMustBeNamed() throws Exception {
+    requireVerification();
     appendText(
         INSERT + formatMarker("\"checksums\":{\"id\":%d}".formatted(computeChecksum("1|1|1"))));
+    assertCutoverFails("a column that it omits");
+
+    excludeColumns("{public.claims: [amount, NOTE]}");
     completeImport();
     assertThat(readProgress().getMarkerVerified()).isFalse();
   }
 
+  @Test
+  void markerWithoutTotalsStopsTheCutover() throws Exception {
+    requireVerification();
+    appendText(INSERT + MARKER);
+    assertCutoverNeedsOverride("it has no tables");
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"r", "c"})
-  void changeWithoutAPositionLeavesTheCutoverUnverified(String operation) throws Exception {
+  @ValueSource(ints = {FeatureLevels.THIRD_LEVEL, FeatureLevels.FOURTH_LEVEL})
+  void importDoesNotStartWithAChangeWithoutAPosition(int level) throws Exception {
+    cluster.setFeatureLevel(level);
+    appendText(INSERT.replace(",\"lsn\":1", ""));
+    assertFails(ErrorCode.INVALID_ARGUMENT, "expected a log position", this::startImporter);
+  }
+
+  @Test
+  void changeWithoutAPositionStopsTheCutoverOfAThirdLevelImport() throws Exception {
     cluster.setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    requireVerification();
+    startStreaming().stopImporter();
+    cluster.setFeatureLevel(FeatureLevels.FOURTH_LEVEL);
     appendText(
-        formatChange(operation, 1, "null", "{\"id\":1}").replace(",\"lsn\":1", "")
+        formatChange("c", 1, "null", "{\"id\":1}").replace(",\"lsn\":1", "")
             + formatMarker("\"checksums\":{\"id\":%d}".formatted(computeChecksum("1|1|1"))));
+    assertCutoverNeedsOverride("no log position");
+  }
+
+  @Test
+  void excludedColumnMayDifferBetweenTheSnapshotAndTheBinlog() throws Exception {
+    excludeColumns("{public.claims: price}");
+    String row = "{\"id\":1,\"status\":%d,\"price\":%s}";
+    appendText(
+        (formatChange("r", 1, "null", row.formatted(1, "1.0E-10"))
+                    + formatChange(
+                        "u", 2, row.formatted(1, "9.999999999999999E-11"), row.formatted(2, "2.5")))
+                .replace("\"lsn\"", "\"file\":\"binlog.000001\",\"row\":0,\"pos\"")
+            + MARKER);
     completeImport();
-    assertThat(readProgress().getMarkerVerified()).isEqualTo(operation.equals("r"));
+    assertThat(readField("1", "/after/status")).containsExactly("1", "2");
   }
 
   @ParameterizedTest
@@ -186,7 +219,6 @@ final class FenceMarkerTest extends ChangeLogTestBase {
   })
   void beforeImageMayHaveTheStoredValueOfAScaledDouble(
       String snapshotValue, String binlogValue, boolean isSameValue) throws Exception {
-    cluster.setFeatureLevel(FeatureLevels.THIRD_LEVEL);
     String row = "{\"id\":1,\"price\":%s}";
     appendText(
         (formatChange("r", 1, "null", row.formatted(snapshotValue))
@@ -216,7 +248,7 @@ final class FenceMarkerTest extends ChangeLogTestBase {
   void floatingPointColumnIsComparedExactly(
       String encoding, String loggedValue, double storedValue, boolean isSameValue)
       throws Exception {
-    cluster.setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    requireVerification();
     appendPriceAndMarker(encoding, loggedValue, storedValue);
     if (isSameValue) {
       completeImport();
@@ -258,7 +290,7 @@ final class FenceMarkerTest extends ChangeLogTestBase {
 
   @Test
   void nullThatWasLoggedAsADefaultStopsTheCutover() throws Exception {
-    cluster.setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    requireVerification();
     String row = "{\"id\":1,\"due\":0}";
     String marker =
         formatMarker(
@@ -274,7 +306,6 @@ final class FenceMarkerTest extends ChangeLogTestBase {
 
   @Test
   void firstRowOfAnEntityAfterTheCutoverParksItsStream() throws Exception {
-    cluster.setFeatureLevel(FeatureLevels.THIRD_LEVEL);
     cutOverWithoutCompletion();
     appendText(formatEvent("c", 2, null, "x").replace("\"id\":1", "\"id\":2"));
     administrator.awaitStatus(status -> status.quarantinedChangeCount() == 1);
@@ -283,10 +314,8 @@ final class FenceMarkerTest extends ChangeLogTestBase {
     assertThat(verifyImport().mismatches()).anyMatch(text -> text.contains("bypassed the fence"));
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {FeatureLevels.THIRD_LEVEL})
-  void resynchronizationEndsAQuarantineFromTheThirdLevel(int level) throws Exception {
-    cluster.setFeatureLevel(level);
+  @Test
+  void resynchronizationEndsAQuarantine() throws Exception {
     RunningImporter importer = cutOverWithoutCompletion();
     appendText(UPDATE + formatEvent("c", 3, null, "x").replace("\"id\":1", "\"id\":2"));
     administrator.awaitStatus(status -> status.quarantinedChangeCount() == 2);
@@ -300,15 +329,11 @@ final class FenceMarkerTest extends ChangeLogTestBase {
     appendText(formatCurrentMarker());
     ImportStatus status = administrator.cutOverImport(_ -> {});
     assertThat(readField("1", "/after/note")).endsWith("a", "b");
-    if (level == FeatureLevels.THIRD_LEVEL) {
-      status.requireNoQuarantine();
-      assertVerified();
-      appendEvent("1");
-      appendEvent("2");
-    } else {
-      assertThat(status.quarantinedChangeCount()).isEqualTo(2);
-      assertFails(ErrorCode.STREAM_PARKED, "quarantined", () -> appendEvent("1"));
-    }
+
+    status.requireNoQuarantine();
+    assertVerified();
+    appendEvent("1");
+    appendEvent("2");
   }
 
   private RunningImporter cutOverWithoutCompletion() throws Exception {
@@ -362,14 +387,14 @@ final class FenceMarkerTest extends ChangeLogTestBase {
   }
 
   private static String formatMarker(String totals) {
-    return "{\"pinlog\":\"fence\",\"tables\":{\"public.claims\":{\"rows\":1," + totals + "}}}\n";
+    return MARKER.replace("}", ",\"tables\":{\"public.claims\":{\"rows\":1," + totals + "}}}");
   }
 
   @Test
   void markerWithAnAmbiguousKeyCutsNothingOver() throws Exception {
-    appendText(INSERT + "{\"pinlog\":\"fence\",\"ambiguousKey\":\"ABC\"}\n");
+    appendText(INSERT + MARKER.replace("}", ",\"ambiguousKey\":\"ABC\"}"));
     assertCutoverFails("stream key \"ABC\"");
-    appendText("{\"pinlog\":\"fence\",\"ambiguousKey\":null}\n");
+    appendText(MARKER.replace("}", ",\"ambiguousKey\":null}"));
     completeImport();
   }
 }

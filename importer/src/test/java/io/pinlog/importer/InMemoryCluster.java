@@ -42,7 +42,7 @@ final class InMemoryCluster implements RequestExecutor, AutoCloseable {
   private final ClusterMap.Builder map =
       ClusterMap.newBuilder()
           .setClusterId(UUID.randomUUID().toString())
-          .setFeatureLevel(FeatureLevels.THIRD_LEVEL);
+          .setFeatureLevel(FeatureLevels.FOURTH_LEVEL);
   private final ScheduledExecutorService thread = Executors.newSingleThreadScheduledExecutor();
   private final SplittableRandom random = new SplittableRandom(1);
 

@@ -67,10 +67,10 @@ final class PostgresDataTest extends PostgresTestBase {
           '2026-03-01 12:00:00.123456+05:30', '1 day 2 hours', '{"b": 1.0,  "b": 2}',
           ARRAY['a,b', NULL], '\\x00ff5c', true, NULL, '', E'\\\\N\\t"ü😀"\\r\\n\\b\\f' || chr(11));
         """);
-    writeConfiguration("[{name: typed, streamKey: ID}]", "");
+    writeConfiguration(
+        "[{name: typed, streamKey: ID}]", "verification: {excludeColumns: {typed: doubled}}");
     assertThat(checkImport().warnings())
-        .hasSize(2)
-        .anyMatch(text -> text.contains("generated column doubled"))
+        .hasSize(1)
         .anyMatch(text -> text.contains("CREATE INDEX ON public.typed"));
     startStreaming();
     executeSql("UPDATE typed SET flag = true");

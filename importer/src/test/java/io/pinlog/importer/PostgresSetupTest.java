@@ -10,17 +10,19 @@ import java.sql.SQLException;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** An import keeps the source's tables writable, and restores them when it ends. */
 final class PostgresSetupTest extends PostgresTestBase {
+  private static final String EXCLUDE_GENERATED_COLUMN =
+      "verification: {excludeColumns: {claims: tax}}";
   private static final String ADD_GENERATED_COLUMN =
       "ALTER TABLE claims ADD tax int GENERATED ALWAYS AS (amount / 5) ";
 
   @Test
   void tableWithAStoredGeneratedColumnStaysWritable() throws Exception {
     executeSql(ADD_GENERATED_COLUMN + "STORED, ADD region text");
+    writeConfiguration(EXCLUDE_GENERATED_COLUMN);
     startStreaming();
     executeSql(
         "UPDATE claims SET amount = 50, region = 'eu' WHERE id = 1; DELETE FROM claims WHERE id = 2");
@@ -30,18 +32,17 @@ final class PostgresSetupTest extends PostgresTestBase {
             parseJson("{\"id\": 1, \"note\": \"initial\", \"amount\": 50, \"region\": \"eu\"}"));
   }
 
-  @ParameterizedTest
-  @CsvSource({"3, false"})
-  void importThatOmitsAGeneratedColumnIsUnverifiedFromLevel3(
-      int featureLevel, boolean expectedVerified) throws Exception {
-    cluster.setFeatureLevel(featureLevel);
+  @Test
+  void generatedColumnMustBeNamed() throws Exception {
     executeSql(ADD_GENERATED_COLUMN + "STORED");
+    assertRefused("generated column tax");
+    writeConfiguration(EXCLUDE_GENERATED_COLUMN);
     startStreaming();
 
     ImportStatus status = administrator.cutOverImport(_ -> {});
 
     assertThat(status.verificationPercent()).isEqualTo(100);
-    assertThat(status.verified()).isEqualTo(expectedVerified);
+    assertThat(status.verified()).isFalse();
   }
 
   /** The server executes a message only once it has arrived, so it holds no lock meanwhile. */
@@ -66,6 +67,7 @@ final class PostgresSetupTest extends PostgresTestBase {
   @Test
   void unpublishedGeneratedColumnIsRefused() throws Exception {
     assumeTrue(queryLong("SHOW server_version_num") >= 180000);
+    writeConfiguration(EXCLUDE_GENERATED_COLUMN);
     executeSql(ADD_GENERATED_COLUMN + "VIRTUAL");
     assertRefused("virtual generated column");
     executeSql(

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.pinlog.api.Imports;
 import io.pinlog.api.Slots;
 import io.pinlog.local.postgres.LocalPostgres;
@@ -178,5 +179,17 @@ abstract class PostgresTestBase extends ImportTestBase {
         .isInstanceOfSatisfying(
             SQLException.class,
             error -> assertThat(error.getSQLState()).as(error.getMessage()).isEqualTo(sqlState));
+  }
+
+  static JsonNode computeMarker(Connection session, String sql) throws Exception {
+    try (Statement statement = session.createStatement()) {
+      boolean hasRows = statement.execute(sql);
+      while (!hasRows) {
+        hasRows = statement.getMoreResults();
+      }
+      ResultSet result = statement.getResultSet();
+      result.next();
+      return parseJson(result.getString(1));
+    }
   }
 }

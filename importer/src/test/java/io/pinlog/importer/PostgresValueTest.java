@@ -13,9 +13,6 @@ import io.pinlog.importer.state.ImportRegistry;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
-import java.sql.ResultSet;
-import java.sql.Statement;
-import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -377,71 +374,8 @@ final class PostgresValueTest extends PostgresTestBase {
     assertSqlState("42P01", () -> computeMarker("[{name: '\"visits\"', streamKey: id}]"));
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "'id int, net int, gross int GENERATED ALWAYS AS (net * 2) STORED', false",
-    "'id int, net int, gross int', true"
-  })
-  void changeLogIsVerifiedOnlyWithoutAGeneratedColumn(String columns, boolean expectsVerified)
-      throws Exception {
-    executeSql("CREATE TABLE visits (" + columns + "); INSERT INTO visits VALUES (1, 10)");
-    assertThat(importVisit(computeMarker("[{name: visits, streamKey: id}]")))
-        .isEqualTo(expectsVerified);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "10, text, secret, true",
-    "10, float8, secret:float, true",
-    "99, int, secret net, false"
-  })
-  void deletingAChecksumExemptsAnExcludedOrMaskedColumn(
-      int net, String type, String deletedNames, boolean expectsVerified) throws Exception {
-    executeSql(
-        "CREATE TABLE visits AS SELECT 1 AS id, %d AS net, '7'::%s AS secret".formatted(net, type));
-    JsonNode marker = computeMarker("[{name: visits, streamKey: id}]");
-    marker.withObject("/tables/visits/checksums").remove(List.of(deletedNames.split(" ")));
-    assertThat(importVisit(marker)).isEqualTo(expectsVerified);
-  }
-
-  @Test
-  void columnWhoseTypeHasNoChecksumIsNotExempt() throws Exception {
-    executeSql("CREATE TABLE visits AS SELECT 1 AS id, 10 AS net, ARRAY[1] AS tags");
-    JsonNode marker = computeMarker("[{name: visits, streamKey: id}]");
-    assertFails(ErrorCode.INVALID_ARGUMENT, "the columns [tags]", () -> importVisit(marker));
-  }
-
-  /** Cuts over a log of one row and {@code marker}, and returns whether the marker verified it. */
-  private boolean importVisit(JsonNode marker) throws Exception {
-    Files.writeString(
-        directory.resolve("log"),
-        """
-        {"op":"r","after":{"id":1,"net":10},"source":{"table":"visits","lsn":1}}
-        %s
-        """
-            .formatted(marker)
-            .replace("cutover's ID", ""));
-    Files.writeString(
-        directory.resolve("import.yaml"), Files.readString(directory.resolve("log.yaml")));
-    startImporter();
-    administrator.cutOverImport(_ -> {});
-    return new ImportRegistry(cluster).getProgress("log").getMarkerVerified();
-  }
-
   private JsonNode computeMarker(String tables) throws Exception {
     return computeMarker(openSession("SELECT"), generateMarkerSql(tables));
-  }
-
-  private JsonNode computeMarker(Connection session, String sql) throws Exception {
-    try (Statement statement = session.createStatement()) {
-      boolean hasRows = statement.execute(sql);
-      while (!hasRows) {
-        hasRows = statement.getMoreResults();
-      }
-      ResultSet result = statement.getResultSet();
-      result.next();
-      return parseJson(result.getString(1));
-    }
   }
 
   private String generateMarkerSql(String tables) throws Exception {
@@ -452,6 +386,6 @@ final class PostgresValueTest extends PostgresTestBase {
                 + tables
                 + "}");
     return MarkerSql.generateSql(
-        ConfigurationParser.parseFile(file).mapping(), MarkerSql.Dialect.POSTGRES, "cutover's ID");
+        ConfigurationParser.parseFile(file), MarkerSql.Dialect.POSTGRES, "cutover's ID");
   }
 }

@@ -26,7 +26,7 @@ final class AbortCommand extends ExistingImportCommand {
       administrator.abortCutover();
       printProgress("No cutover is in progress now. The import continues; --abandon ends it.");
     }
-    administrator.findBareMarkerWarning().ifPresent(this::printProgress);
+
     printSummary(administrator.getStatus());
   }
 }

@@ -22,7 +22,7 @@ final class CutoverCommand extends ExistingImportCommand {
   @Override
   protected void runCommand(PinlogClient client) throws IOException, InterruptedException {
     ImportAdministrator administrator = createAdministrator(client);
-    administrator.findBareMarkerWarning().ifPresent(this::printProgress);
+
     Consumer<ImportStatus> listener = status -> printThrottledProgress(status.formatSummary());
     ImportStatus result =
         bucketCount == null

@@ -9,7 +9,7 @@ import io.pinlog.cli.ClientCommand;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.importer.ImportStatus;
 import io.pinlog.importer.config.ConfigurationParser;
-import io.pinlog.importer.config.ImportMapping;
+import io.pinlog.importer.config.ImportConfiguration;
 import io.pinlog.importer.connector.changelog.MarkerSql;
 import io.pinlog.importer.environment.ParallelTasks;
 import io.pinlog.importer.environment.SystemImportEnvironment;
@@ -45,21 +45,23 @@ final class MarkerSqlCommand extends ClientCommand {
       names = "--cutover-id",
       paramLabel = "ID",
       description =
-          "The cutover that the marker is for; empty for an import's first. Default: the one in progress, which is read from the cluster.")
+          "The cutover that the marker is for; empty for a trial marker. Default: the one in progress, which is read from the cluster.")
   private @Nullable String cutoverId;
 
   @Override
   protected void runCommand(PinlogClient client) throws IOException, InterruptedException {
-    ImportMapping mapping = ConfigurationParser.parseFile(configurationFile).mapping();
-    String sql =
-        MarkerSql.generateSql(
-            mapping,
-            dialect,
-            cutoverId == null ? readCutoverId(client, mapping.name()) : cutoverId);
+    ImportConfiguration configuration = ConfigurationParser.parseFile(configurationFile);
+    String id =
+        cutoverId == null ? readCutoverId(client, configuration.mapping().name()) : cutoverId;
+    String sql = MarkerSql.generateSql(configuration, dialect, id);
+    if (id.isEmpty()) {
+      printProgress(
+          "This SQL has no cutover ID, so it only computes a trial marker. Do not stop the legacy writers for it");
+    }
     printResult(Map.of("sql", sql), sql);
   }
 
-  /** Falls back to no ID, so that the SQL of a first cutover needs neither import nor cluster. */
+  /** Falls back to no ID, so that the SQL of a trial marker needs neither import nor cluster. */
   private String readCutoverId(PinlogClient client, String name) throws InterruptedException {
     AtomicReference<ImportProgress> progress = new AtomicReference<>();
     String cause = "no answer within " + LOOKUP_TIMEOUT.toSeconds() + " s";
@@ -76,9 +78,7 @@ final class MarkerSqlCommand extends ClientCommand {
       }
       cause = e.getFailure().getMessage();
     }
-    printProgress(
-        "Warning: this SQL serves only the first cutover of import %s; a later one needs --cutover-id. Cannot read the ID from the cluster: %s"
-            .formatted(name, cause));
+    printProgress("Cannot read the cutover ID from the cluster: " + cause);
     return "";
   }
 }

@@ -14,7 +14,7 @@ final class RollbackCommand extends ExistingImportCommand {
   protected void runCommand(PinlogClient client) throws IOException {
     ImportAdministrator administrator = createAdministrator(client);
     administrator.rollBackCutover();
-    administrator.findBareMarkerWarning().ifPresent(this::printProgress);
+
     printSummary(administrator.getStatus());
   }
 }

@@ -2,9 +2,7 @@ package io.pinlog.importer.config;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Maps;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ErrorCode;
@@ -45,15 +43,6 @@ public final class ConfigurationParser {
     return JSON.valueToTree(mapping).toString();
   }
 
-  /** From feature level 2, adds an empty section that an importer of release 0.1.0 refuses. */
-  public static String formatStoredMapping(ImportMapping mapping, int featureLevel) {
-    ObjectNode json = JSON.valueToTree(mapping);
-    if (featureLevel >= FeatureLevels.SECOND_LEVEL) {
-      json.putObject("verification");
-    }
-    return json.toString();
-  }
-
   public static ImportMapping parseMapping(String json) {
     try {
       return parseMapping(new Section("", JSON.readTree(json)), Path.of(""));
@@ -89,11 +78,13 @@ public final class ConfigurationParser {
     Section cutover =
         root.getSection("cutover").allowSettings("bucketsPerWave", "maxLagMs", "allowUnverified");
     Section verification =
-        root.getSection("verification").allowSettings("enabled", "maxRowsPerSecond");
+        root.getSection("verification")
+            .allowSettings("enabled", "maxRowsPerSecond", "excludeColumns");
     int copyRate = copy.getInteger("maxRowsPerSecond", 100_000, 0, Integer.MAX_VALUE);
     int verificationRate = Math.clamp(VERIFICATION_RATE_FACTOR * copyRate, 0, Integer.MAX_VALUE);
+    ImportMapping mapping = parseMapping(root, file);
     return new ImportConfiguration(
-        parseMapping(root, file),
+        mapping,
         new ImportConfiguration.Copy(
             copy.getInteger("connections", 4, 1, 64),
             copy.getInteger("chunkRows", 0, 1, 10_000_000),
@@ -105,11 +96,14 @@ public final class ConfigurationParser {
             (long) feed.getInteger("maxSpoolMiB", 4096, 1, 1 << 20) << 20),
         new ImportConfiguration.Cutover(
             cutover.getInteger("bucketsPerWave", 16, 1, 256),
-            cutover.getInteger("maxLagMs", 200, 100, 1000),
-            cutover.getBoolean("allowUnverified", false)),
+            cutover.getInteger("maxLagMs", 200, 100, 1000)),
         new ImportConfiguration.Verification(
             verification.getBoolean("enabled", true),
-            verification.getInteger("maxRowsPerSecond", verificationRate, 0, Integer.MAX_VALUE)));
+            verification.getInteger("maxRowsPerSecond", verificationRate, 0, Integer.MAX_VALUE)),
+        new Exemptions(
+            parseColumnsByTable(verification.getSection("excludeColumns"), mapping.tables()),
+            cutover.getBoolean("allowUnverified", false),
+            root.getSection("source").findText("firstCutoverId").orElse("")));
   }
 
   private static ImportMapping.Source parseSource(
@@ -122,22 +116,27 @@ public final class ConfigurationParser {
                   "type", "url", "user", "passwordVariable", "allowAllTablesPublication"));
       case "changelog" -> {
         source.allowSettings(
-            "type", "path", "fenceRequestPath", "checkBeforeImages", "primaryKeys");
+            "type",
+            "path",
+            "fenceRequestPath",
+            "checkBeforeImages",
+            "primaryKeys",
+            "firstCutoverId");
         yield new ImportMapping.ChangeLog(
             resolvePath(file, source.getText("path")),
             source.findText("fenceRequestPath").map(path -> resolvePath(file, path)).orElse(null),
             source.getBoolean("checkBeforeImages", true),
-            parsePrimaryKeys(source.getSection("primaryKeys"), tables));
+            parseColumnsByTable(source.getSection("primaryKeys"), tables));
       }
       default -> throw source.createError("type", "expected postgres or changelog, found " + type);
     };
   }
 
-  private static Map<String, List<String>> parsePrimaryKeys(
-      Section keys, List<ImportMapping.Table> tables) {
+  private static Map<String, List<String>> parseColumnsByTable(
+      Section section, List<ImportMapping.Table> tables) {
     List<String> names = tables.stream().map(ImportMapping.Table::name).toList();
-    keys.allowSettings(names.toArray(String[]::new));
-    return Maps.toMap(names.stream().filter(keys::hasSetting).toList(), keys::getTexts);
+    section.allowSettings(names.toArray(String[]::new));
+    return Maps.toMap(names.stream().filter(section::hasSetting).toList(), section::getTexts);
   }
 
   private static ImportMapping.Postgres parsePostgres(Section source) {

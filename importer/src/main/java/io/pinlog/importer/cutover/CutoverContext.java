@@ -15,7 +15,4 @@ public interface CutoverContext {
 
   /** Withdraws the request for a cutover, so that a later deploy does not start one unattended. */
   void refuseCutover(Failure mappingFailure);
-
-  /** Makes every fence marker that the change log holds now void. */
-  void voidMarkers();
 }

@@ -54,6 +54,7 @@ public final class CutoverCoordinator {
   private final WatchdogGate watchdogGate;
   private int waveSize;
   private boolean wasRequested;
+  private boolean markerRequested;
   private volatile @Nullable String waitDescription;
 
   public CutoverCoordinator(
@@ -82,14 +83,7 @@ public final class CutoverCoordinator {
 
   /** Cuts over the requested buckets until all are live. Every chunk must be loaded. */
   public void cutOverBuckets() throws InterruptedException {
-    try {
-      followRequests();
-    } finally {
-      verifier.endMarkerRequest();
-    }
-  }
 
-  private void followRequests() throws InterruptedException {
     // Each new request verifies the changes since the last one before it fences any bucket.
     int verifiedRequestCount = -1;
     while (true) {
@@ -164,7 +158,8 @@ public final class CutoverCoordinator {
     waitDescription = null;
     if (fence instanceof Fence.Manual manual) {
       manual.setMarkerRequested(false);
-      verifier.endMarkerRequest();
+      markerRequested = false;
+      verifier.setMarkerExpected(false);
     }
   }
 
@@ -253,18 +248,11 @@ public final class CutoverCoordinator {
       throws InterruptedException {
     if (catchUpBuckets(pending).size() == pending.size() && !gate.isHoldingManualMarker()) {
       verifier.checkBeforeMarker(pending);
-      String cutoverId = context.readProgress().getCutoverId();
-      manualFence.setMarkerRequested(true);
-      waitDescription =
-          "the fence marker: stop the legacy writers, then append the line that the SQL of pinlog import marker-sql"
-              + (cutoverId.isEmpty() ? "" : " --cutover-id " + cutoverId)
-              + " prints to the change log"
-              + (manualFence.hasPartialLine() ? ", whose last line is incomplete" : "")
-              + (cutoverId.isEmpty() ? "" : ". A marker without this cutoverId is skipped");
+      requestMarker(manualFence);
       waitUntil(gate::isHoldingManualMarker, IDLE_INTERVAL);
     }
     if (gate.isHoldingManualMarker() && awaitAppliedChanges(pending, GATE_TIMEOUT)) {
-      verifier.checkAtMarker(pending);
+      verifier.checkRecentChanges(pending);
       // The check can fold whole buckets, during which the operator may have aborted.
       if (readRequestedBucketCount() > 0) {
         gate.approveManualMarker();
@@ -275,6 +263,28 @@ public final class CutoverCoordinator {
         }
       }
     }
+  }
+
+  /** The legacy writers stop at the request, so it waits until a marker is known to verify. */
+  private void requestMarker(Fence.Manual manualFence) {
+    if (!markerRequested) {
+      Optional<String> blocker = manualFence.checkTrialMarker();
+      if (blocker.isPresent()) {
+        waitDescription = blocker.get();
+        return;
+      }
+      markerRequested = true;
+      verifier.setMarkerExpected(true);
+    }
+    String cutoverId = context.readProgress().getCutoverId();
+    if (cutoverId.isEmpty()) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE, "The cutover was requested without an ID, and now gets one");
+    }
+    manualFence.setMarkerRequested(true);
+    waitDescription =
+        "the fence marker: stop the legacy writers, then append the line that the SQL of pinlog import marker-sql --cutover-id %s prints to the change log%s"
+            .formatted(cutoverId, manualFence.describeUnreadMarker().map(". "::concat).orElse(""));
   }
 
   private boolean awaitAppliedChanges(List<BucketState> states, Duration timeout)
@@ -317,15 +327,9 @@ public final class CutoverCoordinator {
         && latest.getAttempt() > earlierState.getSettledAttempt();
   }
 
-  /** Also voids the markers of an aborted cutover, so that none of them serves the next one. */
   private int readRequestedBucketCount() {
     ImportProgress progress = context.readProgress();
-    if (progress.getMarkerWithdrawn()) {
-      context.voidMarkers();
-      if (gate.hasReachedManualMarker()) {
-        throw new PinlogException(ErrorCode.UNAVAILABLE, "The fence marker's cutover was aborted");
-      }
-    }
+
     return progress.getPhase() == ImportPhase.IMPORT_PHASE_CUTTING_OVER
         ? progress.getCutoverBucketCount()
         : 0;

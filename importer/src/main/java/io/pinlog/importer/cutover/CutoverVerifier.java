@@ -12,7 +12,6 @@ import io.pinlog.importer.feed.FeedSender;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.state.BucketClient;
 import io.pinlog.importer.state.VerificationStore;
-import io.pinlog.importer.verify.BackgroundMappingCheck;
 import io.pinlog.importer.verify.ChecksumComparison;
 import io.pinlog.importer.verify.MappingCheck;
 import io.pinlog.importer.verify.MappingException;
@@ -21,7 +20,6 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,11 +45,9 @@ public final class CutoverVerifier {
   private final MarkerGate gate;
   private final VerificationStore store;
   private final ChecksumComparison comparison;
-  private final BucketClient buckets;
-  private final Function<VerificationStore, MappingCheck> checkFactory;
+
   private final MappingCheck mapping;
-  private @Nullable BackgroundMappingCheck backgroundCheck;
-  private boolean markerRequested;
+
   private volatile BitSet liveBuckets = new BitSet();
   private volatile @Nullable Failure mappingFailure;
   private int deploymentBucket;
@@ -74,15 +70,12 @@ public final class CutoverVerifier {
     this.gate = gate;
     this.store = new VerificationStore(buckets);
     this.comparison = new ChecksumComparison(configuration, definition, source, buckets, store);
-    this.buckets = buckets;
-    this.checkFactory =
-        checkpoints ->
-            new MappingCheck(
-                buckets,
-                checkpoints,
-                sender::getLatestState,
-                configuration.verification().maxRowsPerSecond());
-    this.mapping = checkFactory.apply(store);
+    this.mapping =
+        new MappingCheck(
+            buckets,
+            store,
+            sender::getLatestState,
+            configuration.verification().maxRowsPerSecond());
     this.nextDeploymentPollNanos = environment.getNanoTime();
   }
 
@@ -167,49 +160,20 @@ public final class CutoverVerifier {
   }
 
   /**
-   * Must precede each request for a manual marker. From the first request on, the legacy writers
-   * may have stopped, and nothing can restart them. The first call therefore covers every stream
-   * under the current releases. A later release is checked in the background, and can refuse the
-   * cutover only until the marker arrives. A bucket that it has not covered by then is reported as
-   * unverified.
+   * Folds the changes since the last check while a manual marker is awaited. A new release is found
+   * by {@link #hasDeploymentChanged}, and at the latest by the marker's {@link
+   * #checkRecentChanges}.
    */
   void checkBeforeMarker(List<BucketState> states) {
-    if (!markerRequested) {
+    if (mapping.isMarkerExpected()) {
+      checkChangedBuckets(states);
+    } else {
       checkRecentChanges(states);
-      markerRequested = true;
-      mapping.setMarkerExpected(true);
-    } else if (backgroundCheck != null) {
-      backgroundCheck.throwIfFailed();
-    } else if (mapping.hasMixedReleases()) {
-      backgroundCheck = new BackgroundMappingCheck(buckets, states, checkFactory);
-    }
-    checkChangedBuckets(states);
-  }
-
-  /** Folds the last changes before a manual marker, which may have arrived without a request. */
-  void checkAtMarker(List<BucketState> states) {
-    if (backgroundCheck != null) {
-      backgroundCheck.throwIfFailed();
-      backgroundCheck.copyReleases(states, store);
-    }
-    stopBackgroundCheck();
-    checkRecentChanges(states);
-    if (mapping.hasMixedReleases()) {
-      store.saveState();
     }
   }
 
-  void endMarkerRequest() {
-    stopBackgroundCheck();
-    markerRequested = false;
-    mapping.setMarkerExpected(false);
-  }
-
-  private void stopBackgroundCheck() {
-    if (backgroundCheck != null) {
-      backgroundCheck.close();
-      backgroundCheck = null;
-    }
+  void setMarkerExpected(boolean expected) {
+    mapping.setMarkerExpected(expected);
   }
 
   /** Folds the changes since the last check, in rounds that get shorter, while writes continue. */

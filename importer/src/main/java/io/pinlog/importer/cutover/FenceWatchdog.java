@@ -1,6 +1,5 @@
 package io.pinlog.importer.cutover;
 
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
@@ -61,8 +60,8 @@ public final class FenceWatchdog implements AutoCloseable {
   }
 
   /**
-   * Starts a watchdog. It polls only the partitions with an unsettled attempt or, below feature
-   * level 2, with an import in progress. {@code clusterId} must not need the metadata group.
+   * Starts a watchdog. It polls only the partitions with an unsettled attempt. {@code clusterId}
+   * must not need the metadata group.
    */
   public static FenceWatchdog start(
       RequestExecutor executor, Supplier<String> clusterId, Supplier<List<LedGroup>> ledGroups) {
@@ -104,19 +103,15 @@ public final class FenceWatchdog implements AutoCloseable {
     private String lastWarning = "";
     private boolean firstCheck = true;
 
-    /** Stays false after an upgrade, because a command of the lower level may be uncommitted. */
-    private boolean attemptsRaiseIndex = true;
-
     void startCheck(LedGroup partition) {
-      // A new namespace, and from feature level 2 a new attempt, raises the configuration index, so
-      // the LedGroup differs.
+      // A new attempt raises the configuration index, so the LedGroup differs.
       if (check.isDone() && !partition.equals(idlePartition)) {
         check = checkers.submit(() -> logFailure(partition, () -> checkPartition(partition)));
       }
     }
 
     private void checkPartition(LedGroup partition) {
-      attemptsRaiseIndex &= partition.getFeatureLevel() >= FeatureLevels.SECOND_LEVEL;
+
       ImportResponse response =
           BucketClient.listNamespaces(executor, partition.getGroupId())
               .handle((result, _) -> Optional.ofNullable(result))
@@ -125,12 +120,7 @@ public final class FenceWatchdog implements AutoCloseable {
       if (response == null) {
         return; // The leadership has moved, or the partition has no quorum.
       }
-      boolean idle =
-          response.getBucketsCount() == 0
-              && (attemptsRaiseIndex
-                  || response.getNamespacesList().stream()
-                      .allMatch(namespace -> namespace.getCompleted() || namespace.getAbandoned()));
-      idlePartition = idle ? partition : null;
+      idlePartition = response.getBucketsCount() == 0 ? partition : null;
       firstSeenTimesNanos
           .keySet()
           .retainAll(

@@ -108,10 +108,6 @@ public final class MarkerGate implements FeedListener {
     return wave;
   }
 
-  boolean hasReachedManualMarker() {
-    return manualMarkerOffset >= 0;
-  }
-
   boolean isHoldingManualMarker() {
     return manualMarkerOffset > approvedManualMarkerOffset;
   }

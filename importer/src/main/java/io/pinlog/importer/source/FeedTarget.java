@@ -1,10 +1,11 @@
 package io.pinlog.importer.source;
 
 import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportProgress;
+import io.pinlog.importer.config.Exemptions;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /** The running import, for a source that can neither store state nor be queried. Methods block. */
@@ -24,11 +25,12 @@ public interface FeedTarget {
   /** Returns whether a cutover is requested and every record below {@code offset} is applied. */
   boolean isReadyForMarker(long offset);
 
-  /** Returns another import that may have voided a marker with these tables and without an ID. */
-  Optional<String> findVoidingImport(List<String> markerTables);
+  /** Returns false if the legacy writers may have resumed since the marker at {@code offset}. */
+  boolean isValidMarker(long offset, String cutoverId);
 
-  /** The setting {@code cutover.allowUnverified}. */
-  boolean allowsUnverifiedCutover();
+  ImportDefinition definition();
+
+  Exemptions exemptions();
 
   /** Returns the sums of the applied records' {@code total_deltas}, by ID. */
   Map<Long, Long> readTotals();

@@ -1,7 +1,6 @@
 package io.pinlog.importer.source;
 
 import io.pinlog.api.v1.BucketState;
-import io.pinlog.api.v1.ChangeLogEnd;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -41,13 +40,13 @@ public sealed interface Fence {
     /** Tells the operator whether the import has caught up and waits for the marker. */
     void setMarkerRequested(boolean requested);
 
-    /** Returns whether the feed has reached an incomplete line at the end of the log. */
-    boolean hasPartialLine();
+    /**
+     * Returns what must precede the request for a marker, if anything. Throws if no marker could
+     * pass, so that the legacy writers do not stop for it.
+     */
+    Optional<String> checkTrialMarker();
 
-    /** Returns empty if this process cannot read the log. */
-    Optional<ChangeLogEnd> findLogEnd();
-
-    /** Returns whether {@code end} was found in this file, and no edit has shifted it since. */
-    boolean containsLogEnd(ChangeLogEnd end);
+    /** Returns why a marker that the operator has appended may not have counted. */
+    Optional<String> describeUnreadMarker();
   }
 }

@@ -3,6 +3,8 @@ package io.pinlog.importer.source;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.Imports;
@@ -67,6 +69,21 @@ public final class RowSet {
       separator = ", ";
     }
     return computeFingerprint(text.append(']').toString());
+  }
+
+  /** Returns {@code row} without {@code columns}, in any letter case. Changes no argument. */
+  public static JsonNode omitColumns(JsonNode row, List<String> columns) {
+    if (columns.isEmpty() || !row.isObject()) {
+      return row;
+    }
+    ObjectNode result = JsonNodeFactory.instance.objectNode();
+    row.forEachEntry(
+        (column, value) -> {
+          if (columns.stream().noneMatch(column::equalsIgnoreCase)) {
+            result.set(column, value);
+          }
+        });
+    return result;
   }
 
   public static JsonNode parseJson(ByteString json) {

@@ -20,12 +20,13 @@ import java.util.function.Consumer;
 
 /** Blocking access to the definitions and progress of imports in the metadata group. */
 public final class ImportRegistry {
-  /**
-   * Importers before release 0.3.0 read only this version, which is written below feature level 3.
-   */
-  public static final int FIRST_FORMAT_VERSION = 1;
+  /** Earlier releases wrote this version. */
+  private static final int FIRST_FORMAT_VERSION = 1;
 
-  public static final int FORMAT_VERSION = 2;
+  /** Is written at feature level 3, where the importer of release 0.3.0 may resume an import. */
+  public static final int THIRD_LEVEL_FORMAT_VERSION = 2;
+
+  public static final int FORMAT_VERSION = 3;
 
   private static final String DEFINITION_PREFIX = Protocol.IMPORT_KEY_PREFIX + "definition/";
   private static final String PROGRESS_PREFIX = Protocol.IMPORT_PROGRESS_KEY_PREFIX;
@@ -67,10 +68,13 @@ public final class ImportRegistry {
   }
 
   /** Does nothing if an import with that name exists. */
-  public void createImport(ImportDefinition definition) {
+  public void createImport(ImportDefinition definition, String firstCutoverId) {
     String name = definition.getNamespace().getImportName();
     ImportProgress progress =
-        ImportProgress.newBuilder().setCheckpoint(definition.getSource().getStartOffset()).build();
+        ImportProgress.newBuilder()
+            .setCheckpoint(definition.getSource().getStartOffset())
+            .setFirstCutoverId(firstCutoverId)
+            .build();
     writeUnlessChanged(
         List.of(
             MetadataEntry.newBuilder()

@@ -38,8 +38,8 @@ public final class VerificationStore {
   /** The chunks whose snapshots share a metadata entry, and the unit in which a scan resumes. */
   public static final int PAGE_CHUNK_COUNT = 64;
 
-  /** The checksum of a version whose streams were folded under several releases. */
-  public static final int MIXED_RELEASES_CHECKSUM = -1;
+  /** Release 0.3.0 stored this for a bucket that it cut over under an unchecked release. */
+  private static final int MIXED_RELEASES_CHECKSUM = -1;
 
   private static final Duration SAVE_INTERVAL = Duration.ofSeconds(2);
 

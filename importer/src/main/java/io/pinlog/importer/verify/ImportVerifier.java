@@ -266,7 +266,7 @@ public final class ImportVerifier {
         continue;
       }
       streamComparison.addRecord(record, event);
-      if (!rows.applyEvent(record.getPayload().getType(), event)) {
+      if (!rows.applyEvent(record.getPayload().getType(), comparison.omitExcludedColumns(event))) {
         reportMismatch(
             key,
             "the before-image at position %d (table %s, source position %s) is not a row that the earlier events produce"

@@ -1,8 +1,10 @@
 package io.pinlog.importer.verify;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ColumnNames;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.importer.connector.changelog.ChangeLogSource;
@@ -71,6 +73,19 @@ final class LogComparison implements SourceComparison {
                     .formatted(expected.size(), found.size(), position));
       }
     };
+  }
+
+  @Override
+  public JsonNode omitExcludedColumns(JsonNode event) {
+    ColumnNames excluded = definition.getExcludedColumnsMap().get(event.path("table").asText());
+    if (excluded == null) {
+      return event;
+    }
+    ObjectNode copy = event.deepCopy();
+    for (String image : List.of("before", "after")) {
+      copy.set(image, RowSet.omitColumns(event.get(image), excluded.getNamesList()));
+    }
+    return copy;
   }
 
   static long computeFingerprint(String requestId, JsonNode change) {

@@ -54,7 +54,6 @@ public final class MappingCheck {
   private volatile int batchStreamCount = 8;
   private volatile @Nullable String waitDescription;
   private volatile boolean markerExpected;
-  private volatile boolean hasMixedReleases;
 
   /** {@code latestStateByBucket} returns a state that the bucket has reached. */
   public MappingCheck(
@@ -115,19 +114,13 @@ public final class MappingCheck {
     return states.stream().filter(state -> selected.contains(state.getBucket())).toList();
   }
 
-  /**
-   * While a manual marker is expected, writes may be waiting. Checks are then urgent, and fold only
-   * the changed streams even after a change of release. The first check after that folds the
-   * affected buckets as a whole.
-   */
+  /** While a manual marker is expected, writes may be waiting, so no check is throttled. */
   public void setMarkerExpected(boolean expected) {
     markerExpected = expected;
-    hasMixedReleases = false;
   }
 
-  /** Returns whether a release has changed since {@link #setMarkerExpected}. */
-  public boolean hasMixedReleases() {
-    return hasMixedReleases;
+  public boolean isMarkerExpected() {
+    return markerExpected;
   }
 
   /** Returns the deployment generation that serves the bucket; 0 without a workflow. */
@@ -165,7 +158,9 @@ public final class MappingCheck {
     while (true) {
       RunFold fold = new RunFold(List.of(state.getBucket()));
       if (hasWorkflow()) {
-        rateLimiter.acquireUnits(state.getCopiedRowCount() + state.getAppendedChangeCount());
+        if (!markerExpected) {
+          rateLimiter.acquireUnits(state.getCopiedRowCount() + state.getAppendedChangeCount());
+        }
         fold.checkpoint.setLogIndex(streams.readLogIndex(state.getBucket()));
         streams.scanHeads(
             state.getBucket(),
@@ -212,15 +207,10 @@ public final class MappingCheck {
         waitDescription = null;
         return response.getCheckMapping();
       } catch (PinlogException e) {
-        if (e.getCode() == ErrorCode.INVALID_ARGUMENT) {
-          waitDescription =
-              "the upgrade of the nodes that run Pinlog 0.1.0, which cannot verify a mapping: "
-                  + e.getMessage();
-        } else if (e.isRetryable()) {
-          waitDescription = "a worker to verify the mapping: " + e.getMessage();
-        } else {
+        if (!e.isRetryable()) {
           throw e;
         }
+        waitDescription = "a worker to verify the mapping: " + e.getMessage();
         environment.sleepFor(RETRY_DELAY);
       }
     }
@@ -269,9 +259,7 @@ public final class MappingCheck {
           (version, checksum) -> {
             if (checkpoint.getReleaseChecksumsOrDefault(version, checksum) == checksum) {
               checkpoint.putReleaseChecksums(version, checksum);
-            } else if (markerExpected) {
-              checkpoint.putReleaseChecksums(version, VerificationStore.MIXED_RELEASES_CHECKSUM);
-              hasMixedReleases = true;
+
             } else {
               invalidated = true;
             }

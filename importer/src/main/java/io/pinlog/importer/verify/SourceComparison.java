@@ -13,6 +13,11 @@ interface SourceComparison {
   /** Thread-safe. {@code fingerprints} are those that were collected for {@code key}. */
   StreamComparison startStream(String key, List<Long> fingerprints);
 
+  /** Returns {@code event} with the columns by which a before-image identifies its row. */
+  default JsonNode omitExcludedColumns(JsonNode event) {
+    return event;
+  }
+
   interface StreamComparison {
     void addRecord(StreamRecord record, JsonNode event);
 

@@ -25,6 +25,7 @@ import java.util.concurrent.TimeUnit;
  * appends the fence marker, with the totals of its rows, as soon as the importer asks for it.
  */
 final class ChangeLogBackend implements LegacyBackend {
+  private static final String CUTOVER_ID = "first";
   private static final int REDELIVERY_INTERVAL = 100;
   private static final long FENCE_POLL_INTERVAL_MS = 10;
 
@@ -63,6 +64,7 @@ final class ChangeLogBackend implements LegacyBackend {
       }
     }
     output.flush();
+    Files.writeString(Path.of(logFile + ".trial"), formatMarker());
   }
 
   @Override
@@ -73,7 +75,9 @@ final class ChangeLogBackend implements LegacyBackend {
         "path",
         logFile.toString(),
         "fenceRequestPath",
-        fenceRequestFile.toString());
+        fenceRequestFile.toString(),
+        "firstCutoverId",
+        CUTOVER_ID);
   }
 
   @Override
@@ -85,13 +89,7 @@ final class ChangeLogBackend implements LegacyBackend {
   public synchronized void requestFence() throws IOException {
     if (!fenced) {
       fenced = true;
-      output.write(
-          ("{\"pinlog\":\"fence\",\"ts_ms\":"
-                  + System.currentTimeMillis()
-                  + ",\"tables\":"
-                  + totalsByTable
-                  + "}\n")
-              .getBytes(UTF_8));
+      output.write(formatMarker().getBytes(UTF_8));
       output.flush();
     }
   }
@@ -100,6 +98,16 @@ final class ChangeLogBackend implements LegacyBackend {
   public void close() throws IOException {
     fencePoller.close();
     output.close();
+  }
+
+  private String formatMarker() {
+    return JsonNodeFactory.instance
+            .objectNode()
+            .put("pinlog", "fence")
+            .put("cutoverId", CUTOVER_ID)
+            .put("ts_ms", System.currentTimeMillis())
+            .set("tables", totalsByTable)
+        + "\n";
   }
 
   private void pollFenceRequest() {

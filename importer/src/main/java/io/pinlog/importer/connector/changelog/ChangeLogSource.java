@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BucketState;
-import io.pinlog.api.v1.ChangeLogEnd;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FeedRecord;
 import io.pinlog.api.v1.ImportDefinition;
@@ -27,46 +26,62 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Tails a change log. {@link LogOffsets} defines its offsets. */
 public final class ChangeLogSource implements ChangeSource, Fence.Manual {
+  private static final Logger LOG = LoggerFactory.getLogger(ChangeLogSource.class);
+
   private final ImportMapping mapping;
   private final ImportMapping.ChangeLog settings;
   private final LogFile file;
-  private final AtomicBoolean atPartialLine = new AtomicBoolean();
+  private final TrialMarker trialMarker;
+  private volatile @Nullable LogFeed feed;
   private volatile @Nullable FeedTarget target;
 
   public ChangeLogSource(ImportMapping mapping, ImportMapping.ChangeLog settings) {
     this.mapping = mapping;
     this.settings = settings;
+    this.trialMarker = new TrialMarker(mapping, settings);
     this.file = new LogFile(Path.of(settings.path()));
   }
 
-  /**
-   * Returns whether a marker with {@code markerTables} may have been written for {@code mapping}.
-   */
-  public static boolean mayOwnMarker(ImportMapping mapping, List<String> markerTables) {
-    return mapping.source() instanceof ImportMapping.ChangeLog
-        && (markerTables.isEmpty()
-            || markerTables.stream()
-                .anyMatch(name -> TableNames.mayContainTable(mapping.tables(), name)));
-  }
-
-  /** Decodes every line that the log holds now. */
+  /** Decodes every line that the log holds now, and compares its columns with a trial marker's. */
   @Override
   public CheckReport checkPreconditions(SourceSetup setup) {
     List<String> warnings = new ArrayList<>();
     LogState state = new LogState(file, Map.of(), warnings::add);
-    LogReader reader = new LogReader(file, new EnvelopeDecoder(mapping, LogFormat.VERSION_2), 0);
+    LogFormat format =
+        new LogFormat(/* hasRowChecksums= */ true, setup.exemptions().excludedColumns());
+    LogReader reader = new LogReader(file, new EnvelopeDecoder(mapping, format), 0);
+    Map<Long, Long> totals = new HashMap<>();
+    LogEvent.Marker finalMarker = null;
     try {
       for (LogReader.Entry entry = reader.readEntry(); entry != null; entry = reader.readEntry()) {
         state.applyEntry(entry);
+        if (entry.event() instanceof LogEvent.Change change) {
+          change.parts().forEach(part -> Imports.addTotals(totals, part.checks().getTotalDeltas()));
+          finalMarker = null;
+        } else if (entry.event() instanceof LogEvent.Marker marker) {
+          finalMarker = marker;
+        }
+      }
+      String firstId = setup.exemptions().firstCutoverId();
+      if (finalMarker == null || firstId.isEmpty() || !finalMarker.cutoverId().equals(firstId)) {
+        if (finalMarker != null) {
+          warnings.add(
+              "The fence marker at the end of the change log is void. If the legacy writers have been stopped since, give it a cutoverId and name that in source.firstCutoverId before the first start");
+        }
+        trialMarker
+            .checkMarker(setup.exemptions(), format, () -> totals, /* hasCaughtUp= */ false)
+            .ifPresent(blocker -> warnings.add("A cutover will wait for " + blocker));
       }
     } catch (PinlogException e) {
       return new CheckReport(List.of(e.getFailure().getMessage()), warnings, "");
@@ -83,15 +98,18 @@ public final class ChangeLogSource implements ChangeSource, Fence.Manual {
 
   @Override
   public SourceDescription prepareImport(SourceSetup setup) {
-    checkPreconditions(setup).requireNoErrors();
+    CheckReport report = checkPreconditions(setup);
+    report.requireNoErrors();
+    report.warnings().forEach(LOG::warn);
     return SourceDescription.getDefaultInstance();
   }
 
   @Override
   public void readFeed(ImportDefinition definition, long checkpoint, FeedListener listener)
       throws InterruptedException {
-    new LogFeed(file, mapping, definition, checkpoint, listener)
-        .followLog(requireNonNull(target), atPartialLine);
+    LogFeed current = new LogFeed(file, mapping, definition, checkpoint, listener);
+    feed = current;
+    current.followLog(requireNonNull(target));
   }
 
   @Override
@@ -204,28 +222,18 @@ public final class ChangeLogSource implements ChangeSource, Fence.Manual {
   }
 
   @Override
-  public boolean hasPartialLine() {
-    return atPartialLine.get();
+  public Optional<String> checkTrialMarker() {
+    FeedTarget current = requireNonNull(target);
+    return trialMarker.checkMarker(
+        current.exemptions(),
+        LogFormat.selectFormat(current.definition()),
+        current::readTotals,
+        /* hasCaughtUp= */ true);
   }
 
   @Override
-  public Optional<ChangeLogEnd> findLogEnd() {
-    try {
-      long size = file.getSize();
-      return Optional.of(
-          ChangeLogEnd.newBuilder()
-              .setFileOffset(size)
-              .setFingerprint(file.computeFingerprint(size))
-              .build());
-    } catch (PinlogException e) {
-      return Optional.empty();
-    }
-  }
-
-  @Override
-  public boolean containsLogEnd(ChangeLogEnd end) {
-    return end.getFileOffset() <= file.getSize()
-        && end.getFingerprint() == file.computeFingerprint(end.getFileOffset());
+  public Optional<String> describeUnreadMarker() {
+    return Optional.ofNullable(feed).flatMap(LogFeed::describeUnreadMarker);
   }
 
   @Override

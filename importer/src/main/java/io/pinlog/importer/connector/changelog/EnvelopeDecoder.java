@@ -53,7 +53,7 @@ final class EnvelopeDecoder {
     this.tables = mapping.tables();
     this.format = format;
     ImportMapping.ChangeLog settings = (ImportMapping.ChangeLog) mapping.source();
-    this.rowDecoder = new RowDecoder(format, settings);
+    this.rowDecoder = new RowDecoder(settings);
     this.gapChecks = new GapChecks(format, settings.checkBeforeImages());
   }
 
@@ -88,7 +88,7 @@ final class EnvelopeDecoder {
     }
     if (operation.isEmpty() || !event.path("source").path("table").isTextual()) {
       throw createError(
-          "expected a Debezium event with op and source.table, or {\"pinlog\":\"fence\"}, found "
+          "expected a Debezium event with op and source.table, or a fence marker, found "
               + (event.isObject()
                   ? "the fields " + event.propertyStream().map(Map.Entry::getKey).limit(20).toList()
                   : event.getNodeType()));
@@ -162,10 +162,7 @@ final class EnvelopeDecoder {
             ? rowDecoder.decodeRow(table, schema, event, "before")
             : null;
     LoggedRow after = deleted ? null : rowDecoder.decodeRow(table, schema, event, "after");
-    if (updated
-        && before == null
-        && format != LogFormat.VERSION_1
-        && !requireNonNull(after).isKeyedByPrimaryKey()) {
+    if (updated && before == null && !requireNonNull(after).isKeyedByPrimaryKey()) {
       throw RowDecoder.createError(
           table,
           "expected a before-image, because the update may have changed the stream key %s; the source must log full row images (REPLICA IDENTITY FULL), unless that key is part of the primary key in source.primaryKeys"
@@ -178,6 +175,12 @@ final class EnvelopeDecoder {
             before == null ? null : before.encodeImage(),
             after == null ? null : after.encodeImage());
     JsonNode source = event.path("source");
+    boolean snapshotRow = operation == RowChange.Operation.READ;
+    if (format.hasRowChecksums() && !snapshotRow && !hasPosition(source)) {
+      throw RowDecoder.createError(
+          table,
+          "expected a log position, such as a sequence number in source.lsn, because a redelivered change cannot otherwise be told from a repeated one");
+    }
     List<LogEvent.StreamChange> parts = new ArrayList<>(1);
     for (RowChange part : change.splitByStream()) {
       parts.add(
@@ -190,7 +193,6 @@ final class EnvelopeDecoder {
                   isFromBinlog(source),
                   hasPosition(source))));
     }
-    boolean snapshotRow = operation == RowChange.Operation.READ;
     return new LogEvent.Change(
         change,
         parts,
@@ -244,15 +246,15 @@ final class EnvelopeDecoder {
   }
 
   /** Includes the content, because different changes can share a log position. */
-  private String computeRequestId(RowChange change, JsonNode source, long offset) {
+  private static String computeRequestId(RowChange change, JsonNode source, long offset) {
     StringJoiner identity =
         new StringJoiner("\n").add(change.table()).add(change.operation().name());
     POSITION_FIELDS.forEach(field -> identity.add(source.path(field).asText("")));
-    // Without a log position, a repeated line may be a repeated change, so it is never dropped.
+    // A snapshot row needs no position, and feature level 3 accepts a change without one.
     identity.add(hasPosition(source) ? source.path("txId").asText("") : "offset " + offset);
     identity.add(change.before() == null ? "" : change.before().json().toStringUtf8());
     identity.add(change.after() == null ? "" : change.after().json().toStringUtf8());
-    if (format != LogFormat.VERSION_1 && source.hasNonNull("gtid")) {
+    if (source.hasNonNull("gtid")) {
       identity.add(source.get("gtid").asText());
     }
     String prefix =

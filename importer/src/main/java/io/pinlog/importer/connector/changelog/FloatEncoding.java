@@ -1,5 +1,6 @@
 package io.pinlog.importer.connector.changelog;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.pinlog.importer.source.BinlogValues;
 import java.math.BigDecimal;
 import java.util.List;
@@ -21,8 +22,18 @@ enum FloatEncoding {
     this.suffix = suffix;
   }
 
-  static List<FloatEncoding> listEncodings(LogFormat format, boolean fromBinlog) {
-    return format == LogFormat.VERSION_3 ? List.of(DOUBLE, fromBinlog ? SCALED : REAL) : List.of();
+  static List<FloatEncoding> listEncodings(boolean fromBinlog) {
+    return List.of(DOUBLE, fromBinlog ? SCALED : REAL);
+  }
+
+  /**
+   * Returns the one encoding for a row checksum or an array. {@code type} may be a missing node.
+   */
+  static FloatEncoding selectEncoding(JsonNode type, boolean fromBinlog) {
+    if (fromBinlog) {
+      return SCALED;
+    }
+    return type.path("type").asText().equals("float") ? REAL : DOUBLE;
   }
 
   /** Returns the IEEE 754 bits of the double's magnitude as an integer, with the double's sign. */

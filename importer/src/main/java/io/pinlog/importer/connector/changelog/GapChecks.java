@@ -1,7 +1,7 @@
 package io.pinlog.importer.connector.changelog;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.pinlog.api.v1.FeedRecord;
-import io.pinlog.api.v1.RowTotals;
 import io.pinlog.importer.source.BinlogValues;
 import io.pinlog.importer.source.RowChange;
 import io.pinlog.importer.source.RowSet;
@@ -31,24 +31,16 @@ final class GapChecks {
     if (after != null) {
       record.setAfterFingerprint(computeFingerprint(change.table(), after, fromBinlog));
     }
-    if (format != LogFormat.VERSION_1) {
-      boolean replacesRow = before != null || change.operation() == RowChange.Operation.UPDATE;
-      RowTotals.Builder deltas =
-          TableTotals.computeDeltas(
-              change,
-              before,
-              after,
-              replacesRow && !record.hasBeforeFingerprint(),
-              FloatEncoding.listEncodings(format, fromBinlog));
-      if (format != LogFormat.VERSION_2) {
-        TableTotals.addValueCounts(deltas, change.table(), before, after);
-        if (!hasPosition && change.operation() != RowChange.Operation.READ) {
-          TableTotals.addPositionlessChange(deltas, change.table());
-        }
-      }
-      record.setTotalDeltas(deltas);
+    TableTotals totals = new TableTotals(change.table(), format, fromBinlog);
+    totals.addChange(change.operation(), before, after);
+    boolean replacesRow = before != null || change.operation() == RowChange.Operation.UPDATE;
+    if (replacesRow && !record.hasBeforeFingerprint()) {
+      totals.addDelta(TableTotals.UNCHECKED_CHANGE_COUNT, 1);
     }
-    return record.build();
+    if (!hasPosition && change.operation() != RowChange.Operation.READ) {
+      totals.addDelta(TableTotals.POSITIONLESS_CHANGE_COUNT, 1);
+    }
+    return record.setTotalDeltas(totals.getDeltas()).build();
   }
 
   /**
@@ -62,18 +54,13 @@ final class GapChecks {
   }
 
   private boolean hasUncertainKey(LoggedRow row) {
-    return row.mayHaveFilledKey() || (format != LogFormat.VERSION_1 && !row.isKeyedByPrimaryKey());
+    return row.mayHaveFilledKey() || !row.isKeyedByPrimaryKey();
   }
 
   private long computeFingerprint(String table, LoggedRow row, boolean fromBinlog) {
-    if (!fromBinlog || format == LogFormat.VERSION_1) {
-      return RowSet.computeFingerprint(table, row.values());
-    }
+    JsonNode values = row.omitColumns(format.listExcludedColumns(table));
     return RowSet.computeFingerprint(
         table,
-        BinlogValues.normalizeRow(
-            format == LogFormat.VERSION_2
-                ? row.values()
-                : BinlogValues.roundScaledDoubles(row.values())));
+        fromBinlog ? BinlogValues.normalizeRow(BinlogValues.roundScaledDoubles(values)) : values);
   }
 }

@@ -16,8 +16,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -41,6 +41,10 @@ final class LogFeed {
   private final FeedListener listener;
   private final long passStart;
   private final long startOffset;
+  private volatile boolean atPartialLine;
+
+  /** The log's last marker, if it was skipped and no change has followed it. */
+  private volatile LogEvent.@Nullable Marker skippedMarker;
 
   LogFeed(
       LogFile file,
@@ -73,7 +77,7 @@ final class LogFeed {
   }
 
   /** Emits changes, commits, heartbeats and markers until the listener is finished. */
-  void followLog(FeedTarget target, AtomicBoolean atPartialLine) throws InterruptedException {
+  void followLog(FeedTarget target) throws InterruptedException {
     LogState state = restoreState(target.readProgress());
     LagEstimator lag = new LagEstimator(file, listener);
     LogReader reader = new LogReader(file, decoder, startOffset);
@@ -84,7 +88,7 @@ final class LogFeed {
     while (!listener.isFinished()) {
       long readTimeMs = System.currentTimeMillis();
       LogReader.Entry entry = reader.readEntry();
-      atPartialLine.set(entry == null && reader.hasPartialLine());
+      atPartialLine = entry == null && reader.hasPartialLine();
       if (entry == null) {
         if (!openTransactionKey.isEmpty() && System.nanoTime() - transactionDeadlineNanos > 0) {
           openTransactionKey = "";
@@ -113,6 +117,7 @@ final class LogFeed {
         openTransactionKey = transactionKey;
       }
       if (entry.event() instanceof LogEvent.Change change) {
+        skippedMarker = null;
         lag.reportChange(entry.offset(), change.timeMs());
         emitChange(entry.offset(), change, occurrence);
         transactionDeadlineNanos = System.nanoTime() + TRANSACTION_IDLE_TIMEOUT.toNanos();
@@ -124,6 +129,18 @@ final class LogFeed {
         listener.onCommit(passStart + endOffset);
       }
     }
+  }
+
+  /** Thread-safe. */
+  Optional<String> describeUnreadMarker() {
+    if (atPartialLine) {
+      return Optional.of("The log's last line is incomplete");
+    }
+    return Optional.ofNullable(skippedMarker)
+        .map(
+            marker ->
+                "The log's last marker, with the cutoverId \"%.100s\", was skipped"
+                    .formatted(marker.cutoverId()));
   }
 
   /** Reads the whole log again if the importer that stored the checkpoint recorded no origins. */
@@ -215,8 +232,9 @@ final class LogFeed {
     boolean isNeeded = live.size() < states.size();
     boolean accepted =
         isNeeded
-            && !check.isVoid(feedOffset, marker)
+            && target.isValidMarker(feedOffset, marker.cutoverId())
             && (wasAccepted || acceptMarker(check, target, entry, marker));
+    skippedMarker = accepted ? null : marker;
     if (isNeeded && !accepted) {
       LOG.warn(
           "Skipping the fence marker at offset {} of the change log: a change or another marker follows it, its cutover was refused or aborted, or its cutoverId \"{}\" is not that of pinlog import status",

@@ -6,10 +6,7 @@ import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.importer.source.LegacyPayloads;
-import io.pinlog.importer.source.RowSet;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.UnknownHostException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -59,12 +56,6 @@ final class LogFile implements AutoCloseable {
     return Hashes.computeCrc32c(UnsafeByteOperations.unsafeWrap(buffer.array()));
   }
 
-  /** Differs for a copy of the file, which may lack its last lines, and on another host. */
-  synchronized long computeFingerprint(long offset) {
-    int checksum = computeChecksumBelow(offset);
-    return RowSet.computeFingerprint(findHostName() + " " + fileKey + " " + checksum);
-  }
-
   void requireChecksumBelow(long offset, int expectedChecksum) {
     if (computeChecksumBelow(offset) != expectedChecksum) {
       throw createGapError(
@@ -97,14 +88,6 @@ final class LogFile implements AutoCloseable {
       }
     } catch (IOException e) {
       throw createReadError(e);
-    }
-  }
-
-  private static String findHostName() {
-    try {
-      return InetAddress.getLocalHost().getHostName();
-    } catch (UnknownHostException e) {
-      return "";
     }
   }
 

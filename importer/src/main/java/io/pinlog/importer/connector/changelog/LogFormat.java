@@ -1,29 +1,33 @@
 package io.pinlog.importer.connector.changelog;
 
+import com.google.common.collect.Maps;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ImportDefinition;
+import java.util.List;
+import java.util.Map;
 
 /**
- * How lines become records. It is fixed for an import's generation, because a line that is read
- * again must yield the same record.
+ * How lines become fingerprints and totals. It is fixed for an import's generation, because a
+ * change must subtract what an earlier one has added.
+ *
+ * @param hasRowChecksums the totals cover arrays and whole rows, as they do from feature level 4
+ * @param excludedColumns those that are in neither a fingerprint nor a row checksum, by table name
  */
-enum LogFormat {
-  /** Rows are stored as they are logged, and the partitions keep no totals. */
-  VERSION_1,
-  VERSION_2,
-  /**
-   * The totals also count the values of each column that are not NULL and have exact checksums of
-   * floating-point numbers, and fingerprints allow for the rounding of a DOUBLE(M,D).
-   */
-  VERSION_3;
-
-  static final String UPGRADE_ADVICE =
-      "this import started at feature level 1, so finalize the cluster's upgrade and run pinlog import resync";
+record LogFormat(boolean hasRowChecksums, Map<String, List<String>> excludedColumns) {
+  static final LogFormat THIRD_LEVEL = new LogFormat(false, Map.of());
 
   static LogFormat selectFormat(ImportDefinition definition) {
-    if (definition.getFeatureLevel() >= FeatureLevels.THIRD_LEVEL) {
-      return VERSION_3;
-    }
-    return definition.getFeatureLevel() >= FeatureLevels.SECOND_LEVEL ? VERSION_2 : VERSION_1;
+    return definition.getFeatureLevel() < FeatureLevels.FOURTH_LEVEL
+        ? THIRD_LEVEL
+        : new LogFormat(
+            true,
+            Map.copyOf(
+                Maps.transformValues(
+                    definition.getExcludedColumnsMap(),
+                    columns -> List.copyOf(columns.getNamesList()))));
+  }
+
+  List<String> listExcludedColumns(String table) {
+    return excludedColumns.getOrDefault(table, List.of());
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.pinlog.importer.source.JsonBytes;
 import io.pinlog.importer.source.RowChange;
+import io.pinlog.importer.source.RowSet;
 import io.pinlog.importer.source.StreamKeys;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,11 @@ record LoggedRow(
       }
     }
     return null;
+  }
+
+  /** Returns {@code values} without {@code columns}, in any letter case. */
+  JsonNode omitColumns(List<String> columns) {
+    return RowSet.omitColumns(values, columns);
   }
 
   List<String> listKeyValues() {

@@ -4,11 +4,14 @@ import static java.util.stream.Collectors.joining;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.importer.config.Exemptions;
+import io.pinlog.importer.config.ImportConfiguration;
 import io.pinlog.importer.config.ImportMapping;
 import io.pinlog.importer.source.Templates;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Generates the SQL that prints a fence marker with the totals that {@link TableTotals} defines.
@@ -22,8 +25,11 @@ public final class MarkerSql {
 
   private MarkerSql() {}
 
-  /** {@code cutoverId} is empty for a cutover that has no ID. */
-  public static String generateSql(ImportMapping mapping, Dialect dialect, String cutoverId) {
+  /** {@code cutoverId} may be empty for a trial marker. */
+  public static String generateSql(
+      ImportConfiguration configuration, Dialect dialect, String cutoverId) {
+    ImportMapping mapping = configuration.mapping();
+    Exemptions exemptions = configuration.exemptions();
     if (!(mapping.source() instanceof ImportMapping.ChangeLog)) {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT,
@@ -43,12 +49,13 @@ public final class MarkerSql {
                   mapping.tables().stream()
                       .map(
                           table ->
-                              "(%s, ARRAY[%s])"
+                              "(%s, ARRAY[%s], ARRAY[%s])"
                                   .formatted(
                                       quoteLiteral(table.name()),
                                       table.streamKey().stream()
                                           .map(MarkerSql::quoteLiteral)
-                                          .collect(joining(", "))))
+                                          .collect(joining(", ")),
+                                      formatLowerCaseNames(listUnhashedColumns(table, exemptions))))
                       .collect(joining(", "))));
       case MYSQL ->
           Templates.renderResource(
@@ -59,30 +66,46 @@ public final class MarkerSql {
                   quoteLiteral(cutoverId),
                   "tables",
                   mapping.tables().stream()
-                      .map(MarkerSql::generateMysqlTable)
+                      .map(table -> generateMysqlTable(table, exemptions))
                       .collect(joining("\n"))));
     };
   }
 
-  private static String generateMysqlTable(ImportMapping.Table table) {
+  /** Returns the columns that a row checksum does not list by name. */
+  private static List<String> listUnhashedColumns(
+      ImportMapping.Table table, Exemptions exemptions) {
+    return Stream.concat(
+            table.streamKey().stream(), exemptions.listExcludedColumns(table.name()).stream())
+        .toList();
+  }
+
+  private static String formatLowerCaseNames(List<String> columns) {
+    return columns.stream()
+        .map(column -> "LOWER(" + quoteLiteral(column) + ")")
+        .collect(joining(", "));
+  }
+
+  private static String generateMysqlTable(ImportMapping.Table table, Exemptions exemptions) {
     List<String> parts = splitMysqlName(table);
     return Templates.renderResource(
         MarkerSql.class,
         "marker-mysql-table.sql",
         Map.of(
-            "name", quoteLiteral(table.name()),
-            "database", parts.size() == 1 ? "DATABASE()" : quoteLiteral(parts.getFirst()),
-            "table", quoteLiteral(parts.getLast()),
-            "keySelect", quoteLiteral(generateMysqlKeySelect(table)),
+            "name",
+            quoteLiteral(table.name()),
+            "database",
+            parts.size() == 1 ? "DATABASE()" : quoteLiteral(parts.getFirst()),
+            "table",
+            quoteLiteral(parts.getLast()),
+            "keySelect",
+            quoteLiteral(generateMysqlKeySelect(table)),
             "keyNames",
-                table.streamKey().stream()
-                    .map(column -> "LOWER(" + quoteLiteral(column) + ")")
-                    .collect(joining(", ")),
+            formatLowerCaseNames(table.streamKey()),
+            "unhashedNames",
+            formatLowerCaseNames(listUnhashedColumns(table, exemptions)),
             "key",
-                quoteLiteral(
-                    table.streamKey().stream()
-                        .map(MarkerSql::formatMysqlKey)
-                        .collect(joining(", ")))));
+            quoteLiteral(
+                table.streamKey().stream().map(MarkerSql::formatMysqlKey).collect(joining(", ")))));
   }
 
   /**

@@ -24,12 +24,10 @@ final class RowDecoder {
   private static final List<JsonNode> UNAVAILABLE_VALUES = listUnavailableValues();
   private static final Pattern PADDED_BASE64 = Pattern.compile("[A-Za-z0-9+/]+={1,2}");
 
-  private final LogFormat format;
   private final ImportMapping.ChangeLog settings;
 
-  RowDecoder(LogFormat format, ImportMapping.ChangeLog settings) {
+  RowDecoder(ImportMapping.ChangeLog settings) {
     this.settings = settings;
-    this.format = format;
   }
 
   /** Decodes {@code field} of {@code event} in place. The before-image must be decoded first. */
@@ -40,18 +38,16 @@ final class RowDecoder {
           "expected an object in \"%s\", found %s"
               .formatted(field, event.path(field).getNodeType()));
     }
-    if (format != LogFormat.VERSION_1) {
-      for (Map.Entry<String, JsonNode> column : values.properties()) {
-        try {
-          if (!isUnavailable(column.getValue())) {
-            column.setValue(
-                RowSchema.decodeValue(schema.getType(column.getKey()), column.getValue()));
-          }
-        } catch (IllegalArgumentException e) {
-          throw createError(
-              table,
-              "expected a decimal in %s.%s: %s".formatted(field, column.getKey(), e.getMessage()));
+    for (Map.Entry<String, JsonNode> column : values.properties()) {
+      try {
+        if (!isUnavailable(column.getValue())) {
+          column.setValue(
+              RowSchema.decodeValue(schema.getType(column.getKey()), column.getValue()));
         }
+      } catch (IllegalArgumentException e) {
+        throw createError(
+            table,
+            "expected a decimal in %s.%s: %s".formatted(field, column.getKey(), e.getMessage()));
       }
     }
     List<String> keyColumns = new ArrayList<>(table.streamKey().size());
@@ -103,13 +99,10 @@ final class RowDecoder {
             .allMatch(column -> primaryKey.stream().anyMatch(column::equalsIgnoreCase));
   }
 
-  private @Nullable String findKeyProblem(JsonNode type, JsonNode value) {
-    if (RowSchema.isDecimal(type) && format == LogFormat.VERSION_1) {
-      return "a decimal; " + LogFormat.UPGRADE_ADVICE;
-    } else if (!value.isTextual() && !value.isIntegralNumber()) {
+  private static @Nullable String findKeyProblem(JsonNode type, JsonNode value) {
+    if (!value.isTextual() && !value.isIntegralNumber()) {
       return value.getNodeType() + "; the source must log full row images";
-    } else if (format == LogFormat.VERSION_1) {
-      return null;
+
     } else if (RowSchema.isBinary(type)) {
       return "bytes in Base64; set the connector's binary.handling.mode to hex";
     } else if (value.isNumber()

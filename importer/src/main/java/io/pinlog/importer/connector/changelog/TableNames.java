@@ -6,7 +6,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.pinlog.api.v1.LoggedTable;
 import io.pinlog.importer.config.ImportMapping;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -42,18 +41,6 @@ final class TableNames {
         && isSameQualifier(first.getSchema(), second.getSchema())
         && isSameQualifier(first.getDatabase(), second.getDatabase())
         && isSameQualifier(first.getServer(), second.getServer());
-  }
-
-  /** Compares configured names. Neither letter case nor an omitted qualifier distinguishes them. */
-  static boolean mayContainTable(List<ImportMapping.Table> tables, String name) {
-    String suffix = formatSuffix(name);
-    return tables.stream()
-        .map(table -> formatSuffix(table.name()))
-        .anyMatch(other -> other.endsWith(suffix) || suffix.endsWith(other));
-  }
-
-  private static String formatSuffix(String name) {
-    return "." + removeQuotes(name).toLowerCase(Locale.ROOT);
   }
 
   static String describeTable(LoggedTable origin) {

@@ -63,7 +63,7 @@ public final class PostgresSource implements ChangeSource {
 
   @Override
   public CheckReport checkPreconditions(SourceSetup setup) {
-    Preconditions preconditions = inspectSource();
+    Preconditions preconditions = inspectSource(setup);
     return preconditions.createReport(
         () ->
             isInstalled(setup)
@@ -73,14 +73,14 @@ public final class PostgresSource implements ChangeSource {
 
   @Override
   public SourceDescription prepareImport(SourceSetup setup) {
-    Preconditions preconditions = inspectSource();
+    Preconditions preconditions = inspectSource(setup);
     CheckReport report = preconditions.createReport(() -> generateInstallSql(preconditions, setup));
     report.requireNoErrors();
     report.warnings().forEach(LOG::warn);
     if (!isInstalled(setup)) {
       executeLockingScript(report.sql());
       // The installation has waited for transactions that neither the check nor the triggers saw.
-      inspectSource().createReport(() -> "").requireNoErrors();
+      inspectSource(setup).createReport(() -> "").requireNoErrors();
     }
     String publicationVersion = Catalog.readPublicationVersion(session, objectName);
     long startLsn = slot.createIfAbsent();
@@ -267,10 +267,10 @@ public final class PostgresSource implements ChangeSource {
     }
   }
 
-  private Preconditions inspectSource() {
+  private Preconditions inspectSource(SourceSetup setup) {
     try (Database.Session inspection =
         database.createSession("enable_sort = off", "jit = off").acceptStandby()) {
-      return new Preconditions(inspection, mapping, objectName);
+      return new Preconditions(inspection, mapping, setup.exemptions(), objectName);
     }
   }
 

@@ -2,6 +2,7 @@ package io.pinlog.importer.connector.postgres;
 
 import io.pinlog.api.v1.SourceColumn;
 import io.pinlog.api.v1.SourceTable;
+import io.pinlog.importer.config.Exemptions;
 import io.pinlog.importer.config.ImportMapping;
 import io.pinlog.importer.source.CheckReport;
 import java.util.ArrayList;
@@ -97,6 +98,7 @@ final class Preconditions {
       """;
 
   private final Database.Session session;
+  private final Exemptions exemptions;
   private final List<SourceTable> tables = new ArrayList<>();
   private final List<String> errors = new ArrayList<>();
   private final List<String> warnings = new ArrayList<>();
@@ -104,7 +106,9 @@ final class Preconditions {
   private final String publicationErrorsSql;
 
   /** {@code session} must have enable_sort off, so that plans reveal missing indexes. */
-  Preconditions(Database.Session session, ImportMapping mapping, String slotName) {
+  Preconditions(
+      Database.Session session, ImportMapping mapping, Exemptions exemptions, String slotName) {
+    this.exemptions = exemptions;
     this.session = session;
     this.publicationErrorsSql =
         SqlTemplates.renderPublicationConflicts(slotName, Catalog.TABLE_TREE_SQL);
@@ -178,12 +182,12 @@ final class Preconditions {
           "Table %s: expected the stream key types %s, as in the first table, found %s"
               .formatted(table.getName(), expectedTypes, ChunkLayout.getKeyTypes(table)));
     }
-    table
-        .getGeneratedColumnsList()
+    table.getGeneratedColumnsList().stream()
+        .filter(name -> !exemptions.isExcluded(table.getName(), name))
         .forEach(
             name ->
-                warnings.add(
-                    "Table %s: generated column %s is not in the feed, so it is not imported, and an import that starts at feature level 3 is reported as unverified"
+                errors.add(
+                    "Table %s: generated column %s is not in the feed; to import the rows without it, name it in verification.excludeColumns"
                         .formatted(table.getName(), name)));
     checkIndex(table);
   }

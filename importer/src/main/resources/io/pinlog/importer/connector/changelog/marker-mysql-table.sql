@@ -53,6 +53,9 @@ SELECT COALESCE(GROUP_CONCAT(CONCAT(
 FROM information_schema.columns
 WHERE table_schema = @pinlog_database AND table_name = @pinlog_table AND extra NOT LIKE '%VIRTUAL%';
 
+SELECT COALESCE(GROUP_CONCAT(CONCAT('''', REPLACE(CONVERT(column_name USING utf8mb4), '''', ''''''), '''')), '') INTO @pinlog_generated_columns
+FROM information_schema.columns
+WHERE table_schema = @pinlog_database AND table_name = @pinlog_table AND extra LIKE '%VIRTUAL%' AND LOWER(column_name) NOT IN (${keyNames});
 SELECT CONCAT(
   'SELECT JSON_OBJECT(''rows'', COUNT(*), ''duplicateRowIds'', ', @pinlog_duplicate_count,
   ', ''values'', JSON_OBJECT(', @pinlog_value_counts, '), ''outOfRange'', JSON_OBJECT(',
@@ -61,15 +64,25 @@ SELECT CONCAT(
     REPLACE(CONCAT('COUNT(?) - COUNT(', expression, ')'), '?', CONCAT('`', REPLACE(CONVERT(column_name USING utf8mb4), '`', '``'), '`'))),
     NULL)), ''),
   '), ''checksums'', JSON_OBJECT(',
-  COALESCE(GROUP_CONCAT(IF(suffix IN (':double', ':scaled'), NULL, checksum_sql)), ''),
+  COALESCE(GROUP_CONCAT(IF(suffix IN (':double', ':scaled', ':row'), NULL, checksum_sql)), ''),
   '), ''floatChecksums'', JSON_OBJECT(',
   COALESCE(GROUP_CONCAT(IF(suffix IN (':double', ':scaled'), checksum_sql, NULL)), ''),
-  ')) INTO @pinlog_totals FROM ', @pinlog_sql_name) INTO @pinlog_query
+  '), ''generatedColumns'', JSON_ARRAY(', @pinlog_generated_columns, ')',
+  IF(@pinlog_duplicate_count = '0', '', CONCAT(
+    ', ''rowChecksum'', CAST(COALESCE(SUM(CAST(CONV(LEFT(SHA2(CONCAT_WS(''|'', ',
+    CONCAT_WS(', ', @pinlog_row_id, GROUP_CONCAT(
+      IF(suffix IN (':float', ':double', ':scaled') OR LOWER(column_name) IN (${unhashedNames}), NULL, row_value_sql)
+      ORDER BY CAST(CONVERT(column_name USING utf8mb4) AS BINARY))),
+    '), 256), 15), 16, 10) AS UNSIGNED)), 0) AS CHAR)')),
+  ') INTO @pinlog_totals FROM ', @pinlog_sql_name) INTO @pinlog_query
 FROM (SELECT column_name, suffix, expression, CONCAT(
   '''', REPLACE(CONVERT(column_name USING utf8mb4), '''', ''''''), suffix,
   ''', CAST(COALESCE(SUM(CAST(CONV(LEFT(SHA2(CONCAT(CONCAT_WS(''|'', ', @pinlog_row_id, '), ''|'', CONVERT(',
   REPLACE(expression, '?', CONCAT('`', REPLACE(CONVERT(column_name USING utf8mb4), '`', '``'), '`')),
-  ' USING utf8mb4)), 256), 15), 16, 10) AS UNSIGNED)), 0) AS CHAR)') AS checksum_sql
+  ' USING utf8mb4)), 256), 15), 16, 10) AS UNSIGNED)), 0) AS CHAR)') AS checksum_sql, CONCAT(
+  'CONCAT(''', REPLACE(CONVERT(column_name USING utf8mb4), '''', ''''''), '="'', REPLACE(CONVERT(',
+  REPLACE(expression, '?', CONCAT('`', REPLACE(CONVERT(column_name USING utf8mb4), '`', '``'), '`')),
+  ' USING utf8mb4), ''"'', ''""''), ''"'')') AS row_value_sql
 FROM information_schema.columns JOIN (
   SELECT 'tinyint,smallint,mediumint,int,bigint' AS types, '' AS suffix, '? + 0' AS expression
   UNION ALL SELECT 'char,varchar,tinytext,text,mediumtext,longtext,enum,set', '', '?'
@@ -79,12 +92,13 @@ FROM information_schema.columns JOIN (
   UNION ALL SELECT 'double', ':float', 'IF(ABS(?) < 1e12, CAST(FLOOR(? * 1e6) AS SIGNED), NULL)'
   UNION ALL SELECT 'double', ':double', @pinlog_double_bits
   UNION ALL SELECT 'double', ':scaled', REPLACE(@pinlog_double_bits, '?', @pinlog_stored_double)
+  UNION ALL SELECT 'double', ':row', REPLACE(@pinlog_double_bits, '?', @pinlog_stored_double)
   UNION ALL SELECT 'date,datetime,timestamp', ':time',
     'IF(CAST(? AS DATETIME(6)) BETWEEN ''1600-01-01'' AND ''9999-01-01'', NULLIF(TIMESTAMPDIFF(MICROSECOND, ''1970-01-01'', ?), 0), NULL)'
 ) AS encodings ON FIND_IN_SET(CONVERT(data_type USING utf8mb4), types) AND suffix <> IF(numeric_scale IS NULL, ':scaled', ':double')
+  -- Above 22, 10^D is inexact, so the stored value depends on D, which the log does not show.
+  AND NOT (data_type = 'double' AND COALESCE(numeric_scale, 0) > 22)
 WHERE table_schema = @pinlog_database AND table_name = @pinlog_table AND extra NOT LIKE '%VIRTUAL%') AS encoded_columns;
 PREPARE pinlog_statement FROM @pinlog_query;
 EXECUTE pinlog_statement;
--- In MariaDB, JSON_SET would quote the array.
-SET @pinlog_totals = CONCAT('{"checksumNames": ', JSON_KEYS(@pinlog_totals, '$.checksums'), ', ', SUBSTRING(@pinlog_totals, 2));
 SET @pinlog_tables = CONCAT_WS(',', @pinlog_tables, CONCAT(JSON_QUOTE(${name}), ':', @pinlog_totals));

@@ -12,7 +12,7 @@ END $$;
 
 -- Matches names as the importer does. Of several tables, it prefers one in the search_path.
 CREATE OR REPLACE FUNCTION pg_temp.pinlog_find_table(table_name text, mapped_names text[])
-RETURNS regclass LANGUAGE plpgsql AS $function$
+RETURNS regclass LANGUAGE plpgsql SET jit = off AS $function$
 DECLARE
   relations regclass[];
 BEGIN
@@ -42,22 +42,30 @@ BEGIN
 END
 $function$;
 
-CREATE OR REPLACE FUNCTION pg_temp.pinlog_compute_totals(relation regclass, stream_key text[])
-RETURNS jsonb LANGUAGE plpgsql AS $function$
+-- JIT would compile every expression once per partition, which can take as long as the scan.
+CREATE OR REPLACE FUNCTION pg_temp.pinlog_compute_totals(relation regclass, stream_key text[], unhashed_names text[])
+RETURNS jsonb LANGUAGE plpgsql SET jit = off AS $function$
 DECLARE
   query text;
   totals jsonb;
 BEGIN
   WITH RECURSIVE typed_columns AS (
-    SELECT attname::text AS name, atttypid AS type_oid, atttypmod AS modifier
+    SELECT attname::text AS name, atttypid AS type_oid, atttypmod AS modifier, false AS is_array
     FROM pg_attribute
     WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND attgenerated = ''
     UNION ALL
-    SELECT name, typbasetype, typtypmod
-    FROM typed_columns JOIN pg_type ON oid = type_oid AND typtype = 'd'
+    SELECT name, CASE typtype WHEN 'd' THEN typbasetype ELSE typelem END,
+      CASE typtype WHEN 'd' THEN typtypmod ELSE modifier END, is_array OR typtype <> 'd'
+    FROM typed_columns JOIN pg_type ON oid = type_oid
+    WHERE typtype = 'd' OR (NOT is_array AND typinput = 'array_in'::regproc)
   ), encoded_columns AS (
-    SELECT name, typname IN ('int2', 'int4', 'int8') AS is_integer, suffix, suffix IN (':real', ':double') AS is_exact_float,
-      format(expression, quote_ident(name)) AS expression
+    SELECT name, is_array, NOT is_array AND typname IN ('int2', 'int4', 'int8') AS is_integer, suffix,
+      NOT is_array AND suffix IN (':real', ':double') AS is_exact_float,
+      CASE WHEN is_array THEN format(
+        $$CASE WHEN %1$I IS NOT NULL THEN array_to_string(ARRAY(SELECT '"' || replace(%2$s COLLATE "C", '"', '""') || '"'
+          FROM unnest(%1$I) WITH ORDINALITY AS elements (element, ordinal) ORDER BY ordinal), ',', 'NULL') END$$,
+        name, format(expression, 'element'))
+      ELSE format(expression, quote_ident(name)) END AS expression
     FROM typed_columns JOIN pg_type ON oid = type_oid AND typtype <> 'd',
       LATERAL (VALUES
         (typtype = 'e' OR typname IN
@@ -76,7 +84,7 @@ BEGIN
           $$CASE WHEN %1$s BETWEEN '1600-01-01 00:00Z' AND '9999-01-01 00:00Z'
             THEN nullif((extract(epoch FROM %1$s) * 1000000)::bigint, 0)::text END$$)
       ) AS encodings (applies, suffix, expression)
-    WHERE applies
+    WHERE applies AND NOT (is_array AND suffix = ':float')
   ), row_id_parts AS (
     SELECT ordinal, coalesce(
       (SELECT expression FROM encoded_columns WHERE lower(name) = lower(key_column) AND NOT is_exact_float
@@ -97,29 +105,38 @@ BEGIN
         SELECT attnum FROM pg_attribute JOIN encoded_columns ON name = attname
         WHERE attrelid = relation AND expression IN (SELECT expression FROM row_id_parts))) AS has_unique_row_id
     FROM pg_class WHERE oid = relation
+  ), checksum_template AS (
+    SELECT $$coalesce(sum(('x' || left(encode(sha256(convert_to(concat_ws('|', %s) || %s, 'UTF8')), 'hex'), 15))
+      ::bit(60)::bigint), 0)::text$$ AS template
+  ), row_values AS (
+    SELECT format($$array_to_string(ARRAY[%s]::text[], '')$$, string_agg(
+      format($$%L || replace(%s COLLATE "C", '"', '""') || '"'$$, '|' || name || '="', expression), ', '
+      ORDER BY name COLLATE "C")) AS text
+    FROM encoded_columns WHERE suffix <> ':float' AND lower(name COLLATE "default") <> ALL (unhashed_names)
   )
   SELECT format(
     $$SELECT jsonb_build_object('rows', count(*), 'checksums', jsonb_object(ARRAY[%s]),
       'floatChecksums', jsonb_object(ARRAY[%s]::text[]), 'outOfRange', jsonb_object(ARRAY[%s]::text[]),
-      'values', jsonb_object(ARRAY[%s]::text[]), 'duplicateRowIds', %s) FROM %s$$,
-    string_agg(checksum, ', ') FILTER (WHERE NOT is_exact_float),
+      'values', jsonb_object(ARRAY[%s]::text[]), 'duplicateRowIds', %s,
+      'arrayChecksums', jsonb_object(ARRAY[%s]::text[]), 'rowChecksum', %s) FROM %s$$,
+    string_agg(checksum, ', ') FILTER (WHERE NOT is_exact_float AND NOT is_array),
     string_agg(checksum, ', ') FILTER (WHERE is_exact_float),
     string_agg(format('%L, (count(%I) - count(%s))::text', name, name, expression), ', ')
-      FILTER (WHERE suffix IN (':float', ':time')),
+      FILTER (WHERE suffix IN (':float', ':time') AND NOT is_array),
     (SELECT string_agg(format('%L, count(%I)::text', attname, attname), ', ') FROM pg_attribute
       WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
     (SELECT CASE WHEN has_unique_row_id THEN '0' ELSE format(
       $$(SELECT count(*) - count(DISTINCT concat_ws('|', %s) COLLATE "C") FROM %s)$$, parts, scan) END
       FROM table_scan, row_id),
+    string_agg(checksum, ', ') FILTER (WHERE is_array),
+    (SELECT CASE WHEN has_unique_row_id THEN 'NULL' ELSE format(template, parts, row_values.text) END
+      FROM table_scan, row_id, checksum_template, row_values),
     (SELECT scan FROM table_scan))
-  INTO query FROM encoded_columns, row_id, format(
-    $$%L, coalesce(sum(('x' || left(encode(sha256(
-      convert_to(concat_ws('|', %s) || '|' || %s, 'UTF8')), 'hex'), 15))
-      ::bit(60)::bigint), 0)::text$$, name || suffix, parts, expression) AS checksum;
+  INTO query FROM encoded_columns, row_id, checksum_template,
+    format('%L, ' || template, name || suffix, parts, $$'|' || $$ || expression) AS checksum;
   EXECUTE query INTO totals;
-  totals := totals || jsonb_build_object('checksumNames', ARRAY(SELECT jsonb_object_keys(totals -> 'checksums')));
   -- A log may lack these columns, so they have no checksum. Every checksum covers the stream key.
-  RETURN totals || jsonb_strip_nulls(jsonb_build_object('generatedColumns', (
+  RETURN jsonb_strip_nulls(totals || jsonb_build_object('generatedColumns', (
     SELECT jsonb_agg(attname ORDER BY attnum) FROM pg_attribute
     WHERE attrelid = relation AND NOT attisdropped AND attgenerated <> ''
       AND lower(attname) NOT IN (SELECT lower(key_column) FROM unnest(stream_key) AS key_column))));
@@ -128,7 +145,7 @@ $function$;
 
 -- Reads the keys only if one of their columns treats different spellings as equal.
 CREATE OR REPLACE FUNCTION pg_temp.pinlog_find_ambiguous_key(keys_by_table jsonb)
-RETURNS text LANGUAGE plpgsql AS $function$
+RETURNS text LANGUAGE plpgsql SET jit = off AS $function$
 DECLARE
   query text;
   ambiguous_key text;
@@ -190,6 +207,6 @@ SELECT jsonb_build_object(
   'cutoverId', ${cutoverId},
   'ambiguousKey', pg_temp.pinlog_find_ambiguous_key(jsonb_object_agg(relation::text, stream_key)),
   'ts_ms', (extract(epoch FROM statement_timestamp()) * 1000)::bigint,
-  'tables', jsonb_object_agg(name, pg_temp.pinlog_compute_totals(relation, stream_key)))
-FROM (SELECT name, stream_key, pg_temp.pinlog_find_table(name, array_agg(name) OVER ()) AS relation
-  FROM (VALUES ${tables}) AS mapped_tables (name, stream_key)) AS resolved_tables;
+  'tables', jsonb_object_agg(name, pg_temp.pinlog_compute_totals(relation, stream_key, unhashed_names)))
+FROM (SELECT name, stream_key, unhashed_names, pg_temp.pinlog_find_table(name, array_agg(name) OVER ()) AS relation
+  FROM (VALUES ${tables}) AS mapped_tables (name, stream_key, unhashed_names)) AS resolved_tables;

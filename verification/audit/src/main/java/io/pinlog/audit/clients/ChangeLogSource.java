@@ -20,6 +20,7 @@ final class ChangeLogSource implements LegacySource {
   ChangeLogSource(Path directory) throws IOException {
     logFile = Files.createFile(directory.resolve("changes.jsonl"));
     fenceRequestFile = directory.resolve("fence-request");
+    Files.writeString(directory.resolve("changes.jsonl.trial"), "{\"pinlog\":\"fence\"}");
     for (int rowId = 0; rowId < ROW_COUNT; rowId++) {
       appendChange("r", "null", formatRow(rowId));
     }
@@ -42,7 +43,7 @@ final class ChangeLogSource implements LegacySource {
     }
   }
 
-  /** The cutover gets a new ID if another import is abandoned before it accepts its marker. */
+  /** Each cutover has its own ID. The marker has no totals, so that the audit finds any loss. */
   private synchronized void appendMarker(String cutoverId) throws IOException {
     if (!cutoverId.equals(markerCutoverId)) {
       markerCutoverId = cutoverId;

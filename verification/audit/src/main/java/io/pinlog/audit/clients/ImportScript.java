@@ -196,6 +196,7 @@ final class ImportScript {
                 source: %s
                 tables: [{name: accounts, streamKey: id}]
                 copy: {chunkRows: 20, connections: %s, maxRowsPerSecond: 200}
+                cutover: {allowUnverified: true}
                 feed: {spoolDirectory: spool-%s, maxChangesPerSecond: %s}
                 """
                     .formatted(

@@ -17,6 +17,7 @@ import io.pinlog.importer.ImportAdministrator;
 import io.pinlog.importer.ImportPlanner;
 import io.pinlog.importer.Importer;
 import io.pinlog.importer.config.ConfigurationParser;
+import io.pinlog.importer.config.Exemptions;
 import io.pinlog.importer.config.ImportConfiguration;
 import io.pinlog.importer.config.ImportMapping;
 import io.pinlog.importer.cutover.AttemptResolver;
@@ -177,7 +178,7 @@ final class ImportPrograms {
     ImportRegistry registry = new ImportRegistry(process);
     if (registry.findDefinition(IMPORT_NAME).isEmpty()) {
       ChangeSource source = process.createSource(MAPPING);
-      SourceSetup setup = new SourceSetup("", ImportSimulation.BUCKET_COUNT, 1);
+      SourceSetup setup = new SourceSetup("", ImportSimulation.BUCKET_COUNT, 1, Exemptions.NONE);
       source.removeFeed(setup.getOwner());
       registry.createImport(
           ImportDefinition.newBuilder()
@@ -195,7 +196,8 @@ final class ImportPrograms {
                               .setEngineVersion(Digests.ENGINE_VERSION)
                               .setSchemaVersion(1))
                       .setConfiguration(ConfigurationParser.formatMapping(MAPPING)))
-              .build());
+              .build(),
+          /* firstCutoverId= */ "");
     }
     created = true;
   }
@@ -210,9 +212,9 @@ final class ImportPrograms {
             scheduler.drawElement(List.of(0, 0, 8)),
             Path.of(System.getProperty("java.io.tmpdir")),
             1 << 20),
-        new ImportConfiguration.Cutover(
-            scheduler.random.nextInt(1, 4), 1_000, /* allowUnverified= */ false),
+        new ImportConfiguration.Cutover(scheduler.random.nextInt(1, 4), 1_000),
         new ImportConfiguration.Verification(
-            simulation.verificationEnabled, scheduler.drawElement(List.of(0, 0, 10))));
+            simulation.verificationEnabled, scheduler.drawElement(List.of(0, 0, 10))),
+        Exemptions.NONE);
   }
 }

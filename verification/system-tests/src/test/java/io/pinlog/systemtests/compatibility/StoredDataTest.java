@@ -17,6 +17,11 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
+import io.pinlog.importer.ImportAdministrator;
+import io.pinlog.importer.ImportPlanner;
+import io.pinlog.importer.Importer;
+import io.pinlog.importer.config.ConfigurationParser;
+import io.pinlog.importer.config.ImportConfiguration;
 import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.local.cluster.LocalCluster;
 import io.pinlog.local.cluster.LocalClusterOptions;
@@ -120,14 +125,13 @@ class StoredDataTest {
       runCommand(cluster, "cluster", "scrub");
       assertContent(cluster, client, release);
 
-      Files.writeString(
-          directory.resolve("unfinished.jsonl"),
-          "{\"pinlog\":\"fence\"}\n",
-          StandardOpenOption.APPEND);
-      runCommand(
-          cluster, "import", "start", directory.resolve("unfinished.yaml").toString(), "--cutover");
-      // One imported row, and the transfer that was pending.
-      waitUntil(() -> new AccountClient(client).getBalance("wallet/unfinished:1") == 31);
+      boolean needsResync = !release.equals("0.3.0");
+      completeImport(client, needsResync);
+      // The pending transfer, and a row that a resynchronization retracts and imports again.
+      waitUntil(
+          () ->
+              new AccountClient(client).getBalance("wallet/unfinished:1")
+                  == (needsResync ? 33 : 31));
       runCommand(cluster, "finalize", "wallet");
       runCommand(cluster, "replay");
       await(new WorkflowClient(client).cancelWorkflow("wallet/completed:1", "cancel", ""));
@@ -259,5 +263,28 @@ class StoredDataTest {
         .awaitResult(COMMAND_TIMEOUT)
         .requireSuccess()
         .output();
+  }
+
+  /** The fixture has no database, and so no totals for the marker. */
+  private void completeImport(PinlogClient client, boolean needsResync)
+      throws IOException, InterruptedException {
+    ImportConfiguration configuration =
+        ConfigurationParser.parseFile(
+            Files.writeString(
+                directory.resolve("unfinished.yaml"),
+                "cutover: {allowUnverified: true}\n",
+                StandardOpenOption.APPEND));
+    if (needsResync) {
+      new ImportPlanner(client, configuration).resynchronizeImport();
+    }
+    Importer importer = Importer.acquireImport(client, configuration);
+    ImportAdministrator administrator = new ImportAdministrator(client, "unfinished");
+    administrator.requestCutover(administrator.getStatus().bucketCount());
+    Files.writeString(
+        directory.resolve("unfinished.jsonl"),
+        "{\"pinlog\":\"fence\",\"cutoverId\":\"%s\"}\n"
+            .formatted(administrator.getStatus().cutoverId()),
+        StandardOpenOption.APPEND);
+    importer.runImport();
   }
 }

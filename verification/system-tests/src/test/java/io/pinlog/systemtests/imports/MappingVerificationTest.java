@@ -10,9 +10,6 @@ import io.pinlog.api.Imports;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ImportCommand;
-import io.pinlog.api.v1.Response;
-import io.pinlog.client.Futures;
-import io.pinlog.client.StoreClient;
 import io.pinlog.importer.ImportAdministrator;
 import io.pinlog.importer.ImportStatus;
 import io.pinlog.importer.Importer;
@@ -36,9 +33,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -158,7 +153,7 @@ final class MappingVerificationTest {
     name = "logged";
     deployMapping("amount < 0", NEVER);
     Path logFile = Files.writeString(directory.resolve("log"), formatInsert(1, 1));
-    writeConfiguration("{type: changelog, path: log, fenceRequestPath: request}");
+    writeLogConfiguration();
     ImportAdministrator administrator = startImporter(CLUSTER.getClient());
     administrator.requestCutover(256);
     await().forever().until(() -> Files.exists(directory.resolve("request")));
@@ -176,11 +171,11 @@ final class MappingVerificationTest {
     deployMapping(NEVER, NEVER);
     String lines =
         """
-        {"op":"c","after":{"id":1,"amount":1},"source":{"table":"aborted"}}
+        {"op":"c","after":{"id":1,"amount":1},"source":{"table":"aborted","lsn":1}}
         {"pinlog":"fence","cutoverId":"ID"}
         """;
     Path logFile = Files.writeString(directory.resolve("log"), "");
-    writeConfiguration("{type: changelog, path: log, fenceRequestPath: request}");
+    writeLogConfiguration();
     CompletableFuture<Boolean> foldStarted = new CompletableFuture<>();
     CompletableFuture<Boolean> aborted = new CompletableFuture<>();
     AtomicBoolean markerAppended = new AtomicBoolean();
@@ -213,44 +208,37 @@ final class MappingVerificationTest {
   }
 
   @Test
-  void deployDuringTheFenceOfAChangeLogDoesNotProlongIt() throws Exception {
+  void markerWaitsForTheCheckOfAReleaseThatWasDeployedAfterItsRequest() throws Exception {
     name = "redeployed";
     AtomicBoolean blocksListings = new AtomicBoolean();
-    CompletableFuture<Response> blockedListing = new CompletableFuture<>();
-    Set<String> urgentStreamIds = ConcurrentHashMap.newKeySet();
     CompletableFuture<Boolean> listingStarted = new CompletableFuture<>();
+    CompletableFuture<Boolean> markerAppended = new CompletableFuture<>();
     ImportAdministrator administrator =
         startUntilMarkerRequest(
             request -> {
               if (blocksListings.get() && request.getStoreQuery().hasListStreams()) {
                 listingStarted.complete(true);
-                return blockedListing;
-              }
-              if (request.getCheckMapping().getUrgent()) {
-                urgentStreamIds.addAll(request.getCheckMapping().getStreamIdsList());
+                return markerAppended.thenCompose(_ -> CLUSTER.getClient().execute(request));
               }
               return CLUSTER.getClient().execute(request);
             });
 
-    // The fold of every stream under the new release starts, and never ends.
     blocksListings.set(true);
     deployMapping(NEVER, "amount == 7", "--takeover");
     listingStarted.get();
     Files.writeString(
         directory.resolve("log"), formatInsert(2, 2) + formatMarker(2), StandardOpenOption.APPEND);
+    // The feed has then reached the marker, while no stream is folded under the new release.
+    administrator.awaitStatus(status -> status.appliedChangeCount() == 2);
     await()
-        .atMost(Duration.ofSeconds(30))
-        .until(() -> administrator.getStatus().liveBucketCount() == 256);
-    assertThat(urgentStreamIds).containsExactly("redeployed/row:2");
-    assertThat(awaitVerifiedBucketCount(administrator)).isZero();
+        .during(Duration.ofSeconds(2))
+        .until(() -> administrator.getStatus().liveBucketCount() == 0);
+    markerAppended.complete(true);
 
-    // As after a deploy that follows the cutover, the shadow reverts the faulty takeover.
-    StoreClient store = new StoreClient(CLUSTER.getClient());
-    await()
-        .atMost(Duration.ofSeconds(60))
-        .until(
-            () -> Futures.await(store.loadHead("redeployed/row:7")).getHead(),
-            head -> !head.hasParking() && head.getNextPosition() == 2);
+    ImportStatus status =
+        administrator.awaitStatus(current -> current.phase() != ImportStatus.Phase.CUTTING_OVER);
+    assertThat(status.liveBucketCount()).isZero();
+    assertThat(status.mappingFailure().message()).contains("redeployed/row:7", "bad completion");
   }
 
   @Test
@@ -266,24 +254,10 @@ final class MappingVerificationTest {
   }
 
   @Test
-  void deployThatIsCheckedBeforeTheMarkerKeepsTheBucketsVerified() throws Exception {
+  void deployJustBeforeTheMarkerKeepsTheBucketsVerified() throws Exception {
     name = "rechecked";
-    AtomicBoolean deploying = new AtomicBoolean();
-    Set<Integer> listedSlots = ConcurrentHashMap.newKeySet();
-    CompletableFuture<Boolean> secondPassStarted = new CompletableFuture<>();
-    ImportAdministrator administrator =
-        startUntilMarkerRequest(
-            request -> {
-              if (deploying.get() && request.getStoreQuery().hasListStreams()) {
-                listedSlots.add(request.getSlot());
-              } else if (listedSlots.size() == 256 && request.getStoreQuery().hasReadChanges()) {
-                secondPassStarted.complete(true);
-              }
-              return CLUSTER.getClient().execute(request);
-            });
-    deploying.set(true);
+    ImportAdministrator administrator = startUntilMarkerRequest(CLUSTER.getClient());
     deployMapping(NEVER, "amount == 8", "--takeover");
-    secondPassStarted.get();
 
     Files.writeString(directory.resolve("log"), formatMarker(1), StandardOpenOption.APPEND);
 
@@ -302,26 +276,31 @@ final class MappingVerificationTest {
   private ImportAdministrator startUntilMarkerRequest(RequestExecutor executor) throws IOException {
     deployMapping(NEVER, NEVER);
     Files.writeString(directory.resolve("log"), formatInsert(7, 7));
-    writeConfiguration("{type: changelog, path: log, fenceRequestPath: request}");
+    writeLogConfiguration();
     ImportAdministrator administrator = startImporter(executor);
     administrator.requestCutover(256);
     await().forever().until(() -> Files.exists(directory.resolve("request")));
     return administrator;
   }
 
-  /** Names the table, because other tests abort imports in the same cluster. */
+  private void writeLogConfiguration() throws IOException {
+    writeConfiguration(
+        "{type: changelog, path: log, fenceRequestPath: request, firstCutoverId: first}\ncutover: {allowUnverified: true}");
+    Files.writeString(directory.resolve("log.trial"), formatMarker(0));
+  }
+
   private String formatMarker(int rowCount) {
     return """
-        {"pinlog":"fence","tables":{"%s":{"rows":%d}}}
+        {"pinlog":"fence","cutoverId":"first","tables":{"%s":{"rows":%d}}}
         """
         .formatted(name, rowCount);
   }
 
   private String formatInsert(int id, int amount) {
     return """
-        {"op":"c","after":{"id":%d,"amount":%d},"source":{"table":"%s"}}
+        {"op":"c","after":{"id":%d,"amount":%d},"source":{"table":"%s","lsn":%d}}
         """
-        .formatted(id, amount, name);
+        .formatted(id, amount, name, id);
   }
 
   private static HttpResponse<String> sendGet(HttpClient http, URI uri)

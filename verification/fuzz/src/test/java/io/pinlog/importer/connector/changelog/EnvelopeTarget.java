@@ -29,8 +29,8 @@ public final class EnvelopeTarget implements FuzzTarget {
 
   @Override
   public boolean checkInput(byte[] input) throws IOException {
-    boolean accepted = checkFormat(input, LogFormat.VERSION_1);
-    return checkFormat(input, LogFormat.VERSION_2) || accepted;
+    boolean accepted = checkFormat(input, LogFormat.THIRD_LEVEL);
+    return checkFormat(input, new LogFormat(true, Map.of())) || accepted;
   }
 
   private static boolean checkFormat(byte[] input, LogFormat format) throws IOException {
@@ -43,9 +43,9 @@ public final class EnvelopeTarget implements FuzzTarget {
       assertThat(e.getCode()).isIn(ErrorCode.INVALID_ARGUMENT, ErrorCode.IMPORT_GAP);
       return false;
     }
-    // Only the before image has no placeholders for the decoder to replace. Version 2 decodes
+    // Only the before image has no placeholders for the decoder to replace. A schema decodes
     // decimals.
-    if (format == LogFormat.VERSION_1
+    if (!LegacyPayloads.EXACT_READER.readTree(input).has("schema")
         && event instanceof LogEvent.Change logged
         && logged.change().before() != null) {
       assertThat(LegacyPayloads.EXACT_READER.readTree(input).findValues("before"))
