@@ -66,3 +66,18 @@ includes the time, so resending a lost signal would always get a new key and pay
 
 A request that contains the time still gets a new key. Deriving the key from the signal's request ID instead was considered, not built:
 a signal that is resent under a new ID would then pay twice, and the same signal on another state would send another request under a used key.
+
+## Business keys
+
+No derived key works, so `scheduleEffect` accepts one. The idempotency key hashes it with the stream and the handler.
+
+| Option | Outcome |
+|---|---|
+| Hash the business key into the digest | Rejected. That needs engine version 2 for one field. Replay already compares whole decisions; the two comparisons with a shadow used only digests, and now compare decisions too. |
+| Encode it in the decision's name, which the digest covers | Rejected. Every reader of a handler's name would have to parse it. |
+| Require a key in every new logic version | Rejected. A notification needs none, and a program of 0.3.0 must keep working. |
+| Let a takeover add keys, by ignoring them in the replay | Rejected. A backup from before the takeover would decide the lost payment again under the old kind of key. |
+| Run only the first effect with a key | Rejected. It needs every key for the life of a stream, and the receiver must deduplicate anyway. |
+
+Kept results were cached by idempotency key, which two tasks can now share, so they are cached by task.
+The example's version 1 has no key, because its stored histories must replay. Undoing a migration after a payout of version 2 therefore needs `--skip`.

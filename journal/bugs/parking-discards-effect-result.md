@@ -20,7 +20,7 @@ One more command for each such result.
 
 ## What failed
 
-A result above 30 KiB needed [another fix](large-effect-result-is-not-stored.md). Still open: an owner that dies between the parking and the command loses the result, as does one that dies before any result's append.
+A result above 30 KiB needed [another fix](large-effect-result-is-not-stored.md). An owner that died between the parking and the command lost the result, so feature level 4 stores both in one command. One that dies before that repeats the effect, as at-least-once execution permits.
 
 ## Test
 

@@ -10,4 +10,4 @@ Found by a model tester of backups.
 
 **Cost and limits.** [Other keys that were considered](../backup.md#effect-keys-after-a-restore) each fail one of the two cases.
 
-**Test.** The case `retention/k30-*` is expected to fail.
+**Test.** `BusinessKeyTest`. The application now says so with a [business key](../backup.md#business-keys).

@@ -114,7 +114,7 @@ public final class RequestValidator {
     checker.checkLimit("bytes", command.getSerializedSize(), MAX_COMMAND_BYTES);
   }
 
-  private static void validateAttempts(RecordAttemptsRequest request) {
+  public static void validateAttempts(RecordAttemptsRequest request) {
     int resultBytes = request.getAttempts().getResult().getData().size();
     RecordAttemptsRequest.Builder counted = request.toBuilder();
     if (resultBytes > 0 && resultBytes <= Protocol.MAX_EVENT_BYTES) {

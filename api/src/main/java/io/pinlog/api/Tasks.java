@@ -10,6 +10,7 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamRecordOrBuilder;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
+import io.pinlog.api.v1.TaskAttempts;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -130,6 +131,12 @@ public final class Tasks {
     return !task.getAttempts().getHandlerFingerprint().isEmpty();
   }
 
+  /** Saturates, because a handler's backoff may be {@link Long#MAX_VALUE}. */
+  public static long computeNextAttemptTimeMs(TaskAttempts attempts) {
+    long timeMs = attempts.getFailureTimeMs();
+    return timeMs + Math.min(attempts.getBackoffMs(), Long.MAX_VALUE - Math.max(0, timeMs));
+  }
+
   /** Returns the type and the start of the data of a kept result. */
   public static String describeKeptResult(Task task) {
     Payload result = task.getAttempts().getResult();
@@ -148,7 +155,10 @@ public final class Tasks {
   public static String createIdempotencyKey(Task task) {
     String identity = createRequestId(task);
     Decision decision = task.getDecision();
-    if (decision.getKind() == DecisionKind.SCHEDULE_EFFECT) {
+    if (!decision.getBusinessKey().isEmpty()) {
+      // No request ID of a task starts like this.
+      identity = String.join("\n", "business-key", decision.getName(), decision.getBusinessKey());
+    } else if (decision.getKind() == DecisionKind.SCHEDULE_EFFECT) {
       // After a restore, another effect can be decided at a position whose key a receiver has seen.
       Payload request = decision.getPayload();
       identity =

@@ -36,6 +36,12 @@ public final class Mismatches {
                 formatDecisions(replayed, index)));
   }
 
+  /** Compares two executions of one input. A digest does not cover business keys. */
+  public static boolean isSameStep(StreamRecord first, StreamRecord second) {
+    return first.getDigest().equals(second.getDigest())
+        && first.getDecisionsList().equals(second.getDecisionsList());
+  }
+
   /** A stored input was once accepted, so refusing it now is the fault of the release. */
   static PinlogException convertReplayFailure(StreamRecord record, PinlogException error) {
     String message = error.getFailure().getMessage();
@@ -72,6 +78,9 @@ public final class Mismatches {
     }
     if (decision.getKind() == DecisionKind.START_TIMER) {
       text.append(" due ").append(Instant.ofEpochMilli(decision.getDueTimeMs()));
+    }
+    if (!decision.getBusinessKey().isEmpty()) {
+      text.append(" with business key ").append(decision.getBusinessKey());
     }
     if (decision.hasPayload()) {
       Payload payload = decision.getPayload();

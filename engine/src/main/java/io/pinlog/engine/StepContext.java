@@ -1,5 +1,7 @@
 package io.pinlog.engine;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.StreamIds;
@@ -128,6 +130,23 @@ final class StepContext implements Context {
   }
 
   @Override
+  public void scheduleEffect(String handlerName, Object request, String businessKey) {
+    // Protobuf would store an unpaired surrogate as '?', and so merge distinct keys.
+    if (businessKey.isBlank()
+        || businessKey.length() > Protocol.MAX_KEY_LENGTH
+        || !UTF_8.newEncoder().canEncode(businessKey)) {
+      throw new IllegalArgumentException(
+          "Effect %s: expected a businessKey of 1 to %d characters that is valid Unicode and not blank, found \"%.100s\""
+              .formatted(handlerName, Protocol.MAX_KEY_LENGTH, businessKey));
+    }
+    checkArgument(() -> StreamIds.validateName("effect name", handlerName));
+    addDecision(
+        createDecision(DecisionKind.SCHEDULE_EFFECT, handlerName, request, timeMs)
+            .setBusinessKey(businessKey)
+            .build());
+  }
+
+  @Override
   public void sendSignal(String targetStreamId, Object event) {
     checkArgument(() -> StreamIds.validateStreamId(targetStreamId));
     addDecision(DecisionKind.SEND_SIGNAL, targetStreamId, event, timeMs);
@@ -158,15 +177,18 @@ final class StepContext implements Context {
   }
 
   private void addDecision(DecisionKind kind, String name, Object event, long dueTimeMs) {
+    addDecision(createDecision(kind, name, event, dueTimeMs).build());
+  }
+
+  private Decision.Builder createDecision(
+      DecisionKind kind, String name, Object event, long dueTimeMs) {
     Payload payload = definition.getCodecs().encodeEvent(event);
     checkSize("an event", payload.getData().size(), Protocol.MAX_EVENT_BYTES);
-    addDecision(
-        Decision.newBuilder()
-            .setKind(kind)
-            .setName(name)
-            .setPayload(payload)
-            .setDueTimeMs(dueTimeMs)
-            .build());
+    return Decision.newBuilder()
+        .setKind(kind)
+        .setName(name)
+        .setPayload(payload)
+        .setDueTimeMs(dueTimeMs);
   }
 
   private void addDecision(Decision decision) {

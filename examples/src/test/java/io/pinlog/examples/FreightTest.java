@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
-import io.pinlog.api.v1.Decision;
-import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
@@ -131,13 +129,13 @@ class FreightTest {
     assertThat(tester.readProjection("claim-totals", Total.class))
         .isEqualTo(Map.of("USD:OPEN", new Total(0, 0), "USD:CANCELLED", new Total(1, 500)));
 
-    tester.resetWorkflow("claim/1", 0);
+    tester.resetWorkflow("claim/1", 0, List.of("timer:review"), List.of());
     assertThat(tester.readProjection("claim-totals", Total.class))
         .isEqualTo(Map.of("USD:OPEN", new Total(1, 500), "USD:CANCELLED", new Total(0, 0)));
   }
 
   @Test
-  void undoneMigrationKeepsALaterPayout() {
+  void undoneMigrationDoesNotRepeatAPayoutUnderTheOldVersionsKey() {
     tester.sendSignal("claim/1", new FiledV1("1", "Acme", 500));
     tester.deployRelease(
         Release.fromClasses(ClaimLogicV2.class, PayoutHandler.class, ClaimTotals.class));
@@ -145,20 +143,37 @@ class FreightTest {
     tester.sendSignal("claim/1", new Approved(500, "ann"));
     tester.runDueTasks();
 
-    StreamRecord reset =
-        tester.resetWorkflow(
-            ResetWorkflowRequest.newBuilder()
-                .setStreamId("claim/1")
-                .setRequestId("undo")
-                .setUndoMigration(true)
-                .build());
+    ResetWorkflowRequest request =
+        ResetWorkflowRequest.newBuilder()
+            .setStreamId("claim/1")
+            .setRequestId("undo")
+            .setUndoMigration(true)
+            .build();
+
+    assertThatThrownBy(() -> tester.resetWorkflow(request))
+        .hasMessageContaining("--skip effect:2:1");
+    StreamRecord reset = tester.resetWorkflow(request.toBuilder().addSkip("effect:payout").build());
 
     assertThat(reset.getPin().getLogicVersion()).isEqualTo(1);
-    assertThat(reset.getDecisionsList())
-        .map(Decision::getKind)
-        .containsExactly(DecisionKind.COMPLETE_WORKFLOW);
+    assertThat(reset.getDecisionsList()).isEmpty();
+    assertThat(reset.getReset().getIrreversibleTaskIds(0)).isEqualTo("effect:2:1");
     assertThat(tester.readProjection("claim-totals", Total.class))
-        .containsEntry("USD:PAID", new Total(1, 500));
+        .containsEntry("USD:PAYING", new Total(1, 500));
+  }
+
+  @Test
+  void payoutKeepsItsKeyIfTheClaimIsApprovedAgainAfterAReset() {
+    tester.deployRelease(Release.fromClasses(ClaimLogicV2.class, PayoutHandler.class));
+    tester.sendSignal("claim/1", new FiledV1("1", "Acme", 500));
+    tester.sendSignal("claim/1", new Approved(500, "ann"));
+    tester.runDueTasks();
+    Optional<String> reference = getClaim().paymentReference;
+
+    tester.resetWorkflow("claim/1", 0, List.of("timer:review"), List.of());
+    tester.sendSignal("claim/1", new Approved(500, "bob"));
+    tester.runDueTasks();
+
+    assertThat(getClaim().paymentReference).isPresent().isEqualTo(reference);
   }
 
   @Test

@@ -48,6 +48,19 @@ public interface Context {
   void scheduleEffect(String handlerName, Object request);
 
   /**
+   * Like {@link #scheduleEffect(String, Object)}, with an idempotency key that follows only from
+   * the stream ID, {@code handlerName} and {@code businessKey}. It therefore survives a reset and a
+   * restore. Use it for payments.
+   *
+   * @param businessKey names the outside action within this workflow, such as an invoice number, in
+   *     1 to 1,024 characters. Take it from an event or the state, never from this context's time,
+   *     IDs or random numbers. Two effects with one key are one action for their receiver.
+   */
+  default void scheduleEffect(String handlerName, Object request, String businessKey) {
+    throw new UnsupportedOperationException("This Context does not accept a businessKey");
+  }
+
+  /**
    * Signals another workflow, which applies this workflow's signals once and in order, or refuses
    * them. The outcome is recorded. Only a {@link RefusalHandler} receives a refusal as an event.
    */

@@ -4,7 +4,10 @@ package io.pinlog.sdk;
 public interface EffectContext extends Secrets {
   String getStreamId();
 
-  /** Returns a key that is unique to the effect, and the same for every attempt on any node. */
+  /**
+   * Returns a key that is the same for every attempt on any node. It is unique to the effect or, if
+   * that has one, to its business key.
+   */
   String getIdempotencyKey();
 
   /** Returns the attempt number, from 1. It restarts when another worker takes the stream over. */

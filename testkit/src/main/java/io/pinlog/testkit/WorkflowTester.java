@@ -23,6 +23,7 @@ import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
+import io.pinlog.api.v1.TaskAttempts;
 import io.pinlog.api.v1.WorkflowRequest;
 import io.pinlog.engine.EffectDefinition;
 import io.pinlog.engine.EventConverter;
@@ -96,8 +97,8 @@ public final class WorkflowTester implements AutoCloseable {
   /** By sender and task ID. */
   private final Map<Map.Entry<String, String>, Failure> refusals = new HashMap<>();
 
-  /** By idempotency key, the effect results whose step has failed. */
-  private final Map<String, KeptResult> keptResults = new HashMap<>();
+  /** The effect results whose step has failed. */
+  private final Map<Task, KeptResult> keptResults = new HashMap<>();
 
   /** By stream, the attempt that parked it and those that became due since. */
   private final Map<String, List<TaskQueue.Attempt>> parkedAttempts = new LinkedHashMap<>();
@@ -278,7 +279,7 @@ public final class WorkflowTester implements AutoCloseable {
     StreamRecord.Builder planned = planner.createRecord(current, timeMs).toBuilder();
     planner.listDiscardedTasks().stream()
         .filter(task -> task.getDecision().getKind() == DecisionKind.SCHEDULE_EFFECT)
-        .filter(task -> keptResults.containsKey(Tasks.createIdempotencyKey(task)))
+        .filter(task -> keptResults.containsKey(task))
         .forEach(task -> planned.getResetBuilder().addIrreversibleTaskIds(task.getTaskId()));
     StreamRecord record = planned.build();
     if (!request.getDryRun()) {
@@ -463,7 +464,7 @@ public final class WorkflowTester implements AutoCloseable {
   }
 
   private void runEffect(Task task, int attempt) {
-    KeptResult kept = keptResults.get(Tasks.createIdempotencyKey(task));
+    KeptResult kept = keptResults.get(task);
     if (kept != null) {
       finishEffect(task, kept.event());
       return;
@@ -484,8 +485,12 @@ public final class WorkflowTester implements AutoCloseable {
       }
       EffectDefinition effect = stub == null ? findEffect(task) : findStubbedEffect(task, e);
       if (!(e instanceof NonRetryableException) && attempt < effect.getMaxAttempts()) {
-        tasks.scheduleAttempt(
-            task, attempt + 1, timeMs + effect.computeBackoff(attempt).toMillis());
+        TaskAttempts attempts =
+            TaskAttempts.newBuilder()
+                .setFailureTimeMs(timeMs)
+                .setBackoffMs(effect.computeBackoff(attempt).toMillis())
+                .build();
+        tasks.scheduleAttempt(task, attempt + 1, Tasks.computeNextAttemptTimeMs(attempts));
         return;
       }
       result =
@@ -500,7 +505,7 @@ public final class WorkflowTester implements AutoCloseable {
       commitStep(
           executeInput(task.getStreamId(), Inputs.createEffectFinished(task, event, timeMs)));
     } catch (PinlogException e) {
-      keptResults.put(Tasks.createIdempotencyKey(task), new KeptResult(task.getStreamId(), event));
+      keptResults.put(task, new KeptResult(task.getStreamId(), event));
       throw e;
     }
   }

@@ -7,6 +7,7 @@ import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ListDueTasksRequest;
 import io.pinlog.api.v1.RecordKind;
@@ -297,6 +298,52 @@ class TaskTest extends WorkerTestBase {
 
     waitForBalance(STREAM, 1);
     assertThat(readLog("refuse")).hasSize(discardsResult ? 2 : 1);
+  }
+
+  @Test
+  void ownerThatDiesAfterTheParkingHasStoredTheResult() throws IOException {
+    deployFailingLogic();
+    partition.featureLevel = FeatureLevels.FOURTH_LEVEL;
+    restartWorker();
+    CompletableFuture<Request> lostCommand = new CompletableFuture<>();
+    worker.interceptNext(
+        request -> request.getStoreCommand().hasRecordAttempts(),
+        request -> {
+          lostCommand.complete(request);
+          return new CompletableFuture<>();
+        });
+    Futures.await(startCall(STREAM, "retried", "succeed"));
+    Futures.await(lostCommand);
+    restartWorker();
+
+    partition.deployVersions(assignVersion(1, FIXED));
+
+    waitForBalance(STREAM, 100);
+    assertThat(readLog("succeed")).hasSize(1);
+  }
+
+  @Test
+  void businessKeyNeedsTheFourthLevelAndAShadowWithTheSameKey() {
+    ByteString keyed =
+        AccountReleases.compileRelease(
+            AccountReleases.SOURCE.replace(
+                "scheduleEffect(call.effect(), call)",
+                "scheduleEffect(call.effect(), call, \"k\")"));
+    partition.featureLevel = FeatureLevels.THIRD_LEVEL;
+    partition.deployVersions(assignVersion(1, keyed));
+    assertFailure(startCall(STREAM, "retried", "succeed"), ErrorCode.UNKNOWN_VERSION);
+
+    partition.featureLevel = FeatureLevels.FOURTH_LEVEL;
+    restartWorker();
+    Futures.await(startCall(STREAM, "retried", "succeed"));
+    waitForBalance(STREAM, 100);
+
+    worker.sendDeposit(OTHER_STREAM, 0);
+    partition.deployVersions(assignVersion(1, keyed).setShadowRelease(ORIGINAL));
+    assertThat(
+            assertFailure(startCall(OTHER_STREAM, "retried", "succeed"), ErrorCode.STREAM_PARKED)
+                .getMessage())
+        .contains("business key k");
   }
 
   @Test

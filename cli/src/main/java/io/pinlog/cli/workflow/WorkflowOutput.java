@@ -93,9 +93,7 @@ final class WorkflowOutput {
           task.getDecision().getPayload().getType(),
           Instant.ofEpochMilli(task.getDueTimeMs()),
           attempts.getFailedCount(),
-          task.hasAttempts()
-              ? Instant.ofEpochMilli(attempts.getFailureTimeMs() + attempts.getBackoffMs())
-              : "",
+          task.hasAttempts() ? Instant.ofEpochMilli(Tasks.computeNextAttemptTimeMs(attempts)) : "",
           CharMatcher.javaIsoControl()
               .replaceFrom(
                   (Tasks.hasKeptResult(task)

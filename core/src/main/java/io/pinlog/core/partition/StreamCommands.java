@@ -7,6 +7,7 @@ import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.Outcomes;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestValidator;
 import io.pinlog.api.Retries;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.AppendResponse;
@@ -113,6 +114,10 @@ final class StreamCommands {
       throw createRefusal(ErrorCode.NOT_FOUND, "Stream %s does not exist", stream);
     }
     checkPosition(request.getExpectedPosition());
+    if (request.hasKeptResult() && context.featureLevel >= FeatureLevels.FOURTH_LEVEL) {
+      RequestValidator.validateAttempts(request.getKeptResult());
+      PendingTasks.recordAttempts(context.transaction, stream, request.getKeptResult());
+    }
     writer.setParking(request.hasParking() ? request.getParking() : null);
     writer.saveStream();
   }

@@ -90,9 +90,10 @@ final class OutputScan {
     if (site.instruction() instanceof MethodInsnNode call) {
       DecisionKind kind = findKind(call.owner, call.name);
       if (kind != null) {
-        OutputManifest output =
-            OutputManifest.newBuilder().setKind(kind).setTarget(findTarget(site, kind)).build();
-        traceValues(listOperands(site, 0).toList(), output);
+        int eventDepth = getEventDepth(call.desc);
+        String target = findTarget(site, kind, eventDepth + 1);
+        OutputManifest output = OutputManifest.newBuilder().setKind(kind).setTarget(target).build();
+        traceValues(listOperands(site, eventDepth).toList(), output);
       }
     } else if (site.instruction() instanceof InvokeDynamicInsnNode reference
         && reference.bsmArgs.length > 2
@@ -102,11 +103,17 @@ final class OutputScan {
       if (kind != null) {
         OutputManifest output = OutputManifest.newBuilder().setKind(kind).build();
         Type[] parameters = signature.getArgumentTypes();
-        if (!addEvents(parameters[parameters.length - 1], output)) {
+        if (!addEvents(
+            parameters[parameters.length - 1 - getEventDepth(method.getDesc())], output)) {
           addUntypedEvents(output);
         }
       }
     }
+  }
+
+  /** Returns how many arguments follow the event, which is the only one of type {@code Object}. */
+  private static int getEventDepth(String methodDescriptor) {
+    return methodDescriptor.endsWith("Ljava/lang/Object;Ljava/lang/String;)V") ? 1 : 0;
   }
 
   private @Nullable DecisionKind findKind(String owner, String methodName) {
@@ -115,9 +122,9 @@ final class OutputScan {
   }
 
   /** Returns the effect's name or the receiver's stream type, or "" unless it is a constant. */
-  private String findTarget(Site call, DecisionKind kind) {
+  private String findTarget(Site call, DecisionKind kind, int depth) {
     List<Site> sources =
-        kind == DecisionKind.EMIT_EVENT ? List.of() : listOperands(call, 1).toList();
+        kind == DecisionKind.EMIT_EVENT ? List.of() : listOperands(call, depth).toList();
     AbstractInsnNode source = sources.size() == 1 ? sources.get(0).instruction() : null;
     String text = "";
     if (source instanceof LdcInsnNode constant) {

@@ -20,7 +20,7 @@ public final class OrderLogic implements Logic<Order, OrderEvent> {
     if (event instanceof Placed placed) {
       next = placeOrder(order, placed, context);
     } else if (event instanceof PaymentReceived payment) {
-      next = applyPayment(order, payment);
+      next = applyPayment(order, payment, context);
     } else {
       next = new Order(Status.EXPIRED, order.dueCents());
     }
@@ -37,8 +37,12 @@ public final class OrderLogic implements Logic<Order, OrderEvent> {
     return new Order(Status.AWAITING_PAYMENT, placed.cents());
   }
 
-  private static Order applyPayment(Order order, PaymentReceived payment) {
+  private static Order applyPayment(Order order, PaymentReceived payment, Context context) {
     long dueCents = Math.subtractExact(order.dueCents(), payment.cents());
+    if (dueCents < 0) {
+      // The business key keeps the refund's idempotency key, even after a restore from a backup.
+      context.scheduleEffect("refund", new RefundHandler.Refund(-dueCents), "overpayment");
+    }
     return new Order(dueCents > 0 ? Status.AWAITING_PAYMENT : Status.PAID, dueCents);
   }
 }

@@ -2,6 +2,9 @@ package com.example.order;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.ArrayList;
+import java.util.List;
+import com.example.order.RefundHandler.Refund;
 import com.example.order.Order.Status;
 import com.example.order.OrderEvent.PaymentReceived;
 import com.example.order.OrderEvent.Placed;
@@ -25,6 +28,22 @@ class OrderLogicTest {
     tester.sendSignal("order/1", new PaymentReceived(200));
     tester.advanceTime(OrderLogic.PAYMENT_TIMEOUT);
     assertEquals(Status.EXPIRED, getOrder().status());
+  }
+
+  @Test
+  void overpaymentIsRefunded() {
+    List<Refund> refunds = new ArrayList<>();
+    tester.stubEffect(
+        "refund",
+        Refund.class,
+        refund -> {
+          refunds.add(refund);
+          return null;
+        });
+    tester.sendSignal("order/1", new Placed(500));
+    tester.sendSignal("order/1", new PaymentReceived(getOrder().dueCents() + 30));
+    tester.runDueTasks();
+    assertEquals(List.of(new Refund(30)), refunds);
   }
 
   private Order getOrder() {

@@ -225,6 +225,9 @@ public final class ApiJson {
     if (!decision.getName().isEmpty()) {
       json.put("name", decision.getName());
     }
+    if (!decision.getBusinessKey().isEmpty()) {
+      json.put("businessKey", decision.getBusinessKey());
+    }
     if (decision.getDueTimeMs() != 0) {
       json.put("dueTimeMs", decision.getDueTimeMs());
     }

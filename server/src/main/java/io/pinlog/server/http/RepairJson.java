@@ -55,7 +55,7 @@ public final class RepairJson {
     json.put("dueTimeMs", task.getDueTimeMs()).put("failedAttemptCount", attempts.getFailedCount());
     if (task.hasAttempts()) {
       json.put("lastFailureTimeMs", attempts.getFailureTimeMs())
-          .put("nextAttemptTimeMs", attempts.getFailureTimeMs() + attempts.getBackoffMs())
+          .put("nextAttemptTimeMs", Tasks.computeNextAttemptTimeMs(attempts))
           .set("lastFailure", ApiJson.formatFailure(attempts.getLastFailure()));
     }
     if (Tasks.hasKeptResult(task)) {

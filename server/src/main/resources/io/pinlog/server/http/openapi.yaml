@@ -788,6 +788,7 @@ components:
       properties:
         kind: {type: string}
         name: {type: string}
+        businessKey: {type: string}
         dueTimeMs: {type: integer, format: int64}
         type: {type: string}
         schemaVersion: {type: integer, format: int32}

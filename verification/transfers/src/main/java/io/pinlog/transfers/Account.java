@@ -305,7 +305,7 @@ final class Account {
       }
     }
     List<Object> expectedDecisions = new ArrayList<>(cancelTasks(reset, discardedPositions));
-    restoreLoans(targetPosition, discardedPositions);
+    loans.removeIf(loan -> discardedPositions.contains(loan.position()));
     if (closed) {
       expectedDecisions.add(DecisionKind.COMPLETE_WORKFLOW);
     } else {
@@ -389,19 +389,6 @@ final class Account {
       }
     }
     return taskIds;
-  }
-
-  /** A loan that is decided again has the shape of the restored logic version. */
-  private void restoreLoans(long targetPosition, Range<Long> discardedPositions) {
-    loans.removeIf(loan -> discardedPositions.contains(loan.position()));
-    loans.replaceAll(
-        loan ->
-            loan.position() <= targetPosition
-                ? loan
-                : new Loan(
-                    loan.position(),
-                    new Entry(loan.repayment().id(), loan.repayment().cents(), logicVersion > 1),
-                    loan.dueTimeMs()));
   }
 
   private static Object describeDecision(Decision decision) {

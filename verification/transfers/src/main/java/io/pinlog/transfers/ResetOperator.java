@@ -87,7 +87,10 @@ final class ResetOperator {
     }
   }
 
-  /** Re-arms the loans' timers. Any other task that needs an action makes the reset fail. */
+  /**
+   * Re-arms the timers that a close has cancelled. Any other task, such as a loan in the shape of
+   * another logic version, makes the reset fail.
+   */
   private void resetAccount(ResetWorkflowRequest request) {
     WorkflowClient workflows = new WorkflowClient(executor);
     ResetWorkflowRequest.Builder decided = request.toBuilder().setIgnoreUnmatched(true);
@@ -96,6 +99,7 @@ final class ResetOperator {
         .getReset()
         .getTasksList()
         .stream()
+        .filter(task -> task.getDescription().contains("was cancelled"))
         .map(ResetTask::getId)
         .filter(id -> id.startsWith(TaskKind.TIMER.getIdPrefix()))
         .forEach(decided::addRun);

@@ -1,17 +1,20 @@
 package io.pinlog.worker.stream;
 
-import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.RecordAttemptsRequest;
 import io.pinlog.api.v1.StreamRecord;
+import java.util.function.Function;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
 
 /**
  * Creates the result of an effect whose handler was chosen for the given version and generation.
+ *
+ * @param keptResultFactory creates the request that stores the result, if its step has failed
  */
 public record EffectInputFactory(
     int logicVersion,
     long generation,
-    Supplier<ByteString> handlerFingerprint,
+    Function<Failure, RecordAttemptsRequest> keptResultFactory,
     LongFunction<StreamRecord> delegate)
     implements LongFunction<StreamRecord> {
   @Override

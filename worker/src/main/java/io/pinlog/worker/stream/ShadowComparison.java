@@ -55,7 +55,7 @@ final class ShadowComparison {
 
   private static boolean haveSameOutcome(StepResult first, StepResult second) {
     if (first instanceof StepResult.Accepted left && second instanceof StepResult.Accepted right) {
-      return left.record().getDigest().equals(right.record().getDigest());
+      return Mismatches.isSameStep(left.record(), right.record());
     }
     if (first instanceof StepResult.Refused(Failure left)
         && second instanceof StepResult.Refused(Failure right)) {

@@ -322,7 +322,7 @@ final class StepBatch {
       } catch (ParkingRequiredException e) {
         if (acceptances.isEmpty() && refusals.isEmpty()) {
           failedStep = step;
-          throw e;
+          throw e.setFailedStep(step);
         }
         // The earlier steps finish first. This one fails again in the next round.
         break;
@@ -417,7 +417,7 @@ final class StepBatch {
     if (acceptances.size() > 1) {
       maxStepCount = acceptances.size() / 2;
     } else if (step.task() != null) {
-      throw new ParkingRequiredException(error.getFailure(), false);
+      throw new ParkingRequiredException(error.getFailure(), false).setFailedStep(step);
     } else {
       answerRefusals(List.of(new Refusal(step, error.getFailure())));
     }

@@ -213,6 +213,14 @@ final class StepExecution {
     long initialCallNanos = session.runner.getCallNanos();
     StepResult result = runStep(servingState.getRelease(), instance, input);
     long stepMicros = (session.runner.getCallNanos() - initialCallNanos) / 1000;
+    if (!session.hasFourthLevel() && hasBusinessKey(result)) {
+      // A worker of release 0.3.0 would run the effect under another idempotency key.
+      return new StepResult.Refused(
+          Failures.createFailure(
+              ErrorCode.UNKNOWN_VERSION,
+              "Stream %s: expected feature level 4 for an effect with a business key; run `pinlog cluster finalize-upgrade`"
+                  .formatted(session.streamId)));
+    }
     boolean isTooLarge = exceedsStateLimit(result, servingState);
     if (isTooLarge) {
       result = createStateLimitRefusal();
@@ -244,6 +252,12 @@ final class StepExecution {
   }
 
   /** A state that is already too large may still have the steps that do not enlarge it. */
+  private static boolean hasBusinessKey(StepResult result) {
+    return result instanceof StepResult.Accepted accepted
+        && accepted.record().getDecisionsList().stream()
+            .anyMatch(decision -> !decision.getBusinessKey().isEmpty());
+  }
+
   private boolean exceedsStateLimit(StepResult result, HydratedState previous) {
     if (!(result instanceof StepResult.Accepted accepted)) {
       return false;

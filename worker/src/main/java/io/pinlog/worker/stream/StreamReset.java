@@ -30,6 +30,7 @@ import io.pinlog.api.v1.TaskPage;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
+import io.pinlog.engine.Mismatches;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.engine.reset.ResetPlanner;
@@ -233,10 +234,8 @@ final class StreamReset implements ResetPlanner.InputExecutor {
    */
   private void checkShadow(ResetTarget target, VersionAssignment assignment, StreamRecord record) {
     ResetPlanner plan = planReset(target, assignment.getShadowRelease());
-    if (!watchdog
-        .runLogic(() -> plan.createRecord(null, record.getTimeMs()))
-        .getDigest()
-        .equals(record.getDigest())) {
+    if (!Mismatches.isSameStep(
+        watchdog.runLogic(() -> plan.createRecord(null, record.getTimeMs())), record)) {
       throw new PinlogException(
           ErrorCode.CONFLICT,
           "Stream %s: the two releases of the takeover restore different states or tasks; run `pinlog finalize` or `pinlog rollback` first"

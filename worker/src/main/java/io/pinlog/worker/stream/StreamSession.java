@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Failures;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.AppendRequest;
@@ -16,6 +17,7 @@ import io.pinlog.api.v1.FindRequestsResponse;
 import io.pinlog.api.v1.LoadStreamResponse;
 import io.pinlog.api.v1.Ownership;
 import io.pinlog.api.v1.Parking;
+import io.pinlog.api.v1.RecordAttemptsRequest;
 import io.pinlog.api.v1.SetParkingRequest;
 import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamHead;
@@ -460,7 +462,7 @@ final class StreamSession {
   }
 
   void unparkStream() {
-    setParking(null);
+    setParking(null, null);
     LOG.info("Stream {} resumed under generation {}", streamId, getDeployment().getGeneration());
     services.listener().onStreamResumed(partition.getGroupId());
   }
@@ -517,7 +519,8 @@ final class StreamSession {
               .setGeneration(deployment.getGeneration())
               .setTimeMs(partition.getEnvironment().getTimeMs())
               .setShadowMismatch(cause.isShadowMismatch())
-              .build());
+              .build(),
+          hasFourthLevel() ? cause.createKeptResult() : null);
       LOG.error("Stream {} parked: {}", streamId, reason);
     }
     VersionAssignment assignment = findAssignment();
@@ -534,12 +537,19 @@ final class StreamSession {
     }
   }
 
-  private void setParking(@Nullable Parking parking) {
+  boolean hasFourthLevel() {
+    return partition.getFeatureLevel() >= FeatureLevels.FOURTH_LEVEL;
+  }
+
+  private void setParking(@Nullable Parking parking, @Nullable RecordAttemptsRequest keptResult) {
     var request =
         SetParkingRequest.newBuilder()
             .setStreamId(streamId)
             .setEpoch(getEpoch())
             .setExpectedPosition(getHead().getNextPosition());
+    if (keptResult != null) {
+      request.setKeptResult(keptResult);
+    }
     StreamHead.Builder head = getHead().toBuilder().clearParking();
     if (parking != null) {
       request.setParking(parking);

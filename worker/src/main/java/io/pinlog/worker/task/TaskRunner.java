@@ -2,7 +2,6 @@ package io.pinlog.worker.task;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.protobuf.ByteString;
 import io.pinlog.api.Backoff;
 import io.pinlog.api.ClockLimits;
 import io.pinlog.api.Deliveries;
@@ -67,7 +66,7 @@ final class TaskRunner {
           .executor(Runnable::run)
           .build();
 
-  /** By idempotency key. A task that was queued before its result was stored lacks it. */
+  /** By stream and task ID. A task that was queued before its result was stored lacks it. */
   private final Cache<String, TaskAttempts> keptResults =
       Caffeine.newBuilder()
           .maximumWeight(MAX_FAILURE_BYTES)
@@ -125,13 +124,14 @@ final class TaskRunner {
           default -> runEffect(task, attempt);
         };
     if (outcome instanceof TaskOutcome.Finished finished) {
-      recordOutcome(task, attempt, finished);
+      recordOutcome(task, finished);
     } else if (outcome instanceof TaskOutcome.Failed failed) {
-      recordFailure(
-          task,
-          attempt,
-          failed.failure(),
-          TaskAttempts.newBuilder().setBackoffMs(failed.backoff().toMillis()));
+      recordAttempts(
+          createAttempts(
+              task,
+              attempt,
+              failed.failure(),
+              TaskAttempts.newBuilder().setBackoffMs(failed.backoff().toMillis())));
     }
     return outcome;
   }
@@ -148,7 +148,6 @@ final class TaskRunner {
     try {
       EffectRunner.Handler handler =
           effects.findHandler(context, task).orElseThrow(() -> createMissingHandlerException(task));
-      Supplier<ByteString> fingerprint = () -> effects.getFingerprint(handler);
       TaskAttempts kept = getKeptAttempts(task);
       // A deploy during the wait may have replaced the handler.
       TaskOutcome outcome =
@@ -165,7 +164,9 @@ final class TaskRunner {
               new EffectInputFactory(
                   context.assignment().getLogicVersion(),
                   context.deployment().getGeneration(),
-                  fingerprint,
+                  failure ->
+                      createKeptResult(
+                          task, attempt, kept, handler, finished.inputFactory().apply(0), failure),
                   finished.inputFactory()))
           : outcome;
     } catch (PinlogException e) {
@@ -284,8 +285,7 @@ final class TaskRunner {
         error.getMessage());
   }
 
-  private void recordOutcome(Task task, int attempt, TaskOutcome.Finished outcome)
-      throws InterruptedException {
+  private void recordOutcome(Task task, TaskOutcome.Finished outcome) throws InterruptedException {
     try {
       retryWrite(() -> streams.finishTask(partition, task, outcome.inputFactory()));
     } catch (PinlogException e) {
@@ -294,40 +294,44 @@ final class TaskRunner {
           e.getCode() == ErrorCode.STREAM_PARKED
               || (!partition.isRevoked() && e.getCode() != ErrorCode.STREAM_DELETED);
       if (isRefused && outcome.inputFactory() instanceof EffectInputFactory effect) {
-        keepResult(task, attempt, effect, e.getFailure());
+        // The store ignores this if the parking has stored the result.
+        RecordAttemptsRequest request = effect.keptResultFactory().apply(e.getFailure());
+        keptResults.put(createResultKey(task), request.getAttempts());
+        recordAttempts(request);
       }
       throw e;
     }
   }
 
   /** Another attempt could end differently, so the task keeps the outcome that was refused. */
-  private void keepResult(Task task, int attempt, EffectInputFactory effect, Failure failure)
-      throws InterruptedException {
-    TaskAttempts earlier = getKeptAttempts(task);
-    ByteString fingerprint =
-        earlier.getHandlerFingerprint().isEmpty()
-            ? effect.handlerFingerprint().get()
-            : earlier.getHandlerFingerprint();
+  private RecordAttemptsRequest createKeptResult(
+      Task task,
+      int attempt,
+      TaskAttempts earlier,
+      EffectRunner.Handler handler,
+      StreamRecord input,
+      Failure failure) {
     // The refusal of a kept outcome is no attempt: its handler has not run again.
-    int attemptCount =
-        !earlier.getHandlerFingerprint().isEmpty()
-            ? earlier.getFailedCount()
-            : Math.max(attempt, earlier.getFailedCount() + 1);
+    if (!earlier.getHandlerFingerprint().isEmpty()) {
+      return createAttempts(task, earlier.getFailedCount(), failure, earlier.toBuilder());
+    }
     TaskAttempts.Builder attempts =
-        TaskAttempts.newBuilder().setFailedCount(attemptCount).setHandlerFingerprint(fingerprint);
-    StreamRecord input = effect.apply(0);
+        TaskAttempts.newBuilder().setHandlerFingerprint(effects.getFingerprint(handler));
     if (Inputs.hasEvent(input)) {
       attempts.setResult(input.getPayload());
     }
-    keptResults.put(Tasks.createIdempotencyKey(task), attempts.build());
-    recordFailure(task, attemptCount, failure, attempts);
+    return createAttempts(task, Math.max(attempt, earlier.getFailedCount() + 1), failure, attempts);
+  }
+
+  private static String createResultKey(Task task) {
+    return task.getStreamId() + "\n" + task.getTaskId();
   }
 
   /** Only an operator discards a kept result, which raises the stored count of attempts. */
   private TaskAttempts getKeptAttempts(Task task) {
     TaskAttempts known =
         Objects.requireNonNullElse(
-            keptResults.getIfPresent(Tasks.createIdempotencyKey(task)), task.getAttempts());
+            keptResults.getIfPresent(createResultKey(task)), task.getAttempts());
     if (known.getHandlerFingerprint().isEmpty()) {
       return known;
     }
@@ -341,30 +345,31 @@ final class TaskRunner {
         .orElse(known);
   }
 
-  private void recordFailure(Task task, int attempt, Failure failure, TaskAttempts.Builder attempts)
-      throws InterruptedException {
+  private RecordAttemptsRequest createAttempts(
+      Task task, int attempt, Failure failure, TaskAttempts.Builder attempts) {
+    return RecordAttemptsRequest.newBuilder()
+        .setStreamId(task.getStreamId())
+        .setTaskId(task.getTaskId())
+        .setAttempts(
+            attempts
+                .setFailedCount(attempt)
+                .setLastFailure(
+                    Failures.createFailure(
+                        failure.getCode(), "%.2000s".formatted(failure.getMessage())))
+                .setFailureTimeMs(partition.getEnvironment().getTimeMs()))
+        .build();
+  }
 
-    RecordAttemptsRequest request =
-        RecordAttemptsRequest.newBuilder()
-            .setStreamId(task.getStreamId())
-            .setTaskId(task.getTaskId())
-            .setAttempts(
-                attempts
-                    .setFailedCount(attempt)
-                    .setLastFailure(
-                        Failures.createFailure(
-                            failure.getCode(), "%.2000s".formatted(failure.getMessage())))
-                    .setFailureTimeMs(partition.getEnvironment().getTimeMs()))
-            .build();
+  private void recordAttempts(RecordAttemptsRequest request) throws InterruptedException {
     try {
       retryWrite(() -> store.recordAttempts(request));
     } catch (PinlogException e) {
       // This owner still counts the attempt, and its next write includes it.
       LOG.debug(
           "Stream {}: cannot store attempt {} of {}",
-          task.getStreamId(),
-          attempt,
-          task.getTaskId(),
+          request.getStreamId(),
+          request.getAttempts().getFailedCount(),
+          request.getTaskId(),
           e);
     }
   }

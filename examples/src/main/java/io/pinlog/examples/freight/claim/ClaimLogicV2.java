@@ -53,7 +53,7 @@ public final class ClaimLogicV2 implements ImportLogic<ClaimLogicV2.ReviewedClai
                         && !first.approver().equals(approved.approver()))
             .isPresent();
     if (approved.amountCents() <= SINGLE_APPROVAL_LIMIT_CENTS || confirmsFirst) {
-      return wrapClaim(ClaimRules.applyUpdate(state.claim(), approved, context));
+      return wrapClaim(ClaimRules.payClaim(state.claim(), approved, context));
     }
     ClaimRules.checkApproval(state.claim(), approved, context);
     context.emitEvent(new SecondApprovalRequested(approved.amountCents()));

@@ -40,10 +40,8 @@ final class ClaimRules {
         yield claim;
       }
       case Approved approved -> {
-        checkApproval(claim, approved, context);
-        context.cancelTimer(REVIEW_TIMER);
-        context.scheduleEffect(
-            "payout", new Pay(claim.claimant, approved.amountCents(), claim.currency));
+        // Version 1 has no business key. Adding one would change its stored decisions.
+        context.scheduleEffect("payout", acceptApproval(claim, approved, context));
         yield changeStatus(claim, ClaimStatus.PAYING, context);
       }
       case Rejected _ -> {
@@ -57,6 +55,18 @@ final class ClaimRules {
       case PayFailed _ -> changeStatus(claim, ClaimStatus.MANUAL_REVIEW, context);
       case Expired _ -> context.completeWorkflow(changeStatus(claim, ClaimStatus.EXPIRED, context));
     };
+  }
+
+  /** A claim is paid once, so its key names the payout, also after a reset or a restore. */
+  static Claim payClaim(Claim claim, Approved approved, Context context) {
+    context.scheduleEffect("payout", acceptApproval(claim, approved, context), context.getKey());
+    return changeStatus(claim, ClaimStatus.PAYING, context);
+  }
+
+  private static Pay acceptApproval(Claim claim, Approved approved, Context context) {
+    checkApproval(claim, approved, context);
+    context.cancelTimer(REVIEW_TIMER);
+    return new Pay(claim.claimant, approved.amountCents(), claim.currency);
   }
 
   static void checkApproval(Claim claim, Approved approved, Context context) {

@@ -69,7 +69,7 @@ class DocumentedCommandsTest {
     assertThat(
             project.resolve("order/target/surefire-reports/com.example.order.OrderLogicTest.txt"))
         .content()
-        .contains("Tests run: 2, Failures: 0");
+        .contains("Tests run: 3, Failures: 0");
 
     Path libraries = Files.createDirectories(project.resolve("order/target/classes/lib"));
     Files.createFile(libraries.resolve("removed.jar"));
