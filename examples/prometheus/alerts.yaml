@@ -199,6 +199,20 @@ groups:
         annotations:
           summary: "Projection {{ $labels.projection }} does not advance. Run pinlog projection list."
 
+      - alert: PinlogProjectionIncomplete
+        expr: max by (projection) (pinlog_projection_incomplete) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Reads of projection {{ $labels.projection }} fail without allowIncomplete. Run pinlog projection list."
+
+      - alert: PinlogProjectionBuildFailed
+        expr: max by (projection) (pinlog_projection_build_failed) == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The pending build of projection {{ $labels.projection }} cannot go live. Run pinlog projection list."
+
       - alert: PinlogCollectorFailing
         expr: pinlog_collector_success == 0
         for: 5m

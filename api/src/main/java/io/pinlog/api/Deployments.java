@@ -84,6 +84,7 @@ public final class Deployments {
         .getBindingsList()
         .forEach(entry -> releases.add(entry.getRelease()));
     deployment.getSuppliersList().forEach(supplier -> releases.add(supplier.getRelease()));
+    releases.addAll(Suppliers.listEarlierProjectors(deployment));
     deployment.getPatchedProjectorsList().forEach(entry -> releases.add(entry.getPatched()));
     deployment
         .getSuspendedProjectorsList()

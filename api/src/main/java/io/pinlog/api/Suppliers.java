@@ -13,6 +13,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Finds the releases that supply a generation's converters, effect handlers and projectors. Each
@@ -175,6 +176,26 @@ public final class Suppliers {
   public static boolean canShareRows(ProjectorManifest left, ProjectorManifest right) {
     return Deployments.haveSameRows(left.getProjection(), right.getProjection())
         && left.getRowShape().equals(right.getRowShape());
+  }
+
+  /** Returns the releases that run live builds of another version than the declared one. */
+  public static List<ByteString> listEarlierProjectors(Deployment deployment) {
+    return deployment.getProjectionBuildsList().stream()
+        .filter(
+            builds ->
+                builds.hasPending()
+                    && !ProjectionBuilds.haveSameVersion(
+                        builds.getLive().getManifest(), builds.getPending().getManifest()))
+        .flatMap(
+            builds ->
+                Stream.concat(
+                    Stream.of(builds.getLive().getRelease()),
+                    getProjectionChange(deployment, builds.getName())
+                        .getEarlierFallbacksList()
+                        .stream()
+                        .map(Supplier::getRelease)))
+        .map(release -> applyReplacements(deployment.getPatchedProjectorsList(), release))
+        .toList();
   }
 
   /**

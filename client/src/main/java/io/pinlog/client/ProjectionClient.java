@@ -5,10 +5,14 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.FanOuts;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.ProjectionBuilds;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.BuildAction;
+import io.pinlog.api.v1.BuildChange;
+import io.pinlog.api.v1.DeployRequest;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FanOutRequest;
 import io.pinlog.api.v1.GroupInfo;
@@ -21,7 +25,11 @@ import io.pinlog.api.v1.ProjectionView;
 import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.Rollout;
+import io.pinlog.api.v1.RolloutPhase;
+import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.SlotRange;
+import io.pinlog.api.v1.SubscriptionCursor;
 import io.pinlog.client.internal.Partitions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,12 +42,12 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads projections. Every result carries each partition's watermark and lag, and its rows include
- * at least the records at or below those watermarks. Thread-safe and non-blocking.
+ * Reads projections. Every result carries each partition's watermark and lag. Its rows are of one
+ * build, and include each record at or below those watermarks exactly once, or the read fails.
+ * Thread-safe and non-blocking.
  */
 public final class ProjectionClient {
   private static final Comparator<String> KEY_ORDER =
@@ -54,9 +62,23 @@ public final class ProjectionClient {
   private static final long MAX_POLL_INTERVAL_MS = 200;
 
   private final RequestExecutor executor;
+  private final boolean allowsIncomplete;
 
   public ProjectionClient(RequestExecutor executor) {
+    this(executor, false);
+  }
+
+  private ProjectionClient(RequestExecutor executor, boolean allowsIncomplete) {
     this.executor = executor;
+    this.allowsIncomplete = allowsIncomplete;
+  }
+
+  /**
+   * Returns a client that also reads incomplete rows, in a view with {@code is_incomplete}. Other
+   * clients fail with {@code CONFLICT} and the reason {@code PROJECTION_INCOMPLETE}.
+   */
+  public ProjectionClient allowIncomplete() {
+    return new ProjectionClient(executor, true);
   }
 
   /** Returns watermarks and lag without rows. Fails with {@code NOT_FOUND} for an unknown name. */
@@ -66,12 +88,13 @@ public final class ProjectionClient {
 
   /** Like {@link #getStatus(String)}, for at least the partitions that overlap {@code slots}. */
   public CompletableFuture<ProjectionView> getStatus(String name, SlotRange slots) {
-    return readPartitions(ProjectionRequest.newBuilder().setName(name).build(), slots, 0);
+    return readPages(createRequest(name).build(), slots)
+        .thenCompose(pages -> combinePages(name, pages, 0));
   }
 
   /** Returns a view that has the row of {@code key}, or no row. */
   public CompletableFuture<ProjectionView> getRow(String name, String key) {
-    return readView(ProjectionRequest.newBuilder().setName(name).setGetRow(key).build(), 1);
+    return readRows(createRequest(name).setGetRow(key).build(), 1, 1);
   }
 
   /** Returns the rows after {@code afterKey}, or from the start if it is null. */
@@ -86,19 +109,21 @@ public final class ProjectionClient {
     if (afterKey != null) {
       page.setAfterKey(afterKey);
     }
-    return readView(
-        ProjectionRequest.newBuilder().setName(name).setListRows(page).build(), maxRowCount);
+    return readRows(createRequest(name).setListRows(page).build(), maxRowCount, 1);
   }
 
   /**
-   * Starts a rebuild. It has finished once no partition reports {@code rebuilding}. If a rollout
-   * has cancelled it, {@code live_build_id} is then still the previous one. Fails with {@code
-   * LOGIC_FAILED} if it would omit deleted streams that the projection must not forget.
+   * Starts a pending build, and returns the status. The rebuild has ended once no partition reports
+   * {@code rebuilding}; if it was cancelled, {@code build_id} is still the previous one. Fails with
+   * {@code LOGIC_FAILED} if it would omit deleted streams that the projection must not forget.
    */
   public CompletableFuture<ProjectionView> startRebuild(String name) {
-    // No partition starts unless all can.
-    return readView(ProjectionRequest.newBuilder().setName(name).setCheckRebuild(true).build(), 0)
-        .thenCompose(checked -> readView(createRebuild(name).build(), 0));
+    return changeBuild(name, BuildAction.BUILD_REBUILD);
+  }
+
+  /** Discards the pending build of a rebuild, if there is one, and returns the status. */
+  public CompletableFuture<ProjectionView> cancelRebuild(String name) {
+    return changeBuild(name, BuildAction.BUILD_CANCEL);
   }
 
   /**
@@ -106,16 +131,65 @@ public final class ProjectionClient {
    * another cluster or a lost history wrote them. Any other cluster is refused afterwards.
    */
   public CompletableFuture<ProjectionView> replaceTables(String name) {
-    return readView(createRebuild(name).setReplaceTables(true).build(), 0);
+    ProjectionRequest request =
+        createRequest(name).setRebuild(UUID.randomUUID().toString()).setReplaceTables(true).build();
+    return getStatus(name)
+        .thenCompose(
+            status ->
+                status.getPartitions(0).getSqlSchema().isEmpty()
+                    ? startRebuild(name)
+                    : readPages(request, Slots.ALL)
+                        .thenCompose(pages -> combinePages(name, pages, 0)));
   }
 
-  private static ProjectionRequest.Builder createRebuild(String name) {
-    return ProjectionRequest.newBuilder().setName(name).setRebuild(UUID.randomUUID().toString());
+  private CompletableFuture<ProjectionView> changeBuild(String name, BuildAction action) {
+    return getStatus(name, Slots.createRange(0, 1))
+        .thenCompose(
+            status -> {
+              String application = status.getPartitions(0).getApplication();
+              if (application.isEmpty()) {
+                throw new PinlogException(
+                    ErrorCode.CONFLICT, "A rebuild needs a cluster whose upgrade is finalized");
+              }
+              return runRollout(
+                  RolloutRequest.newBuilder()
+                      .setApplication(application)
+                      .setRequestId(UUID.randomUUID().toString())
+                      .setChangeBuild(
+                          BuildChange.newBuilder().setProjection(name).setAction(action))
+                      .build());
+            })
+        .thenCompose(rollout -> getStatus(name));
+  }
+
+  /** The coordinator delays each answer until the rollout has advanced. */
+  private CompletableFuture<Rollout> runRollout(RolloutRequest request) {
+    return executor
+        .execute(
+            Request.newBuilder()
+                .setGroupId(Protocol.METADATA_GROUP_ID)
+                .setDeploy(DeployRequest.newBuilder().setRollout(request))
+                .build())
+        .thenCompose(
+            response -> {
+              Rollout rollout = response.getDeploy().getRollout();
+              if (rollout.hasFailure()) {
+                throw new PinlogException(rollout.getFailure());
+              }
+              return rollout.getPhase() == RolloutPhase.ROLLOUT_COMPLETED
+                  ? CompletableFuture.completedFuture(rollout)
+                  : runRollout(request);
+            });
+  }
+
+  private ProjectionRequest.Builder createRequest(String name) {
+    return ProjectionRequest.newBuilder().setName(name).setAllowIncomplete(allowsIncomplete);
   }
 
   /** Returns the watermark and the lag in one partition. */
   public CompletableFuture<ProjectionResponse> getPartitionStatus(String name, int groupId) {
-    return callPartition(groupId, ProjectionRequest.newBuilder().setName(name).build());
+    return callPartition(groupId, createRequest(name).build())
+        .thenApply(ProjectionClient::convertThirdLevelError);
   }
 
   /**
@@ -159,7 +233,6 @@ public final class ProjectionClient {
               return new WatermarkTarget(
                   name,
                   target,
-                  target.hasOrigin(),
                   StreamIds.getType(streamId),
                   slot,
                   page.getRecords(0).getLogIndex());
@@ -167,14 +240,8 @@ public final class ProjectionClient {
         .thenCompose(target -> pollWatermark(target, isExpired, MIN_POLL_INTERVAL_MS));
   }
 
-  /** The rows of a partition that {@code isChild} may still be served by an ancestor. */
   private record WatermarkTarget(
-      String name,
-      GroupInfo partition,
-      boolean isChild,
-      String streamType,
-      int slot,
-      long logIndex) {
+      String name, GroupInfo partition, String streamType, int slot, long logIndex) {
     /** A watermark does not pass the records of other stream types while there is no lag. */
     boolean isReached(ProjectionResponse status) {
       return !status.getPendingStreamType().equals(streamType)
@@ -182,29 +249,14 @@ public final class ProjectionClient {
     }
   }
 
-  /** Returns the status of the target's partition, as a read of all partitions would show it. */
   private CompletableFuture<ProjectionResponse> readTargetStatus(WatermarkTarget target) {
-    ProjectionRequest request = ProjectionRequest.newBuilder().setName(target.name()).build();
-    return Partitions.callAll(
-            List.of(target.partition()), targets -> callPartitions(targets, request))
-        .thenCompose(
-            responses -> {
-              ProjectionResponse status = responses.get(0).getProjection();
-              if (responses.size() == 1
-                  && (!target.isReached(status)
-                      || (!target.isChild()
-                          && InheritedRows.listInheritedPages(status).isEmpty()))) {
-                return CompletableFuture.completedFuture(
-                    InheritedRows.removeInheritedPages(status));
-              }
-              return getStatus(target.name())
-                  .thenApply(
-                      view ->
-                          view.getPartitionsList().stream()
-                              .filter(page -> Slots.containsSlot(page.getSlots(), target.slot()))
-                              .findAny()
-                              .orElseThrow());
-            });
+    return readPages(createRequest(target.name()).build(), List.of(target.partition()))
+        .thenApply(
+            pages ->
+                pages.stream()
+                    .filter(page -> Slots.containsSlot(page.getSlots(), target.slot()))
+                    .findAny()
+                    .orElseThrow());
   }
 
   private CompletableFuture<ProjectionView> pollWatermark(
@@ -234,37 +286,84 @@ public final class ProjectionClient {
             });
   }
 
-  private CompletableFuture<ProjectionView> readView(ProjectionRequest request, int maxRowCount) {
-    return readView(request, maxRowCount, 1);
-  }
-
-  /** Repeats the read if a partition switched versions or split between two of its requests. */
-  private CompletableFuture<ProjectionView> readView(
+  /**
+   * Repeats the read if the partitions switch builds or split meanwhile. It then names the latest
+   * build, so a partition that is behind answers {@code UNAVAILABLE}, which the executor retries.
+   */
+  private CompletableFuture<ProjectionView> readRows(
       ProjectionRequest request, int maxRowCount, int attempt) {
-    return readPartitions(request, Slots.ALL, maxRowCount)
+    ProjectionRequest.Builder retry = request.toBuilder();
+    return readPages(request, Slots.ALL)
+        .thenCompose(
+            pages -> {
+              retry.setBuildId(
+                  pages.stream().mapToLong(ProjectionResponse::getBuildId).max().orElseThrow());
+              checkPages(request, pages);
+              return combinePages(request.getName(), pages, maxRowCount);
+            })
         .exceptionallyCompose(
             error -> {
               PinlogException failure = PinlogException.from(error);
-              if (failure.getCode() != ErrorCode.CONFLICT
-                  && failure.getCode() != ErrorCode.WRONG_PARTITION) {
+              if ((failure.getCode() != ErrorCode.CONFLICT
+                      && failure.getCode() != ErrorCode.WRONG_PARTITION)
+                  || failure.getFailure().getReason().equals(ProjectionBuilds.INCOMPLETE_REASON)) {
                 throw failure;
               } else if (attempt == MAX_READ_ATTEMPT_COUNT) {
                 throw new PinlogException(
                     ErrorCode.UNAVAILABLE, failure.getFailure().getMessage(), failure);
               }
-              return readView(request, maxRowCount, attempt + 1);
+              return readRows(retry.build(), maxRowCount, attempt + 1);
             });
   }
 
-  private CompletableFuture<ProjectionView> readPartitions(
-      ProjectionRequest request, SlotRange slots, int maxRowCount) {
-    return readPages(request, slots)
-        .thenCompose(
-            pages ->
-                InheritedRows.hasOutdatedPage(pages)
-                    ? readPages(request, slots)
-                    : CompletableFuture.completedFuture(pages))
-        .thenCompose(pages -> unifyVersions(request, pages, maxRowCount));
+  private static void checkPages(ProjectionRequest request, List<ProjectionResponse> pages) {
+    ProjectionResponse first = pages.get(0);
+    boolean hasWithdrawnRows = pages.stream().anyMatch(ProjectionResponse::getIsWithdrawn);
+    List<SubscriptionCursor> reachedCursors =
+        pages.stream()
+            .flatMap(
+                page ->
+                    page.getReachedCursorsList().stream()
+                        .filter(reached -> !reached.getSlots().equals(page.getSlots())))
+            .distinct()
+            .toList();
+    for (ProjectionResponse page : pages) {
+      ProjectionBuilds.checkComplete(request, page.getIncompleteReason());
+      if (page.getBuildId() != first.getBuildId()
+          || page.getVersion() != first.getVersion()
+          || (hasWithdrawnRows && !page.getRelease().equals(first.getRelease()))) {
+        throw new PinlogException(
+            ErrorCode.CONFLICT,
+            "Projection %s has different builds in partitions %d and %d"
+                .formatted(request.getName(), first.getGroupId(), page.getGroupId()));
+      } else if (page.hasInherited()
+          || page.getLaterInheritedCount() > 0
+          || isBehind(page, page.getReachedCursorsList())
+          || isBehind(page, reachedCursors)) {
+        throw new PinlogException(
+            ErrorCode.CONFLICT,
+            "Projection %s in partition %d has not caught up with its previous rows"
+                .formatted(request.getName(), page.getGroupId()));
+      }
+    }
+  }
+
+  /** At feature level 3, only the lower half of a split knows what earlier reads have had. */
+  private static boolean isBehind(
+      ProjectionResponse page, List<SubscriptionCursor> reachedCursors) {
+    return reachedCursors.stream()
+        .anyMatch(
+            reached ->
+                page.getWatermark() < reached.getLowIndex()
+                    && Slots.overlapsRange(reached.getSlots(), page.getSlots()));
+  }
+
+  /** A worker of release 0.3.0 lists no builds, and reports incomplete rows as an error. */
+  private static ProjectionResponse convertThirdLevelError(ProjectionResponse page) {
+    return page.getBuildsCount() == 0
+            && page.getError().contains(ProjectionBuilds.INCOMPLETE_PHRASE)
+        ? page.toBuilder().setIncompleteReason(page.getError() + ".").clearError().build()
+        : page;
   }
 
   private CompletableFuture<List<ProjectionResponse>> readPages(
@@ -273,12 +372,21 @@ public final class ProjectionClient {
         .listPartitions()
         .thenCompose(
             partitions ->
-                Partitions.callAll(
+                readPages(
+                    request,
                     partitions.stream()
                         .filter(partition -> Slots.overlapsRange(partition.getSlots(), slots))
-                        .toList(),
-                    targets -> callPartitions(targets, request)))
-        .thenApply(responses -> responses.stream().map(Response::getProjection).toList());
+                        .toList()));
+  }
+
+  private CompletableFuture<List<ProjectionResponse>> readPages(
+      ProjectionRequest request, List<GroupInfo> partitions) {
+    return Partitions.callAll(partitions, targets -> callPartitions(targets, request))
+        .thenApply(
+            responses ->
+                responses.stream()
+                    .map(response -> convertThirdLevelError(response.getProjection()))
+                    .toList());
   }
 
   private List<CompletableFuture<Response>> callPartitions(
@@ -291,61 +399,19 @@ public final class ProjectionClient {
         : executor.executeAll(fanOut);
   }
 
-  /**
-   * While partitions switch versions, the ones that have not yet switched serve their pending rows.
-   */
-  private CompletableFuture<ProjectionView> unifyVersions(
-      ProjectionRequest request, List<ProjectionResponse> responses, int maxRowCount) {
-    List<ProjectionResponse> pages = InheritedRows.selectPages(responses);
-    // Partitions learn of a deploy one by one, so not all report the same release as withdrawn.
-    List<ByteString> withdrawnReleases =
-        pages.stream()
-            .filter(ProjectionResponse::getIsWithdrawn)
-            .map(ProjectionResponse::getRelease)
-            .distinct()
-            .toList();
-    Predicate<ProjectionResponse> isWithdrawn =
-        page -> withdrawnReleases.contains(page.getRelease());
-    if (maxRowCount == 0
-        || (pages.stream().map(ProjectionResponse::getVersion).distinct().count() == 1
-            && pages.stream().map(isWithdrawn::test).distinct().count() == 1)) {
-      if (maxRowCount > 0 && InheritedRows.hasOutdatedPage(responses)) {
-        throw new PinlogException(
-            ErrorCode.CONFLICT,
-            "Projection "
-                + request.getName()
-                + " has not caught up with the rows of an interrupted change of version or storage");
-      }
-      return combinePages(request.getName(), pages, maxRowCount);
-    }
-    int version =
-        pages.stream()
-            .map(ProjectionResponse::getVersion)
-            .filter(
-                candidate ->
-                    request.getVersion() == 0
-                        && pages.stream()
-                            .allMatch(
-                                page ->
-                                    (page.getVersion() == candidate && !isWithdrawn.test(page))
-                                        || page.getReadyVersion() == candidate))
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new PinlogException(
-                        ErrorCode.CONFLICT,
-                        "Projection "
-                            + request.getName()
-                            + " has different versions on its partitions during a deploy"));
-    return readPartitions(request.toBuilder().setVersion(version).build(), Slots.ALL, maxRowCount);
-  }
-
   private CompletableFuture<ProjectionView> combinePages(
       String name, List<ProjectionResponse> pages, int maxRowCount) {
     ProjectionView.Builder view = ProjectionView.newBuilder().setName(name);
     NavigableMap<String, List<ProjectionRow>> rowsByKey = new TreeMap<>(KEY_ORDER);
     for (ProjectionResponse page : pages) {
-      view.addPartitions(page.toBuilder().clearRows().clearHasMore())
+      view.addPartitions(
+              page.toBuilder()
+                  .clearRows()
+                  .clearHasMore()
+                  .clearInherited()
+                  .clearLaterInherited()
+                  .clearReachedCursors())
+          .setIsIncomplete(view.getIsIncomplete() || !page.getIncompleteReason().isEmpty())
           .setLagMs(Math.max(view.getLagMs(), page.getLagMs()));
       for (ProjectionRow row : page.getRowsList()) {
         rowsByKey.computeIfAbsent(row.getKey(), key -> new ArrayList<>()).add(row);
@@ -391,6 +457,7 @@ public final class ProjectionClient {
     ProjectionRequest merge =
         ProjectionRequest.newBuilder()
             .setName(name)
+            .setBuildId(merger.getBuildId())
             .setVersion(merger.getVersion())
             .setRelease(merger.getRelease())
             .setMergeRows(batch)

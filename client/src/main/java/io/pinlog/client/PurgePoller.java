@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.BuildProgress;
 import io.pinlog.api.v1.ClusterRequest;
 import io.pinlog.api.v1.DeployRequest;
 import io.pinlog.api.v1.Empty;
@@ -225,9 +226,16 @@ final class PurgePoller {
                       "Projection %s in partition %d"
                           .formatted(target.projectionName(), status.getGroupId());
                   report.addPendingWork(subject + " is catching up");
-                  if (!status.getError().isEmpty()) {
-                    report.addProblems(subject + " cannot apply deletions: " + status.getError());
-                  }
+                  Stream.concat(
+                          Stream.of(status.getError(), status.getWarning()),
+                          status.getBuildsList().stream()
+                              .filter(build -> !build.getIsIncomplete())
+                              .map(BuildProgress::getError))
+                      .filter(error -> !error.isEmpty())
+                      .findFirst()
+                      .ifPresent(
+                          error ->
+                              report.addProblems(subject + " cannot apply deletions: " + error));
                 }
               }
               if (report.getPendingWorkCount() == 0) {
@@ -237,15 +245,12 @@ final class PurgePoller {
             });
   }
 
-  /**
-   * A pending build that is ready is not behind the live one, and the rows of a refused one are
-   * stale. Any other build no longer advances.
-   */
+  /** A worker of release 0.3.0 does not list its builds, so its rebuild must end first. */
   private static boolean hasReached(ProjectionResponse status, long logIndex) {
     return (status.getWatermark() >= logIndex || status.getLagMs() == 0)
-        && (!status.getRebuilding()
-            || status.getReadyVersion() != 0
-            || status.getIsRebuildRefused())
+        && (!status.getRebuilding() || status.getBuildsCount() > 0)
+        && status.getBuildsList().stream()
+            .allMatch(build -> build.getWatermark() >= logIndex || build.getLagMs() == 0)
         && !status.getHasStaleRows();
   }
 

@@ -46,6 +46,13 @@ public final class DeployCommand extends ProgressCommand implements TopLevelComm
           "Confirm the removal of a deployed projection that the release lacks. Repeatable.")
   private List<String> removedProjections = new ArrayList<>();
 
+  @Option(
+      names = "--continue-build",
+      paramLabel = "NAME",
+      description =
+          "Keep the rows of a projection's pending build although its code changes. Repeatable.")
+  private List<String> continuedBuilds = new ArrayList<>();
+
   @Override
   protected void runCommand(PinlogClient client) {
     DeployOptions options =
@@ -53,6 +60,7 @@ public final class DeployCommand extends ProgressCommand implements TopLevelComm
             .setTakeover(takeover)
             .setRampPercent(rampPercent)
             .addAllRemoveProjections(removedProjections)
+            .addAllContinueBuilds(continuedBuilds)
             .build();
     printRollout(
         await(

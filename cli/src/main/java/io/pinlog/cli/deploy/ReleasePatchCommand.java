@@ -5,26 +5,19 @@ import static io.pinlog.client.Futures.await;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
-import io.pinlog.api.Suppliers;
 import io.pinlog.api.v1.ApplicationState;
-import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.api.v1.ProjectionChange;
-import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
-import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.ReleaseClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.UUID;
-import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
 import java.util.zip.ZipOutputStream;
@@ -113,30 +106,8 @@ final class ReleasePatchCommand extends ProgressCommand {
     return await(new DeployClient(client).listApplications()).stream()
         .map(ApplicationState::getDeployment)
         .filter(deployment -> deployment.getApplication().equals(application))
-        .flatMap(
-            deployment ->
-                Stream.concat(
-                    Deployments.getReferencedReleases(deployment).stream(),
-                    listLiveProjectors(client, deployment).stream()))
-        .distinct()
+        .flatMap(deployment -> Deployments.getReferencedReleases(deployment).stream())
         .toList();
-  }
-
-  /** Returns the releases that maintain the live rows of projections with a pending build. */
-  private static List<ByteString> listLiveProjectors(PinlogClient client, Deployment deployment) {
-    List<ByteString> releases = new ArrayList<>();
-    for (ProjectionChange change : Suppliers.listProjectionChanges(deployment)) {
-      for (ProjectionResponse status :
-          await(new ProjectionClient(client).getStatus(change.getName())).getPartitionsList()) {
-        if (!status.getLiveRelease().isEmpty()) {
-          releases.add(status.getLiveRelease());
-          change.getEarlierFallbacksList().forEach(fallback -> releases.add(fallback.getRelease()));
-        }
-      }
-    }
-    releases.replaceAll(
-        release -> Suppliers.applyReplacements(deployment.getPatchedProjectorsList(), release));
-    return releases;
   }
 
   /** Returns false, and writes nothing, if {@code originalJar} does not contain the library. */

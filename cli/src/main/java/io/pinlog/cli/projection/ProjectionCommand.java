@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.google.auto.service.AutoService;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.BuildProgress;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.ProjectionResponse;
@@ -22,6 +23,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -53,7 +55,7 @@ public final class ProjectionCommand implements TopLevelCommand {
               projection.getName(),
               state.getDeployment().getApplication(),
               projection.getStreamType(),
-              projection.getVersion(),
+              view.getPartitions(0).getVersion(),
               view.getLagMs(),
               formatStatus(view.getPartitionsList()));
         }
@@ -83,9 +85,17 @@ public final class ProjectionCommand implements TopLevelCommand {
         description = "The most rows to show. Default: 100.")
     private int maxRowCount = 100;
 
+    @Option(
+        names = "--allow-incomplete",
+        description = "Show the rows even if they are incomplete.")
+    private boolean allowsIncomplete;
+
     @Override
     protected void runCommand(PinlogClient client) {
-      ProjectionClient projections = new ProjectionClient(client);
+      ProjectionClient projections =
+          allowsIncomplete
+              ? new ProjectionClient(client).allowIncomplete()
+              : new ProjectionClient(client);
       ProjectionView view = await(projections.getStatus(name));
       String sqlSchema = view.getPartitions(0).getSqlSchema();
       if (key != null) {
@@ -168,11 +178,22 @@ public final class ProjectionCommand implements TopLevelCommand {
             "After a restore: empty a JDBC projection's tables, whichever cluster wrote them, and fill them from this one.")
     private boolean replacesTables;
 
+    @Option(names = "--cancel", description = "Discard the rebuild that is in progress.")
+    private boolean cancels;
+
     @Override
     protected void runCommand(PinlogClient client) throws InterruptedException {
       ProjectionClient projections = new ProjectionClient(client);
-      ProjectionView previous =
-          replacesTables ? ProjectionView.getDefaultInstance() : await(projections.getStatus(name));
+      if (cancels && replacesTables) {
+        throw new PinlogException(
+            ErrorCode.INVALID_ARGUMENT, "Expected --cancel or --replace-tables, found both");
+      } else if (cancels) {
+        printResult(
+            ApiJson.formatProjection(await(projections.cancelRebuild(name))),
+            "Projection " + name + " has no pending build.");
+        return;
+      }
+      long previousGeneration = await(projections.getStatus(name)).getPartitions(0).getGeneration();
       ProjectionView view =
           await(replacesTables ? projections.replaceTables(name) : projections.startRebuild(name));
       if (replacesTables && !view.getPartitions(0).getSqlSchema().isEmpty()) {
@@ -183,56 +204,77 @@ public final class ProjectionCommand implements TopLevelCommand {
                 + " start again empty. `pinlog projection show` gives their lag.");
         return;
       }
-      int failingPollCount = 0;
-      while (true) {
-        List<ProjectionResponse> rebuilding =
-            view.getPartitionsList().stream().filter(ProjectionResponse::getRebuilding).toList();
-        if (rebuilding.isEmpty()) {
-          break;
-        }
-        failingPollCount = findError(rebuilding).isPresent() ? failingPollCount + 1 : 0;
-        if (failingPollCount >= MAX_FAILING_POLL_COUNT) {
-          throw new PinlogException(
-              ErrorCode.LOGIC_FAILED, "The rebuild of " + name + " is " + formatStatus(rebuilding));
-        }
-        printProgress(
-            "Rebuilding: %d of %d partitions left"
-                .formatted(rebuilding.size(), view.getPartitionsCount()));
-        Thread.sleep(POLL_INTERVAL);
-        view = await(projections.getStatus(name));
+      view = awaitRebuild(projections, view);
+      // A build's ID is the generation that started it.
+      if (view.getPartitions(0).getBuildId() <= previousGeneration) {
+        throw new PinlogException(
+            ErrorCode.CONFLICT,
+            "The rebuild of %s was cancelled, by a command or because it lacks a deleted stream, and the previous rows stay. See `pinlog release history`."
+                .formatted(name));
       }
-      view.getPartitionsList().forEach(partition -> checkBuildReplaced(previous, partition));
       printResult(ApiJson.formatProjection(view), "Projection " + name + " is rebuilt.");
     }
 
-    private void checkBuildReplaced(ProjectionView previous, ProjectionResponse partition) {
-      if (partition.getLiveBuildId() != 0
-          && previous.getPartitionsList().stream()
-              .anyMatch(
-                  earlier ->
-                      earlier.getGroupId() == partition.getGroupId()
-                          && earlier.getLiveBuildId() == partition.getLiveBuildId())) {
-        throw new PinlogException(
-            ErrorCode.CONFLICT,
-            "A rollback or deploy cancelled the rebuild of %s: partition %d keeps its previous rows"
-                .formatted(name, partition.getGroupId()));
+    private ProjectionView awaitRebuild(ProjectionClient projections, ProjectionView started)
+        throws InterruptedException {
+      ProjectionView view = started;
+      int failingPollCount = 0;
+      while (view.getPartitionsList().stream().anyMatch(ProjectionResponse::getRebuilding)) {
+        List<BuildProgress> builds = listNewBuilds(view.getPartitionsList());
+        Optional<String> error = findText(builds, BuildProgress::getError);
+        failingPollCount = error.isPresent() ? failingPollCount + 1 : 0;
+        if (failingPollCount >= MAX_FAILING_POLL_COUNT) {
+          throw new PinlogException(
+              ErrorCode.LOGIC_FAILED,
+              "The rebuild of %s is stalled: %s".formatted(name, error.orElseThrow()));
+        }
+        printProgress(
+            "Rebuilding: %d of %d partitions left"
+                .formatted(
+                    builds.stream().filter(build -> build.getLagMs() > 0).count(),
+                    view.getPartitionsCount()));
+        Thread.sleep(POLL_INTERVAL);
+        view = await(projections.getStatus(name));
       }
+      return view;
     }
   }
 
   private static String formatStatus(List<ProjectionResponse> partitions) {
-    return findError(partitions)
-        .map(error -> "stalled: " + error)
-        .orElse(
-            partitions.stream().anyMatch(ProjectionResponse::getRebuilding)
-                ? "rebuilding"
-                : "running");
+    List<String> parts = new ArrayList<>();
+    findText(partitions, ProjectionResponse::getError)
+        .ifPresent(error -> parts.add("stalled: " + error));
+    findText(partitions, ProjectionResponse::getIncompleteReason)
+        .ifPresent(reason -> parts.add("incomplete: " + reason));
+    if (partitions.stream().anyMatch(ProjectionResponse::getRebuilding)) {
+      List<BuildProgress> builds = listNewBuilds(partitions);
+      parts.add(
+          "rebuilding"
+              + builds.stream()
+                  .findFirst()
+                  .map(build -> " as version " + build.getVersion())
+                  .orElse("")
+              + findText(builds, BuildProgress::getError)
+                  .map(error -> ", which is blocked: " + error)
+                  .orElse(""));
+    }
+    if (parts.isEmpty()) {
+      parts.add("running");
+    }
+    findText(partitions, ProjectionResponse::getWarning)
+        .ifPresent(warning -> parts.add("warning: " + warning));
+    return String.join("; ", parts);
   }
 
-  private static Optional<String> findError(List<ProjectionResponse> partitions) {
+  /** Returns the build that will replace the rows of each partition that has one. */
+  private static List<BuildProgress> listNewBuilds(List<ProjectionResponse> partitions) {
     return partitions.stream()
-        .map(ProjectionResponse::getError)
-        .filter(error -> !error.isEmpty())
-        .findFirst();
+        .filter(partition -> partition.getRebuilding() && partition.getBuildsCount() > 0)
+        .map(partition -> partition.getBuildsList().getLast())
+        .toList();
+  }
+
+  private static <T> Optional<String> findText(List<T> items, Function<T, String> field) {
+    return items.stream().map(field).filter(text -> !text.isEmpty()).findFirst();
   }
 }

@@ -196,11 +196,13 @@ public final class Forwarder {
     String name = request.getName();
     StreamIds.validateName("projection", name);
     ListRowsRequest page = request.getListRows();
+    ProjectionClient reader =
+        request.getAllowIncomplete() ? projections.allowIncomplete() : projections;
     return awaitResponse(
         switch (request.getSelectorCase()) {
-          case KEY -> projections.getRow(name, request.getKey());
+          case KEY -> reader.getRow(name, request.getKey());
           case LIST_ROWS ->
-              projections.listRows(
+              reader.listRows(
                   name,
                   page.hasAfterKey() ? page.getAfterKey() : null,
                   getListLimit(page.getMaxRowCount()));

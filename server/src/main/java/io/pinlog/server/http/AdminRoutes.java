@@ -57,7 +57,8 @@ final class AdminRoutes {
         "acceptChanges",
         "dryRun",
         "ramp",
-        "removeProjections");
+        "removeProjections",
+        "continueBuilds");
     routes.addJsonRoute(
         POST, "/v1/applications/{application}/rollback", AdminRoutes::rollBackApplication);
     routes.addJsonRoute(
@@ -78,11 +79,10 @@ final class AdminRoutes {
     if (query.hasField("ramp")) {
       options.setRampPercent(query.getInt("ramp"));
     }
-    options.addAllRemoveProjections(
-        Splitter.on(',')
-            .trimResults()
-            .omitEmptyStrings()
-            .split(query.getString("removeProjections", "")));
+    Splitter names = Splitter.on(',').trimResults().omitEmptyStrings();
+    options
+        .addAllRemoveProjections(names.split(query.getString("removeProjections", "")))
+        .addAllContinueBuilds(names.split(query.getString("continueBuilds", "")));
     ReleaseManifest manifest;
     try (ReleaseUpload upload = Objects.requireNonNull(call.upload())) {
       upload.appendBytes(call.body());

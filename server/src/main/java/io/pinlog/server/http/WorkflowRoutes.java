@@ -43,8 +43,14 @@ final class WorkflowRoutes {
         "cursor");
     routes.addJsonRoute(GET, "/v1/projections/{name}", WorkflowRoutes::getProjection);
     routes.addJsonRoute(
-        GET, "/v1/projections/{name}/rows", WorkflowRoutes::listRows, "after", "limit");
-    routes.addJsonRoute(GET, "/v1/projections/{name}/rows/{key}", WorkflowRoutes::getRow);
+        GET,
+        "/v1/projections/{name}/rows",
+        WorkflowRoutes::listRows,
+        "after",
+        "limit",
+        "allowIncomplete");
+    routes.addJsonRoute(
+        GET, "/v1/projections/{name}/rows/{key}", WorkflowRoutes::getRow, "allowIncomplete");
     routes.addJsonRoute(
         GET,
         "/v1/projections/{name}/applied/{type}/{key}",
@@ -155,6 +161,11 @@ final class WorkflowRoutes {
 
   private static ObjectNode readProjection(HttpCall call, GetProjectionRequest.Builder request) {
     return ApiJson.formatProjection(
-        call.forwarder().getProjection(request.setName(call.getPathValue(1)).build()));
+        call.forwarder()
+            .getProjection(
+                request
+                    .setName(call.getPathValue(1))
+                    .setAllowIncomplete(call.query().getFlag("allowIncomplete"))
+                    .build()));
   }
 }

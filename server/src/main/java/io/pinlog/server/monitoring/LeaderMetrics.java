@@ -89,6 +89,16 @@ public final class LeaderMetrics {
             "pinlog_projection_lag_seconds", "projection", name, status.getLagMs() / 1000.0);
         samples.addSample(
             "pinlog_projection_failed", "projection", name, status.getError().isEmpty() ? 0 : 1);
+        samples.addSample(
+            "pinlog_projection_incomplete",
+            "projection",
+            name,
+            status.getIncompleteReason().isEmpty() ? 0 : 1);
+        samples.addSample(
+            "pinlog_projection_build_failed",
+            "projection",
+            name,
+            status.getBuildsCount() > 1 && !status.getBuilds(1).getError().isEmpty() ? 1 : 0);
       }
     }
   }

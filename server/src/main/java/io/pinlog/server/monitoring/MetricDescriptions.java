@@ -16,6 +16,9 @@ final class MetricDescriptions {
               "pinlog_projection_lag_seconds", "How long the oldest unapplied record has waited"),
           Map.entry(
               "pinlog_projection_failed", "1 if an error stops the projection in a partition"),
+          Map.entry("pinlog_projection_incomplete", "1 if reads need allowIncomplete"),
+          Map.entry(
+              "pinlog_projection_build_failed", "1 if a pending build fails or cannot go live"),
           Map.entry(
               "pinlog_application_generation", "The generation of the last committed deployment"),
           Map.entry("pinlog_rollout_age_seconds", "The age of the unfinished rollout, or 0"),

@@ -229,7 +229,7 @@ final class AccessPolicy {
   private static Permission getPermission(ProjectionRequest request) {
     return switch (request.getOperationCase()) {
       case GET_ROW, LIST_ROWS, MERGE_ROWS, OPERATION_NOT_SET ->
-          forProjection(request.getCheckRebuild() ? ROLE_DEPLOY : ROLE_READ, request.getName());
+          forProjection(ROLE_READ, request.getName());
       case REBUILD -> forProjection(ROLE_DEPLOY, request.getName());
       default -> NODE_ONLY;
     };

@@ -13,6 +13,7 @@ import io.pinlog.api.v1.DeployRequest;
 import io.pinlog.api.v1.DeployResponse;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.JobRequest;
 import io.pinlog.api.v1.Request;
@@ -64,7 +65,7 @@ final class ApplicationOperator {
   void awaitFinalization() {
     Rollout finalization = finalizeTakeover();
     // After a clock jump, the automatic finalization can start first.
-    while (isAnotherRolloutRunning(finalization)) {
+    while (isAnotherRolloutRunning(finalization.getFailure())) {
       environment.sleepFor(500);
       finalization = finalizeTakeover();
     }
@@ -232,14 +233,14 @@ final class ApplicationOperator {
     context.checkFailure(
         rollout.getRequest(),
         rollout.getFailure(),
-        isAnotherRolloutRunning(rollout)
+        isAnotherRolloutRunning(rollout.getFailure())
             || (hasRequestedFaultyRelease
                 && (code == ErrorCode.DIGEST_MISMATCH || code == ErrorCode.LOGIC_FAILED)));
   }
 
-  static boolean isAnotherRolloutRunning(Rollout rollout) {
-    return rollout.getFailure().getCode() == ErrorCode.CONFLICT
-        && rollout.getFailure().getMessage().contains("is rolling out generation");
+  static boolean isAnotherRolloutRunning(Failure failure) {
+    return failure.getCode() == ErrorCode.CONFLICT
+        && failure.getMessage().contains("is rolling out generation");
   }
 
   private void requireCompletion(Rollout rollout) {

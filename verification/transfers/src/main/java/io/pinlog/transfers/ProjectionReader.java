@@ -76,7 +76,8 @@ final class ProjectionReader {
         readRows();
       }
     } catch (PinlogException e) {
-      context.checkFailure(name, e.getFailure(), false);
+      context.checkFailure(
+          name, e.getFailure(), ApplicationOperator.isAnotherRolloutRunning(e.getFailure()));
     }
   }
 

@@ -22,6 +22,7 @@ final class ProjectorHistory {
   private final Map<SaleRelease, Long> firstNumbers = new HashMap<>();
 
   private final List<Generation> generations = new ArrayList<>();
+  private long versionChangeNumber;
 
   ProjectorHistory(Consumer<ProjectorPath> pathCounter) {
     this.pathCounter = pathCounter;
@@ -29,6 +30,11 @@ final class ProjectorHistory {
 
   Generation getLastGeneration() {
     return generations.getLast();
+  }
+
+  /** Returns the last generation that changed the projection's version. */
+  long getVersionChangeNumber() {
+    return versionChangeNumber;
   }
 
   void addGeneration(Generation next) {
@@ -41,6 +47,7 @@ final class ProjectorHistory {
           keepsRows ? ProjectorPath.PROJECTOR_FIXED : ProjectorPath.ROW_VERSION_REUSED);
     }
     firstNumbers.merge(current, keepsRows ? getFirstNumber() : next.number(), Math::min);
+    versionChangeNumber = keepsRows ? versionChangeNumber : next.number();
     generations.add(next);
     deployedReleases.add(current);
     deployedReleases.addAll(next.writers().values());

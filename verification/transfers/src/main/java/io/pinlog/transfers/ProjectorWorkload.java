@@ -11,6 +11,7 @@ import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.api.v1.ProjectionRow;
@@ -146,8 +147,8 @@ public final class ProjectorWorkload implements ClusterWorkload {
         context.checkFailure(
             NAME,
             e.getFailure(),
-            !deletedIds.isEmpty()
-                && e.getFailure().getMessage().contains("would omit the deleted"));
+            isRefusedForDeletions(e.getFailure())
+                || ApplicationOperator.isAnotherRolloutRunning(e.getFailure()));
       }
     }
   }
@@ -236,11 +237,23 @@ public final class ProjectorWorkload implements ClusterWorkload {
     Rollout rollout = operator.runRollout(description, request);
     if (rollout.hasFailure()) {
       context.checkFailure(
-          description, rollout.getFailure(), ApplicationOperator.isAnotherRolloutRunning(rollout));
+          description,
+          rollout.getFailure(),
+          ApplicationOperator.isAnotherRolloutRunning(rollout.getFailure())
+              || (request.hasDeploy() && isRefusedForDeletions(rollout.getFailure())));
     }
     operator.awaitFinalization();
     recordDeployment();
     return !rollout.hasFailure();
+  }
+
+  private boolean isRefusedForDeletions(Failure failure) {
+    boolean isRefused =
+        !deletedIds.isEmpty() && failure.getMessage().contains("would omit the deleted");
+    if (isRefused) {
+      pathCounter.accept(ProjectorPath.REBUILD_REFUSED);
+    }
+    return isRefused;
   }
 
   private void recordDeployment() {
@@ -271,9 +284,6 @@ public final class ProjectorWorkload implements ClusterWorkload {
       rows.put(row.getKey(), entries);
     }
     for (ProjectionResponse status : view.getPartitionsList()) {
-      if (status.getIsRebuildRefused()) {
-        pathCounter.accept(ProjectorPath.REBUILD_REFUSED);
-      }
       for (Sale sale : sales) {
         if (Slots.containsSlot(status.getSlots(), Slots.computeSlot(sale.streamId()))) {
           checkRow(
@@ -292,14 +302,14 @@ public final class ProjectorWorkload implements ClusterWorkload {
         status.getLagMs() > 0 && status.getWatermark() < sale.stored().getLogIndex();
     boolean isForgotten =
         deletedIds.contains(sale.streamId())
-            && (status.getVersion() == Variant.FORGETTING.rowVersion
-                || status.getError().contains("may be incomplete"));
+            && status.getVersion() == Variant.FORGETTING.rowVersion;
     if (row.isEmpty() && (isPending || isForgotten)) {
       return;
     }
     boolean isOutdated =
         status.getRebuilding()
-            && (status.getVersion() != current.getRowVersion() || status.getIsWithdrawn());
+            && (status.getVersion() != current.getRowVersion()
+                || status.getBuildId() < history.getVersionChangeNumber());
     List<SaleRelease> projectors =
         isOutdated
             ? history.listProjectors(status.getVersion())

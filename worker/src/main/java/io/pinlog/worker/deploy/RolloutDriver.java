@@ -43,6 +43,7 @@ final class RolloutDriver implements AutoCloseable {
   private final ApplicationRepository repository;
   private final RolloutStarter starter;
   private final BackgroundLoop loop;
+  private final BuildDriver builds;
   private volatile Rollout latestProgress = Rollout.getDefaultInstance();
   private int checkedFeatureLevel;
 
@@ -60,6 +61,7 @@ final class RolloutDriver implements AutoCloseable {
     loop =
         new BackgroundLoop(
             environment, "rollout-" + application, RETRY_INTERVAL, this::advanceState);
+    builds = new BuildDriver(environment, application, executor, repository, loop::wakeUp);
     loop.start();
   }
 
@@ -79,6 +81,7 @@ final class RolloutDriver implements AutoCloseable {
   @Override
   public void close() {
     loop.close();
+    builds.close();
   }
 
   private Duration advanceState() {
@@ -86,6 +89,7 @@ final class RolloutDriver implements AutoCloseable {
     Optional<JobRequest> job = RolloutJobs.findNextJob(state);
     if (job.isPresent()) {
       runJob(job.get());
+      builds.wakeUp();
       return Duration.ZERO;
     }
     long nowMs = environment.getTimeMs();

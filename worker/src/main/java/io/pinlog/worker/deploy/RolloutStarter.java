@@ -4,8 +4,10 @@ import static io.pinlog.client.Futures.await;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.Suppliers;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.BlobRequest;
 import io.pinlog.api.v1.Empty;
@@ -13,7 +15,6 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.PatchOptions;
 import io.pinlog.api.v1.Request;
-import io.pinlog.api.v1.RetirementOptions;
 import io.pinlog.api.v1.RetirementStep;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutRequest;
@@ -21,6 +22,7 @@ import io.pinlog.api.v1.VersionChange;
 import io.pinlog.api.v1.VersionChangeKind;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.VersionCounts;
+import io.pinlog.worker.deploy.builds.BuildPlanner;
 import io.pinlog.worker.deploy.plan.DeployPlanner;
 import io.pinlog.worker.deploy.plan.Plan;
 import io.pinlog.worker.deploy.plan.PlanChecker;
@@ -81,7 +83,10 @@ final class RolloutStarter {
       PlanChecker.CheckedPlan checked = createCheckedPlan(state, request);
       Transition transition =
           RolloutTransitions.startRollout(
-              checked.state(), request, checked.plan(), environment.getTimeMs());
+              checked.state(),
+              request,
+              planBuilds(state, request, checked.plan()),
+              environment.getTimeMs());
       if (!request.getDryRun()) {
         listNewReleases(request).forEach(this::storeRelease);
       }
@@ -93,6 +98,19 @@ final class RolloutStarter {
       return RolloutTransitions.refuseRequest(
           state, request, e.getFailure(), environment.getTimeMs());
     }
+  }
+
+  private Plan planBuilds(ApplicationState state, RolloutRequest request, Plan plan) {
+    if (state.getDeployment().getProjectionBuildsCount() > 0
+        || readActiveLevel() >= FeatureLevels.FOURTH_LEVEL) {
+      return BuildPlanner.planBuilds(
+          new BuildEnvironment(executor, catalog), state.getDeployment(), request, plan);
+    } else if (request.hasChangeBuild()) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "A rebuild needs feature level 4: run `pinlog cluster finalize-upgrade`");
+    }
+    return plan;
   }
 
   /** A client may have uploaded the JAR to one node only, and every history will depend on it. */
@@ -184,15 +202,19 @@ final class RolloutStarter {
           RollbackPlanner.planReversal(
               state, request.getShadowMismatch(), generations, catalog::getManifest);
       case RETIREMENT -> {
-        RetirementOptions options = request.getRetirement();
-        Plan plan =
-            RetirementPlanner.planRetirement(
-                state, options, generations, new StoredVersionUsage(executor, repository));
-        if (options.getStep() != RetirementStep.RETIREMENT_CANCEL) {
-          ProjectionUsage.checkReleaseUnused(
-              executor, state.getDeployment(), catalog.getManifest(options.getRelease()));
+        ByteString release = request.getRetirement().getRelease();
+        if (request.getRetirement().getStep() != RetirementStep.RETIREMENT_CANCEL
+            && Suppliers.listEarlierProjectors(state.getDeployment()).contains(release)) {
+          throw new PinlogException(
+              ErrorCode.CONFLICT,
+              "Release %.12s cannot be retired: a projection has not finished building its next version"
+                  .formatted(Hashes.formatHex(release)));
         }
-        yield plan;
+        yield RetirementPlanner.planRetirement(
+            state,
+            request.getRetirement(),
+            generations,
+            new StoredVersionUsage(executor, repository));
       }
       case FINALIZE_TAKEOVER ->
           RollbackPlanner.planShadowWithdrawal(

@@ -107,9 +107,7 @@ final class AppliedHistories {
     while (request.getCursor().getLowIndex() < maxLogIndex) {
       ReadChangesResponse page = await(store.readChanges(request.build()));
       recordCount +=
-          page.getChangesList().stream()
-              .filter(change -> !ProjectionRunner.isDeletion(change))
-              .count();
+          page.getChangesList().stream().filter(change -> !BuildFeed.isDeletion(change)).count();
       request.setCursor(page.getCursor());
     }
     return recordCount;
@@ -138,7 +136,7 @@ final class AppliedHistories {
     return history.getLowIndex() == cursor.getLowIndex()
             && history.getLastKey().equals(cursor.getLastKey())
         ? history
-        : AppliedHistory.newBuilder().setLogIndex(ProjectionRunner.getHighestIndex(cursor)).build();
+        : AppliedHistory.newBuilder().setLogIndex(BuildFeed.getHighestIndex(cursor)).build();
   }
 
   private static int computeChecksum(StreamRecord record) {

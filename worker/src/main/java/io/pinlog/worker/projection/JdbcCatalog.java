@@ -4,26 +4,30 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.Splits;
+import io.pinlog.api.v1.DeployedBuild;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ProjectionBuild;
-import io.pinlog.api.v1.ProjectionCheckpoint;
 import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.engine.SqlStatement;
 import io.pinlog.worker.ownership.OwnedApplication;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One partition's access to the builds, owners and checkpoints of a projection, in a {@link
- * JdbcCatalogSchema}. Each build has a schema of its own, shared by all partitions.
+ * JdbcCatalogSchema}. Each build has a schema of its own, shared by all partitions. The state
+ * {@code live} means published, and {@code pending} unpublished.
  *
  * <p>Every writing transaction first locks the projection's row and checks the partition's epoch.
  * The lock also prevents deadlocks between partitions that update the same rows. Thread-safe.
@@ -31,27 +35,45 @@ import java.util.stream.Stream;
 final class JdbcCatalog {
   private static final int FORMAT_VERSION = 1;
 
+  /** No projection has this name. Its row identifies the database, also after a restore. */
+  private static final String DATABASE_ROW_NAME = "/database";
+
   /** The tables of a new build, and its initial checkpoints by group ID. */
   record BuildPlan(List<SqlStatement> statements, Map<Integer, ProjectionBuild> checkpoints) {}
+
+  /** A row of the query for a partition's builds. {@code state} is null if there is no build. */
+  private record BuildRow(long epoch, @Nullable String state, ProjectionBuild progress) {}
 
   private final JdbcSession session;
   private final JdbcCatalogSchema schema;
   private final OwnedApplication ownership;
   private final ProjectionManifest manifest;
+  private final BuildTargets targets;
   private final String name;
+
+  /** By build ID: this partition's incompleteness when the build's view was last checked. */
+  private final Map<Long, String> checkedIncompleteness = new ConcurrentHashMap<>();
+
+  private volatile String databaseId = "";
   private volatile String clusterId = "";
   private volatile boolean isLiveSchemaRefused;
 
-  JdbcCatalog(JdbcSession session, OwnedApplication ownership, ProjectionManifest manifest) {
+  JdbcCatalog(JdbcSession session, OwnedApplication ownership, BuildTargets targets) {
     this.session = session;
     schema = new JdbcCatalogSchema(session);
     this.ownership = ownership;
-    this.manifest = manifest;
+    this.targets = targets;
+    manifest = targets.declared();
     name = manifest.getName();
   }
 
   String getLiveSchema() {
     return name.toLowerCase(Locale.ROOT).replaceAll("[^a-z0-9]", "_");
+  }
+
+  /** Returns an empty string until the database has answered. */
+  String getDatabaseId() {
+    return databaseId;
   }
 
   /** Returns whether the live checkpoint was last found to describe other tables. */
@@ -64,11 +86,12 @@ final class JdbcCatalog {
    * nothing if the tables are another cluster's, or if {@code historyCheck} refuses the
    * checkpoints.
    */
-  void acquireOwnership(String ownClusterId, Predicate<ProjectionCheckpoint> historyCheck) {
+  void acquireOwnership(String ownClusterId, Predicate<JdbcBuilds> historyCheck) {
+    checkedIncompleteness.clear();
     String storedId = registerProjection(ownClusterId);
     if (!storedId.equals(clusterId)) {
       throw createRefusal("of cluster %s, found those of %s".formatted(clusterId, storedId));
-    } else if (!historyCheck.test(queryBuilds())) {
+    } else if (!historyCheck.test(session.callInTransaction(this::queryBuilds))) {
       throw createRefusal(
           "of the history of partition %d, found those of another, as after a restore of disk snapshots"
               .formatted(ownership.groupId()));
@@ -113,17 +136,29 @@ final class JdbcCatalog {
     schema.selectAndCreate(name, getLiveSchema());
     return session.callInTransaction(
         () -> {
-          schema.executeSql(
-              "INSERT INTO pinlog_projections.projections VALUES (?, ?, ?) ON CONFLICT DO NOTHING",
-              name,
-              FORMAT_VERSION,
-              clusterId);
+          insertProjection(DATABASE_ROW_NAME, UUID.randomUUID().toString());
+          databaseId =
+              schema
+                  .queryRows(
+                      row -> row.getString(1),
+                      "SELECT cluster_id FROM pinlog_projections.projections WHERE name = ?",
+                      DATABASE_ROW_NAME)
+                  .getFirst();
+          insertProjection(name, clusterId);
           String storedId = lockProjection();
           if (storedId.equals(clusterId)) {
             discardBuildsIfSchemaIsDropped();
           }
           return storedId;
         });
+  }
+
+  private void insertProjection(String rowName, String rowClusterId) throws SQLException {
+    schema.executeSql(
+        "INSERT INTO pinlog_projections.projections VALUES (?, ?, ?) ON CONFLICT DO NOTHING",
+        rowName,
+        FORMAT_VERSION,
+        rowClusterId);
   }
 
   /** Without the live schema the checkpoints describe no rows, so the projection starts again. */
@@ -161,7 +196,7 @@ final class JdbcCatalog {
         "UPDATE pinlog_projections.projections SET generation = ? WHERE name = ?",
         ownership.deployment().getGeneration(),
         name);
-    createBuild(plan);
+    createSchema(plan, /* isPublished= */ true);
   }
 
   /** Locks the projection's row, and returns the ID of the cluster that may write. */
@@ -192,13 +227,10 @@ final class JdbcCatalog {
         ownership.epoch());
   }
 
-  /**
-   * Returns the builds with this partition's progress, and its epoch, which is 0 if it has none.
-   */
-  ProjectionCheckpoint readBuilds() {
-    ProjectionCheckpoint builds = queryBuilds();
+  JdbcBuilds readBuilds() {
+    JdbcBuilds builds = session.callInTransaction(this::queryBuilds);
     Optional<ProjectionBuild> unsplit =
-        Stream.of(builds.getLive(), builds.getPending())
+        builds.listBuilds().stream()
             .filter(
                 build ->
                     Slots.countSlots(build.getCursor().getSlots())
@@ -241,102 +273,111 @@ final class JdbcCatalog {
         .toByteArray();
   }
 
-  private ProjectionCheckpoint queryBuilds() {
-    ProjectionCheckpoint.Builder builds = ProjectionCheckpoint.newBuilder();
-    session
-        .callInTransaction(
-            () ->
-                schema.queryRows(
-                    JdbcCatalog::parseBuild,
-                    """
-        SELECT epoch, state, build_id, progress FROM pinlog_projections.projections
-        LEFT JOIN pinlog_projections.owners ON owners.name = projections.name AND owners.group_id = ?
-        LEFT JOIN (pinlog_projections.builds JOIN pinlog_projections.checkpoints USING (build_id))
-          ON builds.name = projections.name AND slots @> ?::int
-        WHERE projections.name = ? AND cluster_id = ?
-        """,
-                    ownership.groupId(),
-                    ownership.slots().getStart(),
-                    name,
-                    clusterId))
-        .forEach(builds::mergeFrom);
-    return builds.build();
+  private JdbcBuilds queryBuilds() throws SQLException {
+    List<BuildRow> rows =
+        schema.queryRows(
+            row ->
+                new BuildRow(
+                    row.getLong("epoch"),
+                    row.getString("state"),
+                    row.getString("state") == null
+                        ? ProjectionBuild.getDefaultInstance()
+                        : parseProgress(row)),
+            """
+            SELECT epoch, state, build_id, progress FROM pinlog_projections.projections
+            LEFT JOIN pinlog_projections.owners ON owners.name = projections.name AND owners.group_id = ?
+            LEFT JOIN (pinlog_projections.builds JOIN pinlog_projections.checkpoints USING (build_id))
+              ON builds.name = projections.name AND slots @> ?::int
+            WHERE projections.name = ? AND cluster_id = ? ORDER BY build_id
+            """,
+            ownership.groupId(),
+            ownership.slots().getStart(),
+            name,
+            clusterId);
+    return new JdbcBuilds(
+        rows.isEmpty() ? 0 : rows.getFirst().epoch(),
+        selectBuilds(rows, "live").findFirst(),
+        selectBuilds(rows, "pending").toList(),
+        selectBuilds(rows, "obsolete").map(ProjectionBuild::getBuildId).toList());
   }
 
-  /**
-   * Ensures that a build of the deployed version exists, unless a later generation has already done
-   * so for its own. A new, nonempty {@code rebuildRequestId} always starts a build.
-   *
-   * @param withdrawnBuildIds builds that do not count, even if they have the deployed version
-   * @param planner may wait for a handler process to start, so it runs outside any transaction, and
-   *     only if a build is needed
-   */
-  void configureBuilds(
-      String rebuildRequestId, long[] withdrawnBuildIds, Supplier<BuildPlan> planner) {
-    if (!tryConfigureBuilds(rebuildRequestId, withdrawnBuildIds, Optional.empty())) {
-      tryConfigureBuilds(rebuildRequestId, withdrawnBuildIds, Optional.of(planner.get()));
+  private static Stream<ProjectionBuild> selectBuilds(List<BuildRow> rows, String state) {
+    return rows.stream().filter(row -> state.equals(row.state())).map(BuildRow::progress);
+  }
+
+  /** Creates the schema of {@code target}, unless another partition has. */
+  void createBuild(DeployedBuild target, boolean isLive, BuildPlan plan) {
+    runFenced(
+        () -> {
+          JdbcBuilds builds = queryBuilds();
+          boolean isFirst = builds.published().isEmpty();
+          if (builds.findBuild(target).isEmpty()
+              && (isFirst ? isLive : targets.findDeployed().isPresent())) {
+            claimGeneration();
+            createSchema(plan, isFirst);
+          }
+        });
+  }
+
+  /** Makes {@code published} the rows of the build {@code deployedId}, in every partition. */
+  void renumberBuild(ProjectionBuild published, long deployedId) {
+    runFenced(
+        () -> {
+          claimGeneration();
+          for (ProjectionBuild progress : listProgress(published.getBuildId())) {
+            schema.executeSql(
+                "UPDATE pinlog_projections.checkpoints SET progress = ? WHERE build_id = ? AND slots @> ?::int",
+                progress.toBuilder().setDeployedId(deployedId).build().toByteArray(),
+                progress.getBuildId(),
+                progress.getCursor().getSlots().getStart());
+          }
+        });
+  }
+
+  /** Makes unpublished builds obsolete, unless a later generation may have named them. */
+  void discardBuilds(List<ProjectionBuild> builds) {
+    runFenced(
+        () -> {
+          if (tryClaimGeneration()) {
+            schema.executeSql(
+                "UPDATE pinlog_projections.builds SET state = 'obsolete' WHERE state = 'pending' AND build_id = ANY (?)",
+                (Object) builds.stream().mapToLong(ProjectionBuild::getBuildId).toArray());
+          }
+        });
+  }
+
+  private void claimGeneration() throws SQLException {
+    if (!tryClaimGeneration()) {
+      throw new SQLException(
+          "expected the tables of projection %1$s at generation %2$d or earlier, found a later one. If this cluster has returned to disk snapshots, run `pinlog projection rebuild %1$s --replace-tables`"
+              .formatted(name, ownership.deployment().getGeneration()));
     }
   }
 
-  /** Returns false, and changes nothing, if a build is needed and {@code plan} is empty. */
-  private boolean tryConfigureBuilds(
-      String rebuildRequestId, long[] withdrawnBuildIds, Optional<BuildPlan> plan) {
-    return session.callInTransaction(
-        () -> {
-          lockAndCheckOwnership();
-          session.executeSql("SAVEPOINT configure_builds");
-          long generation = ownership.deployment().getGeneration();
-          boolean rebuild =
-              !rebuildRequestId.isEmpty()
-                  && schema.executeSql(
-                          "UPDATE pinlog_projections.projections SET rebuild_request_id = ? WHERE name = ? AND rebuild_request_id <> ?",
-                          rebuildRequestId,
-                          name,
-                          rebuildRequestId)
-                      > 0;
-          if (schema.executeSql(
-                  "UPDATE pinlog_projections.projections SET generation = ? WHERE name = ? AND generation <= ?",
-                  generation,
-                  name,
-                  generation)
-              == 0) {
-            if (rebuild) {
-              throw new SQLException("projection " + name + " is past generation " + generation);
-            }
-            return true;
-          }
-          schema.executeSql(
-              """
-              UPDATE pinlog_projections.builds SET state = 'obsolete'
-              WHERE name = ? AND state = 'pending'
-                AND (? OR version <> ? OR stream_type <> ? OR build_id = ANY (?))
-              """,
-              name,
-              rebuild,
-              manifest.getVersion(),
-              manifest.getStreamType(),
-              withdrawnBuildIds);
-          if (rebuild
-              || schema
-                  .queryLongs(
-                      """
-              SELECT build_id FROM pinlog_projections.builds
-              WHERE name = ? AND state <> 'obsolete' AND version = ? AND stream_type = ?
-                AND build_id <> ALL (?)
-              """,
-                      name,
-                      manifest.getVersion(),
-                      manifest.getStreamType(),
-                      withdrawnBuildIds)
-                  .isEmpty()) {
-            if (plan.isEmpty()) {
-              session.executeSql("ROLLBACK TO configure_builds");
-              return false;
-            }
-            createBuild(plan.get());
-          }
-          return true;
-        });
+  /** Afterwards, no runner of an earlier generation changes which builds are stored. */
+  private boolean tryClaimGeneration() throws SQLException {
+    long generation = ownership.deployment().getGeneration();
+    return schema.executeSql(
+            "UPDATE pinlog_projections.projections SET generation = ? WHERE name = ? AND generation <= ?",
+            generation,
+            name,
+            generation)
+        > 0;
+  }
+
+  private List<ProjectionBuild> listProgress(long buildId) throws SQLException {
+    return schema.queryRows(
+        JdbcCatalog::parseProgress,
+        "SELECT build_id, progress FROM pinlog_projections.checkpoints WHERE build_id = ?",
+        buildId);
+  }
+
+  /** Returns why the rows of a build are incomplete in any partition, or an empty string. */
+  private String explainIncompleteness(long buildId) throws SQLException {
+    return listProgress(buildId).stream()
+        .map(targets::explainIncompleteness)
+        .max(Comparator.naturalOrder())
+        .orElse("");
   }
 
   /** Marks {@code build} if the database may have reset its unlogged tables since its last page. */
@@ -374,7 +415,7 @@ final class JdbcCatalog {
               """,
                   next.toByteArray(),
                   watermark,
-                  ProjectionRunner.getHighestIndex(next.getCursor()),
+                  BuildFeed.getHighestIndex(next.getCursor()),
                   watermark > 0,
                   next.getWatermarkTimeMs(),
                   next.getBuildId(),
@@ -386,68 +427,59 @@ final class JdbcCatalog {
               schema.checkLiveBuild(getLiveSchema(), next.getBuildId());
               isLiveSchemaRefused = false;
             }
-            session.executeStatements(
-                next.getBuildId(),
+            String buildSchema =
                 states.contains("live")
                     ? quoteLiveSchema()
-                    : schema.getBuildSchema(next.getBuildId()),
-                statements);
+                    : schema.getBuildSchema(next.getBuildId());
+            updateView(buildSchema, next);
+            session.executeStatements(next.getBuildId(), buildSchema, statements);
           }
         });
   }
 
-  /** Makes the pending build live if it has caught up in every partition. Blocks no reader. */
-  void switchBuilds() {
+  /** Makes the watermark view fail exactly while the build is incomplete in any partition. */
+  private void updateView(String buildSchema, ProjectionBuild build) throws SQLException {
+    String own = targets.explainIncompleteness(build);
+    // A failed commit is followed by acquireOwnership, which forgets this check.
+    if (own.equals(checkedIncompleteness.put(build.getBuildId(), own))) {
+      return;
+    }
+    boolean isFailing = schema.isViewFailing(buildSchema);
+    if (isFailing == own.isEmpty()) {
+      String reason = own.isEmpty() ? explainIncompleteness(build.getBuildId()) : own;
+      // Only the latest generation knows whether the projection forgets deleted streams.
+      if (isFailing == reason.isEmpty() && (tryClaimGeneration() || !isFailing)) {
+        schema.createWatermarkView(buildSchema, build.getBuildId(), reason);
+      }
+    }
+  }
+
+  /**
+   * Gives {@code build} the projection's schema name, if it is complete and has reached the
+   * published tables in every partition. Blocks no reader.
+   */
+  void publishBuild(ProjectionBuild build) {
     runFenced(
         () -> {
-          for (long pendingId : listBuildIds("pending")) {
-            long liveId = listBuildIds("live").getFirst();
-            if (schema
-                .queryLongs(
-                    """
+          long buildId = build.getBuildId();
+          List<Long> liveIds = listBuildIds("live");
+          if (listBuildIds("pending").contains(buildId)
+              && !liveIds.isEmpty()
+              && schema
+                  .queryLongs(
+                      """
                 SELECT live.group_id FROM pinlog_projections.checkpoints pending
                 JOIN pinlog_projections.checkpoints live ON live.slots && pending.slots
                 WHERE pending.build_id = ? AND live.build_id = ?
                   AND pending.watermark < live.highest_index
                 """,
-                    pendingId,
-                    liveId)
-                .isEmpty()) {
-              retireLiveBuild(liveId);
-              moveBuild(pendingId, "live", schema.getBuildSchema(pendingId), quoteLiveSchema());
-            }
-          }
-        });
-  }
-
-  /**
-   * Discards {@code pending}, unless a later generation has configured the builds. The live build
-   * gets its start time in every partition, so that none of them repeats the request.
-   */
-  void cancelRebuild(ProjectionBuild pending) {
-    runFenced(
-        () -> {
-          if (schema.executeSql(
-                  """
-                  UPDATE pinlog_projections.builds b SET state = 'obsolete' FROM pinlog_projections.projections p
-                  WHERE p.name = b.name AND b.name = ? AND build_id = ? AND state = 'pending' AND generation <= ?
-                  """,
-                  name,
-                  pending.getBuildId(),
-                  ownership.deployment().getGeneration())
-              == 0) {
-            return;
-          }
-          for (ProjectionBuild live :
-              schema.queryRows(
-                  JdbcCatalog::parseProgress,
-                  "SELECT build_id, progress FROM pinlog_projections.checkpoints WHERE build_id = ?",
-                  listBuildIds("live").getFirst())) {
-            schema.executeSql(
-                "UPDATE pinlog_projections.checkpoints SET progress = ? WHERE build_id = ? AND slots @> ?::int",
-                live.toBuilder().setStartTimeMs(pending.getStartTimeMs()).build().toByteArray(),
-                live.getBuildId(),
-                live.getCursor().getSlots().getStart());
+                      buildId,
+                      liveIds.getFirst())
+                  .isEmpty()
+              && explainIncompleteness(buildId).isEmpty()
+              && tryClaimGeneration()) {
+            retireLiveBuild(liveIds.getFirst());
+            moveBuild(buildId, "live", schema.getBuildSchema(buildId), quoteLiveSchema());
           }
         });
   }
@@ -462,21 +494,21 @@ final class JdbcCatalog {
         });
   }
 
-  private void createBuild(BuildPlan plan) throws SQLException {
-    boolean isFirst = listBuildIds("live").isEmpty();
+  private void createSchema(BuildPlan plan, boolean isPublished) throws SQLException {
+    ProjectionBuild first = plan.checkpoints().values().iterator().next();
     long buildId =
         schema
             .queryLongs(
                 "INSERT INTO pinlog_projections.builds VALUES (DEFAULT, ?, ?, ?, ?) RETURNING build_id",
                 name,
-                isFirst ? "live" : "pending",
-                manifest.getVersion(),
-                manifest.getStreamType())
+                isPublished ? "live" : "pending",
+                first.getVersion(),
+                first.getStreamType())
             .getFirst();
-    String buildSchema = isFirst ? quoteLiveSchema() : schema.getBuildSchema(buildId);
+    String buildSchema = isPublished ? quoteLiveSchema() : schema.getBuildSchema(buildId);
     // Fails if the schema exists, so a schema that Pinlog did not create is never dropped.
     schema.executeSql("CREATE SCHEMA " + buildSchema);
-    schema.createWatermarkView(buildSchema, buildId);
+    schema.createWatermarkView(buildSchema, buildId, "");
     session.executeStatements(buildId, buildSchema, plan.statements());
     JdbcSchemas.setTablesLogged(session, buildSchema);
     for (Map.Entry<Integer, ProjectionBuild> entry : plan.checkpoints().entrySet()) {
@@ -532,18 +564,6 @@ final class JdbcCatalog {
 
   private String quoteLiveSchema() {
     return "\"" + getLiveSchema() + "\"";
-  }
-
-  private static ProjectionCheckpoint parseBuild(ResultSet row) throws SQLException {
-    ProjectionCheckpoint.Builder builds =
-        ProjectionCheckpoint.newBuilder().setEpoch(row.getLong("epoch"));
-    switch (row.getString("state")) {
-      case null -> {}
-      case "live" -> builds.setLive(parseProgress(row));
-      case "pending" -> builds.setPending(parseProgress(row));
-      default -> builds.addObsoleteBuildIds(row.getLong("build_id"));
-    }
-    return builds.build();
   }
 
   private static ProjectionBuild parseProgress(ResultSet row) throws SQLException {

@@ -60,6 +60,8 @@ final class JdbcCatalogSchema {
         'build_id = [^0-9a-z]*([0-9]+)') AS captures
       """;
 
+  private static final String CHECK_FUNCTION = "pinlog_refuse_read";
+
   private static final String CATALOG_DDL =
       """
       CREATE TABLE IF NOT EXISTS pinlog_projections.projections (
@@ -156,11 +158,32 @@ final class JdbcCatalogSchema {
    * A switch can fall between a statement's lookups of a table and of this view. The statement then
    * holds a lock in the replaced schema, and gets no higher watermark than that build's. CASE
    * avoids listing the locks unless such a build exists. The owner may lack SELECT on pg_locks.
+   *
+   * @param incompleteReason unless it is empty, the view fails with it. Replacing the view waits
+   *     for its readers, so none gets the earlier definition with later rows
    */
-  void createWatermarkView(String buildSchema, long buildId) throws SQLException {
+  void createWatermarkView(String buildSchema, long buildId, String incompleteReason)
+      throws SQLException {
+    String check = "";
+    if (!incompleteReason.isEmpty()) {
+      session.executeSql(
+          """
+      CREATE OR REPLACE FUNCTION %1$s.%2$s(reason text) RETURNS boolean STABLE LANGUAGE plpgsql AS $$
+      BEGIN
+        IF nullif(current_setting('pinlog.allow_incomplete', true), '')::boolean THEN RETURN true; END IF;
+        RAISE EXCEPTION USING MESSAGE = reason, ERRCODE = 'object_not_in_prerequisite_state',
+          HINT = 'To read the rows as they are, SET pinlog.allow_incomplete = on.';
+      END $$;
+      GRANT EXECUTE ON FUNCTION %1$s.%2$s TO PUBLIC
+      """
+              .formatted(buildSchema, CHECK_FUNCTION));
+      check =
+          "AND %s.%s('%s')"
+              .formatted(buildSchema, CHECK_FUNCTION, incompleteReason.replace("'", "''"));
+    }
     executeSql(
         """
-        CREATE VIEW %1$s.pinlog_watermarks AS
+        CREATE OR REPLACE VIEW %1$s.pinlog_watermarks AS
         WITH replaced AS (
           SELECT slots, watermark, watermark_time FROM pinlog_projections.checkpoints
           WHERE build_id = ANY (ARRAY(
@@ -176,9 +199,19 @@ final class JdbcCatalogSchema {
           SELECT own.watermark, own.watermark_time
           UNION ALL SELECT watermark, watermark_time FROM replaced WHERE replaced.slots && own.slots
           ORDER BY 1, 2 LIMIT 1) lowest
-        WHERE own.build_id = %2$d
+        WHERE own.build_id = %2$d %5$s
         """
-            .formatted(buildSchema, buildId, BUILD_PREFIX, suffix));
+            .formatted(buildSchema, buildId, BUILD_PREFIX, suffix, check));
+  }
+
+  /** Returns whether the watermark view of {@code buildSchema} reports incomplete rows. */
+  boolean isViewFailing(String buildSchema) throws SQLException {
+    return !session
+        .queryLongs(
+            "SELECT 1 WHERE strpos(pg_get_viewdef(to_regclass(?)), ?) > 0",
+            buildSchema + ".pinlog_watermarks",
+            CHECK_FUNCTION + "(")
+        .isEmpty();
   }
 
   int executeSql(String sql, Object... parameters) throws SQLException {

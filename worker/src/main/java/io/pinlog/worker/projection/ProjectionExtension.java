@@ -55,11 +55,13 @@ public final class ProjectionExtension implements WorkerExtension {
           ErrorCode.INVALID_ARGUMENT,
           "A projection request must be addressed to a partition's group ID");
     }
+    if (request.getProjection().hasRebuild() && !request.getProjection().getReplaceTables()) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "A rebuild is a rollout: start it with the command or the client of release 0.4.0 or later");
+    }
     ProjectionRunner runner = runners.get(new RunnerKey(request.getGroupId(), name));
-    if (runner != null && matchesSlots(runner.getOwnership(), request)) {
-      if (request.getProjection().getCheckRebuild()) {
-        runner.checkRebuild();
-      }
+    if (runner != null && matchesSlots(runner.ownership, request)) {
       return Response.newBuilder()
           .setProjection(runner.handleRequest(request.getProjection()))
           .build();
@@ -105,7 +107,7 @@ public final class ProjectionExtension implements WorkerExtension {
     List<OwnedApplication> owned = closed ? List.of() : context.getOwnedApplications();
     runners.forEach(
         (key, runner) -> {
-          if (!owned.contains(runner.getOwnership())) {
+          if (!owned.contains(runner.ownership)) {
             runner.close();
             runners.remove(key);
           }
@@ -129,12 +131,15 @@ public final class ProjectionExtension implements WorkerExtension {
   }
 
   private ProjectionRunner startRunner(OwnedApplication ownership, ProjectionManifest manifest) {
-    return manifest.getJdbcSecret().isEmpty()
-        ? new RowProjectionRunner(context, ownership, manifest)
-        : new JdbcProjectionRunner(
-            context,
-            ownership,
-            manifest,
-            sessions.computeIfAbsent(manifest, key -> new JdbcSession(key.getJdbcSecret())));
+    ProjectionRunner runner =
+        manifest.getJdbcSecret().isEmpty()
+            ? new RowProjectionRunner(context, ownership, manifest)
+            : new JdbcProjectionRunner(
+                context,
+                ownership,
+                manifest,
+                sessions.computeIfAbsent(manifest, key -> new JdbcSession(key.getJdbcSecret())));
+    runner.loop.start();
+    return runner;
   }
 }

@@ -23,12 +23,12 @@ public final class RemovedProjections {
     List<String> names = new ArrayList<>();
     for (ApplicationOwnership application :
         await(store.getPartitionState(groupId)).getApplicationsList()) {
-      // Reads need neither an owner nor an epoch.
+      // Reads need no owner, epoch or feature level.
       var reader =
           new OwnedApplication(
               groupId, slots, /* epoch= */ 0, application.getDeploymentsList().getLast());
       listNames(store, reader).stream()
-          .filter(name -> hasRows(new ProjectionTables(store, "", reader, name).readCheckpoint()))
+          .filter(name -> hasRows(new RowTables(store, "", reader, name, () -> 0).readCheckpoint()))
           .forEach(names::add);
     }
     return names;
@@ -36,7 +36,7 @@ public final class RemovedProjections {
 
   /** Returns the projections that have had rows, and that the deployment has not as keyed ones. */
   static List<String> listNames(StoreClient store, OwnedApplication ownership) {
-    return ProjectionTables.listRegisteredNames(store, ownership).stream()
+    return RowTables.listRegisteredNames(store, ownership).stream()
         .filter(
             name ->
                 ownership.deployment().getProjectionsList().stream()

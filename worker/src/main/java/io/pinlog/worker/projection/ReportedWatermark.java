@@ -5,10 +5,11 @@ import static io.pinlog.client.Futures.await;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.KeyValue;
-import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.ReadValuesRequest;
 import io.pinlog.api.v1.ReportedTables;
 import io.pinlog.api.v1.WriteValuesRequest;
@@ -21,8 +22,7 @@ import java.util.Optional;
 
 /**
  * A copy of a JDBC projection's watermark in the partition. No status exceeds it, so a new owner
- * that cannot reach the database reports no less than its predecessor. The partition also keeps the
- * last rebuild request, which the database may lose. Thread-safe; blocks.
+ * that cannot reach the database reports no less than its predecessor. Thread-safe; blocks.
  */
 final class ReportedWatermark {
   private static final String TABLE = "projection-watermarks";
@@ -118,50 +118,28 @@ final class ReportedWatermark {
     ByteString value =
         ByteString.copyFrom(Longs.toByteArray(report.watermark()))
             .concat(report.tables().toByteString());
-    writeEntries(
-        createKey(firstSlot, name).setValue(value).build(),
-        createRangeKey(firstSlot, Slots.countSlots(ownership.slots())).setValue(value).build());
-  }
-
-  /**
-   * Returns the {@code start_time_ms} of the last requested build, or 0. The new half of a split
-   * needs none, because all partitions share each build.
-   */
-  long readRebuildTimeMs(ProjectionManifest tables) {
-    return readValue(store, ownership.groupId(), createRebuildKey(tables))
-        .map(value -> Longs.fromByteArray(value.toByteArray()))
-        .orElse(0L);
-  }
-
-  void writeRebuildTimeMs(ProjectionManifest tables, long startTimeMs) {
-    writeEntries(
-        createRebuildKey(tables)
-            .setValue(ByteString.copyFrom(Longs.toByteArray(startTimeMs)))
-            .build());
-  }
-
-  /** A request does not concern the tables of another version or database. */
-  private KeyValue.Builder createRebuildKey(ProjectionManifest tables) {
-    return createKey(
-        ownership.slots().getStart(),
-        String.join(
-            "/",
-            name,
-            "rebuild",
-            tables.getStreamType(),
-            Integer.toString(tables.getVersion()),
-            tables.getJdbcSecret()));
-  }
-
-  private void writeEntries(KeyValue... entries) {
-    await(
-        store.writeValues(
-            ownership.groupId(),
-            WriteValuesRequest.newBuilder()
-                .setApplication(ownership.deployment().getApplication())
-                .setOwner(context.getOwner())
-                .setTable(TABLE)
-                .addAllEntries(List.of(entries))
-                .build()));
+    List<KeyValue.Builder> keys =
+        List.of(
+            createKey(firstSlot, name),
+            createRangeKey(firstSlot, Slots.countSlots(ownership.slots())));
+    WriteValuesRequest.Builder write =
+        WriteValuesRequest.newBuilder()
+            .setApplication(ownership.deployment().getApplication())
+            .setOwner(context.getOwner())
+            .setTable(TABLE);
+    keys.forEach(key -> write.addEntries(key.clone().setValue(value)));
+    try {
+      await(store.writeValues(ownership.groupId(), write.build()));
+    } catch (PinlogException e) {
+      if (e.getCode() != ErrorCode.DISK_FULL) {
+        throw e;
+      }
+      // A full disk admits a write that names the values that it replaces.
+      for (KeyValue.Builder key : keys) {
+        readValue(store, ownership.groupId(), key)
+            .ifPresent(stored -> write.addExpectedEntries(key.clone().setValue(stored)));
+      }
+      await(store.writeValues(ownership.groupId(), write.build()));
+    }
   }
 }

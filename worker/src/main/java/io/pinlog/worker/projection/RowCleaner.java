@@ -1,15 +1,12 @@
 package io.pinlog.worker.projection;
 
-import com.google.protobuf.ByteString;
-import io.pinlog.api.v1.ProjectionBuild;
 import io.pinlog.api.v1.ProjectionCheckpoint;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.deploy.BackgroundLoop;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.ownership.OwnedApplication;
 import java.time.Duration;
-import java.util.Map;
-import java.util.Optional;
+import java.util.List;
 
 /** Deletes one partition's rows of the projections that a deployment no longer has, then stops. */
 final class RowCleaner implements AutoCloseable {
@@ -37,7 +34,7 @@ final class RowCleaner implements AutoCloseable {
   private Duration deleteRemovedProjections() {
     StoreClient store = new StoreClient(context.getExecutor());
     for (String name : RemovedProjections.listNames(store, ownership)) {
-      deleteRows(name, new ProjectionTables(store, context.getOwner(), ownership, name));
+      deleteRows(name, new RowTables(context, ownership, name));
     }
     close();
     return Duration.ZERO;
@@ -48,29 +45,31 @@ final class RowCleaner implements AutoCloseable {
         .anyMatch(manifest -> manifest.getName().equals(name));
   }
 
-  /** The checkpoint remains, with an empty build, because its epoch fences earlier runners. */
-  private void deleteRows(String name, ProjectionTables tables) {
-    ProjectionCheckpoint stored = tables.readOwnedCheckpoint();
+  private void deleteRows(String name, RowTables tables) {
+    ProjectionCheckpoint stored = tables.readCheckpoint();
+    ProjectionRunner.checkEpoch(name, ownership, stored.getEpoch());
     while (RemovedProjections.hasRows(stored)) {
+      // A rollback from a database computes the rows again, and must not serve fewer records.
       ProjectionCheckpoint.Builder next =
-          stored.toBuilder().setEpoch(ownership.epoch()).clearVersion();
-      if (stored.getVersion() != 0) {
-        Checkpoints.discardPendingBuild(next);
-        Checkpoints.discardInheritedBuilds(next);
-        if (hasMovedToDatabase(name)) {
-          // A rollback computes the rows again, and must not serve fewer records than these.
-          Checkpoints.addReachedCursor(next, stored.getLive().getCursor());
-        } else {
-          next.clearReachedCursors();
-        }
-        Checkpoints.replaceLiveBuild(
-            next,
-            ProjectionBuild.newBuilder().setBuildId(Checkpoints.getNextBuildId(stored)).build());
-      }
-      long buildId = next.getObsoleteBuildIds(0);
-      Map<String, Optional<ByteString>> deletions = tables.planDeletion(next);
-      tables.commitRows(stored, next.build(), buildId, deletions);
+          stored.getVersion() == 0
+              ? stored.toBuilder().setEpoch(ownership.epoch())
+              : Checkpoints.discardAllBuilds(stored, ownership, hasMovedToDatabase(name));
+      RowTables.DeletionPage page = planDeletion(tables, next);
+      tables.commitRows(stored, next.build(), page.rowSet(), page.rows());
       stored = next.build();
     }
+  }
+
+  /**
+   * Returns deletions for a page of the first obsolete build's rows. With the last page, removes
+   * that build from {@code next}.
+   */
+  static RowTables.DeletionPage planDeletion(RowTables tables, ProjectionCheckpoint.Builder next) {
+    List<Long> buildIds = List.copyOf(next.getObsoleteBuildIdsList());
+    RowTables.DeletionPage page = tables.planDeletion(buildIds.getFirst());
+    if (page.isLast()) {
+      next.clearObsoleteBuildIds().addAllObsoleteBuildIds(buildIds.subList(1, buildIds.size()));
+    }
+    return page;
   }
 }

@@ -7,7 +7,6 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.RetentionPolicies;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LedGroup;
-import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.RetentionCommand;
 import io.pinlog.api.v1.RetentionPolicy;
 import io.pinlog.api.v1.RetentionState;
@@ -194,23 +193,24 @@ final class RetentionJob implements AutoCloseable {
   }
 
   private PolicyRunner.Watermark readWatermark(String streamType) {
-    var check = new SplitRebuildCheck(context.getExecutor(), group);
-    return check.listProjections(streamType).stream()
+    var check = new ProjectionCheck(context.getExecutor(), group);
+    return check.listReaders(streamType, /* includesForgetting= */ true).stream()
         .map(
-            projection ->
+            reader ->
                 new PolicyRunner.Watermark(
-                    isOwned(projection) ? check.readAppliedIndex(projection, streamType) : 0,
-                    projection.getName()))
+                    isOwned(reader) ? check.readAppliedIndex(reader, streamType, true) : 0,
+                    reader.name()))
         .min(Comparator.comparingLong(PolicyRunner.Watermark::logIndex))
         .orElse(new PolicyRunner.Watermark(Long.MAX_VALUE, ""));
   }
 
-  private boolean isOwned(ProjectionManifest projection) {
+  private boolean isOwned(ProjectionCheck.Reader reader) {
     return context.getOwnedApplications().stream()
         .anyMatch(
             owned ->
                 owned.groupId() == group.getGroupId()
-                    && owned.deployment().getProjectionsList().contains(projection));
+                    && owned.deployment().getApplication().equals(reader.application())
+                    && owned.deployment().getGeneration() == reader.generation());
   }
 
   private static boolean isTransient(PinlogException error) {

@@ -74,7 +74,7 @@ final class StreamEraser {
       if (archiveNumber > 0) {
         deleteCopy(state, state.getArchives(archiveNumber - 1));
       }
-      deleteFromPartition(state, stream);
+      deleteFromPartition(stream);
       stream = store.inspectStream(streamId);
     }
     store.eraseQuarantine(stream);
@@ -123,10 +123,10 @@ final class StreamEraser {
   }
 
   /** The command names all of the group's slots, so that a split after the check refuses it. */
-  private void deleteFromPartition(RetentionState state, StreamInspection stream) {
+  private void deleteFromPartition(StreamInspection stream) {
     try {
       if (stream.getHead().getNextPosition() > 0) {
-        new SplitRebuildCheck(context.getExecutor(), group).checkDeletable(state, stream);
+        new ProjectionCheck(context.getExecutor(), group).checkDeletable(stream);
       }
       new RetentionStore(context.getExecutor(), group.getSlots())
           .deleteStreams(

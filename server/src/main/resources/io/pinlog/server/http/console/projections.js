@@ -7,6 +7,8 @@ import { createIdColumn, createNumberColumn, PagedTable } from "./table.js";
 
 const SEVERITIES_BY_STATE = {
   Failed: "error",
+  Incomplete: "error",
+  "Build failed": "warning",
   Unknown: "warning",
   Rebuilding: "info",
   "Catching up": "info",
@@ -47,19 +49,25 @@ const PARTITION_COLUMNS = [
   ),
 ];
 
-function getPartitionState({ error, rebuilding, lagMs }) {
-  if (error) return "Failed";
-  if (rebuilding) return "Rebuilding";
-  return lagMs > 0 ? "Catching up" : "Current";
+/** Returns the state of the worst of `partitions`, and its cause. */
+function getState(partitions) {
+  const causesByState = {
+    Failed: ({ error }) => error,
+    Incomplete: ({ incompleteReason }) => incompleteReason,
+    "Build failed": ({ builds }) => builds?.[1]?.error,
+  };
+  for (const [state, getCause] of Object.entries(causesByState)) {
+    const error = partitions.map(getCause).find(Boolean);
+    if (error) return { state, error };
+  }
+  const error = partitions.find(({ warning }) => warning)?.warning ?? "";
+  if (partitions.some(({ rebuilding }) => rebuilding)) return { state: "Rebuilding", error };
+  return { state: partitions.some(({ lagMs }) => lagMs > 0) ? "Catching up" : "Current", error };
 }
 
-/** Returns the state of the projection's worst partition. */
 async function fetchState(name) {
   try {
-    const { partitions, lagMs } = await fetchJson(`projections/${encodeURIComponent(name)}`);
-    const error = partitions.find((partition) => partition.error)?.error ?? "";
-    const rebuilding = partitions.some((partition) => partition.rebuilding);
-    return { state: getPartitionState({ error, rebuilding, lagMs }), error };
+    return getState((await fetchJson(`projections/${encodeURIComponent(name)}`)).partitions);
   } catch (error) {
     return { state: "Unknown", error: error.message };
   }
@@ -84,16 +92,13 @@ function createWatermarkPanel(name, refreshSignal) {
     persistentContent: table.element,
     loadData: () => fetchJson(`projections/${encodeURIComponent(name)}`),
     renderData({ partitions, lagMs }) {
-      const rows = partitions.map((partition) => ({
-        ...partition,
-        state: getPartitionState(partition),
-      }));
+      const rows = partitions.map((partition) => ({ ...partition, ...getState([partition]) }));
       table.setRows(rows.sort((left, right) => right.lagMs - left.lagMs));
       return createStatistics({
         "Highest lag": formatDuration(lagMs),
         Partitions: rows.length,
         Rebuilding: rows.filter((row) => row.rebuilding).length,
-        Failed: rows.filter((row) => row.error).length,
+        Failed: rows.filter((row) => row.state === "Failed").length,
       });
     },
   });

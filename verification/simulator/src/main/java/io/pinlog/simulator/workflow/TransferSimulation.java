@@ -12,7 +12,9 @@ import io.pinlog.transfers.TransferEnvironment;
 import io.pinlog.transfers.TransferInvariant;
 import io.pinlog.transfers.TransferPath;
 import io.pinlog.transfers.TransferWorkload;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -69,9 +71,11 @@ public final class TransferSimulation {
         new WorkflowCluster(scheduler, coverage, new TransferModel(scheduler));
     ProcessThreads threads = new ProcessThreads(scheduler, () -> 0);
     RequestRouter router = new RequestRouter(cluster, threads, RequestRouter.EXTERNAL_NODE_ID);
+    Map<String, String> seededIds = new HashMap<>();
     ClusterWorkload workload =
         workloadFactory.apply(
-            new Environment(cluster), request -> router.execute(seedRequest(request, scheduler)));
+            new Environment(cluster),
+            request -> router.execute(seedRequest(request, seededIds, scheduler)));
     threads.startThread(
         () -> {
           workload.deployApplications();
@@ -106,12 +110,19 @@ public final class TransferSimulation {
   }
 
   /** ProjectionClient draws the ID of a rebuild from the JVM's random source. */
-  private static Request seedRequest(Request request, Scheduler scheduler) {
-    if (!request.getProjection().hasRebuild()) {
+  private static Request seedRequest(
+      Request request, Map<String, String> seededIds, Scheduler scheduler) {
+    if (!request.getDeploy().getRollout().hasChangeBuild()) {
       return request;
     }
     Request.Builder seeded = request.toBuilder();
-    seeded.getProjectionBuilder().setRebuild(Long.toHexString(scheduler.random.nextLong()));
+    seeded
+        .getDeployBuilder()
+        .getRolloutBuilder()
+        .setRequestId(
+            seededIds.computeIfAbsent(
+                request.getDeploy().getRollout().getRequestId(),
+                _ -> Long.toHexString(scheduler.random.nextLong())));
     return seeded.build();
   }
 

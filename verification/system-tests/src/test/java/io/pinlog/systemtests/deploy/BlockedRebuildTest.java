@@ -64,32 +64,27 @@ class BlockedRebuildTest {
     deployRelease(name, "version = 1", "1");
     String first = completeWorkflow(0);
     String second = completeWorkflow(0);
-    await(retention.deleteWorkflow(first));
-    deployRelease(name, "version = 2", "10");
-    waitUntilBuiltOrRefused(2);
+    blockRollback(first);
 
     await(new ClusterClient(CLUSTER.getClient()).purgeCluster());
     await(retention.deleteWorkflow(second));
-    assertThat(readTotal()).isEqualTo(2);
+    assertThat(readTotal()).isEqualTo(20);
   }
 
   @Test
-  void fullDiskRefusesARebuildAndAdmitsADeletion() throws IOException {
+  void rebuildThatWaitsForDiskSpaceDelaysNoDeletion() throws IOException {
     name = "full";
     deployRelease(name, "version = 1", "1");
     String streamId = completeWorkflow(0);
     await(projections.awaitRecord(name, streamId, 0, TIMEOUT));
     try {
       restartNode(List.of("-Dpinlog.disk.reserveBytes=" + (1L << 50)));
+      await(projections.startRebuild(name));
 
-      assertThatThrownBy(() -> await(projections.startRebuild(name)))
-          .isInstanceOfSatisfying(
-              PinlogException.class,
-              error -> assertThat(error.getCode()).isEqualTo(ErrorCode.DISK_FULL));
-
-      assertThat(await(projections.getStatus(name)).getPartitionsList())
-          .noneMatch(ProjectionResponse::getRebuilding);
       await(retention.deleteWorkflow(streamId));
+
+      waitForPartitions(status -> !status.getRebuilding());
+      assertThat(readTotal()).isEqualTo(1);
     } finally {
       restartNode(List.of());
     }
@@ -109,7 +104,9 @@ class BlockedRebuildTest {
       restartNode(List.of("-Dpinlog.disk.reserveBytes=" + (1L << 50)));
       await(deploys.rollBackApplication(name));
       waitForPartitions(
-          status -> status.getSlots().getStart() > 0 || status.getError().contains("disk space"));
+          status ->
+              status.getSlots().getStart() > 0
+                  || status.getBuilds(1).getError().contains("disk space"));
 
       BooleanSupplier isLogIdle =
           () -> {
@@ -130,9 +127,7 @@ class BlockedRebuildTest {
   void refusedBuildDelaysNoExpiry() throws IOException {
     name = "expiring";
     deployRelease(name, "version = 1", "1");
-    await(retention.deleteWorkflow(completeWorkflow(0)));
-    deployRelease(name, "version = 2", "10");
-    waitUntilBuiltOrRefused(2);
+    blockRollback(completeWorkflow(0));
     String streamId = completeWorkflow(0);
 
     await(
@@ -152,7 +147,7 @@ class BlockedRebuildTest {
                                             == ErrorCode.STREAM_DELETED)),
                 TIMEOUT))
         .isTrue();
-    assertThat(readTotal()).isEqualTo(2);
+    assertThat(readTotal()).isEqualTo(20);
   }
 
   @ParameterizedTest
@@ -162,14 +157,10 @@ class BlockedRebuildTest {
     deployRelease(name, "version = 1", "1");
     String deleted = completeWorkflow(partitionIndex);
     completeWorkflow(1 - partitionIndex);
-    deployRelease(name, "version = 2", "10");
-    waitForPartitions(status -> status.getVersion() == 2 && status.getLagMs() == 0);
-    await(retention.deleteWorkflow(deleted));
-    await(deploys.rollBackApplication(name));
-    waitUntilBuiltOrRefused(1);
+    blockRollback(deleted);
 
-    deployRelease(name, "version = 2", "100");
-    waitUntilBuiltOrRefused(2);
+    assertThatThrownBy(() -> deployRelease(name, "version = 2", "100"))
+        .hasMessageContainingAll("would omit the deleted streams", "--continue-build " + name);
     assertThat(readTotal()).isEqualTo(20);
 
     deployRelease(name, "version = 2, forgetsDeletedStreams = true", "100");
@@ -217,13 +208,25 @@ class BlockedRebuildTest {
                 .setEpoch(epoch)
                 .addRecords(event)
                 .build()));
-    await(retention.deleteStream(plainId));
-    deployRelease("erased-later", "version = 3", "1");
+    await(projections.awaitRecord(name, plainId, 0, TIMEOUT));
+    deployRelease("erased-later", "version = 3", "1 / 0");
     waitUntilBuiltOrRefused(3);
 
     await(retention.deleteWorkflow(completeWorkflow(0)));
 
     assertThat(readTotal()).isEqualTo(1);
+    // The failing build would block the purge of another test.
+    await(deploys.rollBackApplication(name));
+  }
+
+  /** Leaves version 2 live, and version 1 pending without the deleted stream. */
+  private void blockRollback(String deletedId) throws IOException {
+    deployRelease(name, "version = 2", "10");
+    waitForPartitions(status -> status.getVersion() == 2 && status.getLagMs() == 0);
+    await(retention.deleteWorkflow(deletedId));
+    assertThat(await(deploys.rollBackApplication(name)).getNotesList())
+        .anyMatch(note -> note.contains("cannot go live"));
+    waitUntilBuiltOrRefused(1);
   }
 
   private static void restartNode(List<String> javaOptions) {
@@ -280,7 +283,10 @@ class BlockedRebuildTest {
     waitForPartitions(
         status ->
             status.getRebuilding()
-                ? status.getReadyVersion() == version || !status.getError().isEmpty()
+                ? status.getBuilds(1).getVersion() == version
+                    && ((status.getBuilds(1).getLagMs() == 0
+                            && status.getBuilds(1).getWatermark() > 0)
+                        || !status.getBuilds(1).getError().isEmpty())
                 : status.getVersion() == version);
   }
 

@@ -34,6 +34,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -573,7 +574,13 @@ class JdbcProjectionTest {
     waitUntil(
         () ->
             getStatus().getPartitionsList().stream()
-                .anyMatch(partition -> partition.getError().contains(expectedText)));
+                .flatMap(
+                    partition ->
+                        Stream.of(
+                            partition.getError(),
+                            partition.getWarning(),
+                            partition.getBuildsList().getLast().getError()))
+                .anyMatch(error -> error.contains(expectedText)));
   }
 
   private void waitUntil(BooleanSupplier condition) {

@@ -2,6 +2,7 @@ package io.pinlog.systemtests.deploy;
 
 import static io.pinlog.client.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.client.DeployClient;
@@ -42,14 +43,13 @@ class JdbcRestartTest {
   /** The records sum to 1, so only tables that were not rebuilt have this total. */
   private static final long EDITED_TOTAL = 7;
 
-  private ClusterExtension cluster;
   private ProjectionClient projections;
   private SampleApplication application;
   private SqlLedger ledger;
 
   @Test
   void newOwnerOfAnIdleProjectionStartsNoHandlerProcess() throws IOException {
-    startProjection(CLUSTER, "idle");
+    startProjection("idle");
     long processCount = countHandlerProcessStarts();
     assertThat(processCount).isPositive();
 
@@ -61,7 +61,7 @@ class JdbcRestartTest {
 
   @Test
   void rebuildIsNotRepeatedInAnotherDatabase() throws IOException {
-    startProjection(CLUSTER, "moved");
+    startProjection("moved");
     editTotal();
     ledger.queryColumn("CREATE DATABASE warehouse");
     deployLedger("warehouse");
@@ -69,7 +69,7 @@ class JdbcRestartTest {
     rebuildProjection();
     long generation = getStatus().getGeneration();
 
-    await(new DeployClient(cluster.getClient()).rollBackApplication(application.name));
+    await(new DeployClient(CLUSTER.getClient()).rollBackApplication(application.name));
 
     waitForStatus(status -> status.getGeneration() > generation && !status.getRebuilding());
     assertThat(ledger.readTotal()).isEqualTo(EDITED_TOTAL);
@@ -77,7 +77,7 @@ class JdbcRestartTest {
 
   @Test
   void rebuildSucceedsOnAFullDisk() throws IOException {
-    startProjection(CLUSTER, "fulldisk");
+    startProjection("fulldisk");
     editTotal();
     try {
       restartNode(List.of("-Dpinlog.disk.reserveBytes=" + (1L << 50)));
@@ -92,7 +92,7 @@ class JdbcRestartTest {
 
   @Test
   void onlyACrashWithAnUnloggedTableIsReportedUntilARebuild() throws IOException {
-    startProjection(CLUSTER, "crashed");
+    startProjection("crashed");
     POSTGRES.crashServer();
     POSTGRES.startServer();
     applyRecord();
@@ -100,35 +100,35 @@ class JdbcRestartTest {
         "ALTER TABLE crashed.entries SET UNLOGGED;"
             + " SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE application_name = 'pinlog-projection'");
     applyRecord();
-    waitForStatus(status -> status.getError().isEmpty());
+    waitForStatus(status -> status.getError().isEmpty() && status.getIncompleteReason().isEmpty());
 
     POSTGRES.crashServer();
     POSTGRES.startServer();
 
-    waitForStatus(status -> status.getError().contains("UNLOGGED"));
+    waitForStatus(status -> status.getIncompleteReason().contains("UNLOGGED"));
     assertThat(ledger.readEntries()).isEmpty();
     ledger.queryColumn("ALTER TABLE crashed.entries SET LOGGED");
     restartNode(List.of());
-    waitForCommit();
-    waitForStatus(status -> status.getError().contains("UNLOGGED"));
+    applyRecord();
+    waitForStatus(status -> status.getIncompleteReason().contains("UNLOGGED"));
+    assertThatThrownBy(this::waitForCommit).hasStackTraceContaining("may be incomplete");
 
     rebuildProjection();
-    waitForStatus(status -> status.getError().isEmpty());
-    assertThat(ledger.readEntries()).hasSize(3);
+    waitForStatus(status -> status.getError().isEmpty() && status.getIncompleteReason().isEmpty());
+    assertThat(ledger.readEntries()).hasSize(4);
   }
 
-  private void startProjection(ClusterExtension extension, String name) throws IOException {
-    cluster = extension;
-    projections = new ProjectionClient(cluster.getClient().withTimeout(SampleApplication.TIMEOUT));
-    application = new SampleApplication(cluster, name);
+  private void startProjection(String name) throws IOException {
+    projections = new ProjectionClient(CLUSTER.getClient().withTimeout(SampleApplication.TIMEOUT));
+    application = new SampleApplication(CLUSTER, name);
     ledger = new SqlLedger(POSTGRES, name);
     deployLedger("reports");
     applyRecord();
   }
 
   private void deployLedger(String secret) throws IOException {
-    Path release = ledger.buildRelease(cluster.getCluster().getDirectory(), 1, secret, "?", "");
-    await(new DeployClient(cluster.getClient()).deployRelease(release));
+    Path release = ledger.buildRelease(CLUSTER.getCluster().getDirectory(), 1, secret, "?", "");
+    await(new DeployClient(CLUSTER.getClient()).deployRelease(release));
   }
 
   private void applyRecord() {
@@ -148,13 +148,13 @@ class JdbcRestartTest {
   }
 
   private LocalNode getNode() {
-    return cluster.getCluster().getNode(0);
+    return CLUSTER.getCluster().getNode(0);
   }
 
   private void restartNode(List<String> javaOptions) {
     getNode().stop();
     getNode().start(javaOptions);
-    cluster.getCluster().waitUntilHealthy();
+    CLUSTER.getCluster().waitUntilHealthy();
   }
 
   private long countHandlerProcessStarts() throws IOException {

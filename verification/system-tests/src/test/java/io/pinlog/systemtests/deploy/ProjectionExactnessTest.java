@@ -16,6 +16,7 @@ import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.ProjectionBuild;
 import io.pinlog.api.v1.ProjectionResponse;
+import io.pinlog.api.v1.ProjectionView;
 import io.pinlog.api.v1.ReadChangesRequest;
 import io.pinlog.api.v1.RetentionPolicy;
 import io.pinlog.api.v1.RollbackOptions;
@@ -207,10 +208,10 @@ class ProjectionExactnessTest {
     sendPayment("a", 100);
     await(deploys.rollBackApplication(name, RollbackOptions.getDefaultInstance(), false, _ -> {}));
     assertThat(readTotal()).isEqualTo(1101);
-    await(retention.deleteWorkflow(name + "/closed"));
     deployWithLibrary(
-        formatLogic(3, "", "") + formatProjector(2, "", "Revenue", ADD_SCALED_AMOUNT));
-    waitForStatus(status -> status.getError().contains("would omit"));
+        formatLogic(3, "", "")
+            + formatProjector(2, "", "Revenue", "rows.putRow(\"all\", event.amount() / 0);"));
+    waitForPendingError("by zero");
 
     sendPayment("a", 100);
     assertThat(readLiveTotal()).isEqualTo(1202);
@@ -240,8 +241,7 @@ class ProjectionExactnessTest {
     await(projections.awaitRecord(name, name + "/a", 0, TIMEOUT));
     changeDatabase(update.formatted(isOutage ? 99 : 1));
     deployWithLibrary(logic + formatSqlProjector(2, "missing_type", insert));
-    waitForStatus(
-        status -> status.getError().contains(isOutage ? "format version" : "missing_type"));
+    waitForPendingError(isOutage ? "format version" : "missing_type");
 
     patchLibrary(2);
 
@@ -265,7 +265,7 @@ class ProjectionExactnessTest {
     RollbackOptions park = RollbackOptions.newBuilder().setPark(true).build();
     await(deploys.rollBackApplication(name, park, false, _ -> {}));
     await(projections.startRebuild(name));
-    waitForStatus(status -> status.getError().contains("suspended"));
+    waitForPendingError("suspended");
     await(deploys.deployRelease(second));
     assertThat(readTotal()).isEqualTo(101);
   }
@@ -287,9 +287,7 @@ class ProjectionExactnessTest {
     await(deploys.rollBackApplication(name, options.setPark(parksBoth).build(), false, _ -> {}));
     await(deploys.rollBackApplication(name, options.setPark(true).build(), false, _ -> {}));
     await(projections.startRebuild(name));
-    ProjectionResponse stopped =
-        waitForStatus(status -> !status.getRebuilding() || status.getError().contains("suspended"));
-    assertThat(stopped.getError()).contains("suspended");
+    waitForPendingError("suspended");
     await(deploys.deployRelease(third));
     assertThat(readTotal()).isEqualTo(101);
   }
@@ -314,9 +312,7 @@ class ProjectionExactnessTest {
     RollbackOptions park = RollbackOptions.newBuilder().setPark(true).build();
     await(deploys.rollBackApplication(name, park, false, _ -> {}));
     await(projections.startRebuild(name));
-    ProjectionResponse stopped =
-        waitForStatus(status -> !status.getRebuilding() || status.getError().contains("suspended"));
-    assertThat(stopped.getError()).contains("suspended");
+    waitForPendingError("suspended");
 
     Path third =
         buildRelease(
@@ -457,9 +453,8 @@ class ProjectionExactnessTest {
     assertThatThrownBy(() -> await(projections.startRebuild(name)))
         .hasMessageContaining("forgetsDeletedStreams");
     assertThat(readTotal()).isEqualTo(1001);
-    deployRelease(logic + formatProjector(2, "", "Pay", ADD_AMOUNT));
-    assertThat(waitForStatus(status -> status.getError().contains("would omit")).getVersion())
-        .isEqualTo(1);
+    assertThatThrownBy(() -> deployRelease(logic + formatProjector(2, "", "Pay", ADD_AMOUNT)))
+        .hasMessageContaining("forgetsDeletedStreams");
     deployRelease(logic + formatProjector(2, FORGETTING, "Pay", ADD_AMOUNT));
     assertThat(readTotal()).isEqualTo(1);
   }
@@ -479,8 +474,24 @@ class ProjectionExactnessTest {
           rows.mergeRow("all", -1000L);
         """;
     deployRelease(logic + formatProjector(1, "", "Pay", ADD_AMOUNT + subtraction));
-    assertThat(readTotal()).isEqualTo(1);
-    waitForStatus(status -> status.getError().contains("incomplete"));
+
+    assertReadsNeedAllowIncomplete();
+    waitForStatus(status -> status.getLagMs() == 0);
+    ProjectionView view = await(projections.allowIncomplete().getRow(name, "all"));
+    assertThat(view.getIsIncomplete()).isTrue();
+    assertThat(view.getRows(0).getValue().toStringUtf8()).isEqualTo("1");
+    assertThat(CLUSTER.runCommand("projection", "show", name).errorOutput())
+        .contains("may be incomplete");
+    CLUSTER.runCommand("projection", "show", name, "--allow-incomplete").requireSuccess();
+    String url =
+        "http://" + CLUSTER.getCluster().getNode(0).getAddress() + "/v1/projections/unseen/rows";
+    for (String path : List.of("", "/all")) {
+      assertThatThrownBy(() -> URI.create(url + path).toURL().openStream())
+          .hasMessageContaining("409");
+      try (InputStream body = URI.create(url + path + "?allowIncomplete").toURL().openStream()) {
+        assertThat(new ObjectMapper().readTree(body).get("isIncomplete").asBoolean()).isTrue();
+      }
+    }
   }
 
   @Test
@@ -490,7 +501,7 @@ class ProjectionExactnessTest {
     sendPayment("a", 1);
     assertThat(readTotal()).isEqualTo(1);
     deployRelease(formatScalingRelease(false, 2, "(SELECT factor FROM public.lostbuild)"));
-    waitForStatus(status -> status.getError().contains("public.lostbuild"));
+    waitForPendingError("public.lostbuild");
 
     changeDatabase(
         """
@@ -529,7 +540,7 @@ class ProjectionExactnessTest {
         .isPositive();
     changeDatabase("CREATE TABLE public.NAME AS SELECT 1 AS factor");
     assertThat(readTotal()).isEqualTo(11);
-    waitForStatus(status -> status.getError().contains("incomplete"));
+    assertReadsNeedAllowIncomplete();
   }
 
   @ParameterizedTest
@@ -753,11 +764,11 @@ class ProjectionExactnessTest {
 
     deployRelease(formatScalingRelease(false, 1, "1"));
 
-    waitForStatus(status -> status.getError().contains("incomplete"));
+    assertReadsNeedAllowIncomplete();
   }
 
   @Test
-  void returningTablesThatMissedADeletionNameTheCauseAndItsRemedy() throws IOException {
+  void returningTablesThatMissedADeletionAdvanceAndAreIncompleteUntilARebuild() throws IOException {
     name = "missed";
     deployRelease(formatLogic(1, "", ""));
     deployRelease(formatScalingRelease(false, 1, "1"));
@@ -788,11 +799,14 @@ class ProjectionExactnessTest {
 
     deployRelease(formatScalingRelease(false, 1, "1"));
 
-    assertThat(waitForStatus(status -> status.getError().contains("--replace-tables")).getError())
-        .contains("missed deletions");
-    await(projections.replaceTables(name));
     sendPayment("open", 1);
     assertThat(readTotal()).isEqualTo(2);
+    assertReadsNeedAllowIncomplete();
+    deployRelease(formatScalingRelease(false, 1, "1").replace(", name =", FORGETTING + ", name ="));
+    waitForStatus(status -> status.getIncompleteReason().contains("missed deletions"));
+    await(projections.startRebuild(name));
+    assertThat(readTotal()).isEqualTo(2);
+    waitForStatus(status -> status.getIncompleteReason().isEmpty());
   }
 
   @Test
@@ -878,8 +892,8 @@ class ProjectionExactnessTest {
     await(retention.deleteWorkflow(name + "/applied"));
     sendPayment("unapplied", LAST_AMOUNT);
     deployRelease(
-        formatScalingRelease(false, 2, "1")
-            .replace(", jdbcSecret", (forgetsDeletedStreams ? FORGETTING : "") + ", jdbcSecret"));
+        formatScalingRelease(false, forgetsDeletedStreams ? 1 : 2, "1")
+            .replace(", jdbcSecret", FORGETTING + ", jdbcSecret"));
     if (forgetsDeletedStreams) {
       await(retention.deleteWorkflow(name + "/unapplied"));
     }
@@ -890,11 +904,11 @@ class ProjectionExactnessTest {
 
     await(projections.awaitRecord(name, name + "/open", 0, TIMEOUT));
     assertThat(readTotal()).isEqualTo((forgetsDeletedStreams ? 1 : 2) * LAST_AMOUNT + 1);
-    waitForStatus(
-        status ->
-            forgetsDeletedStreams
-                ? status.getError().contains("incomplete")
-                : status.getError().isEmpty());
+    if (forgetsDeletedStreams) {
+      assertReadsNeedAllowIncomplete();
+    } else {
+      waitForStatus(status -> status.getIncompleteReason().isEmpty());
+    }
   }
 
   @ParameterizedTest
@@ -903,7 +917,7 @@ class ProjectionExactnessTest {
     name = "resumed" + isKeyed;
     long generation = startFailingRebuild(isKeyed).getGeneration();
     deployFailingProjector(isKeyed, 2);
-    waitForStatus(status -> status.getError().contains("missing2"));
+    waitForPendingError("missing2");
 
     await(deploys.rollBackApplication(name));
 
@@ -923,8 +937,7 @@ class ProjectionExactnessTest {
     // A rebuild of version 1 would now change the total.
     deployRelease(formatScalingRelease(isKeyed, 1, "1"));
     deployFailingProjector(isKeyed, 2);
-    long generation =
-        waitForStatus(status -> status.getError().contains("missing2")).getGeneration();
+    long generation = waitForPendingError("missing2").getGeneration();
     await(projections.startRebuild(name));
 
     await(deploys.rollBackApplication(name));
@@ -954,7 +967,7 @@ class ProjectionExactnessTest {
     assertThat(readTotal()).isEqualTo(paymentCount);
     deployRelease(correct.replace("event.amount()", "100 / event.amount()"));
     await(projections.startRebuild(name));
-    waitForStatus(status -> status.getError().contains("by zero"));
+    waitForPendingError("by zero");
 
     await(deploys.rollBackApplication(name));
 
@@ -968,22 +981,10 @@ class ProjectionExactnessTest {
     deployRelease(formatScalingRelease(isKeyed, 1, "1"));
     sendPayment("closed", LAST_AMOUNT);
     await(retention.deleteWorkflow(name + "/closed"));
-    deployRelease(formatScalingRelease(isKeyed, 2, "1"));
-    waitForStatus(status -> status.getError().contains("would omit"));
-    if (!isKeyed) {
-      String progress =
-          new SqlLedger(POSTGRES, name)
-              .queryColumn(
-                  """
-                  SELECT encode(progress, 'hex') FROM pinlog_projections.checkpoints
-                  JOIN pinlog_projections.builds USING (build_id) WHERE name = '%s' AND state = 'pending'
-                  """
-                      .formatted(name))
-              .getFirst();
-      assertThat(
-              ProjectionBuild.parseFrom(HexFormat.of().parseHex(progress)).getOmitsDeletedStreams())
-          .isTrue();
-    }
+    sendPayment("open", 0);
+    deployRelease(
+        formatScalingRelease(isKeyed, 2, "1 / 0").replace(", name =", FORGETTING + ", name ="));
+    waitForPendingError("by zero");
 
     deployRelease(formatScalingRelease(isKeyed, 1, "1") + "class Unrelated {}");
     sendPayment("a", 1);
@@ -1006,14 +1007,14 @@ class ProjectionExactnessTest {
     String forgetting = retaining.replace(", name =", FORGETTING + ", name =");
     deployRelease(forgetting.replace("event.amount()", "1 / event.amount()"));
     try (CliProcess command = CLUSTER.startCommand(Map.of(), "projection", "rebuild", name)) {
-      waitForStatus(status -> status.getLagMs() == 0 && status.getError().contains("by zero"));
+      waitForPendingError("by zero");
 
       await(deploys.rollBackApplication(name));
 
       CliProcess.Result result = command.awaitResult(TIMEOUT);
       assertThat(result.exitCode()).isOne();
       // A slow rollback lets the command give up on the stalled build first.
-      assertThat(result.errorOutput()).containsAnyOf("cancelled the rebuild", "is stalled");
+      assertThat(result.errorOutput()).containsAnyOf("was cancelled", "is stalled");
     }
     waitForStatus(status -> !status.getRebuilding() && status.getError().isEmpty());
     // A remaining request would now replace the rows.
@@ -1071,7 +1072,7 @@ class ProjectionExactnessTest {
 
     sendPayment("open", 1);
     assertThat(readTotal()).isEqualTo(2);
-    waitForStatus(status -> !status.getRebuilding() && status.getError().contains("incomplete"));
+    assertReadsNeedAllowIncomplete();
   }
 
   @Test
@@ -1127,7 +1128,7 @@ class ProjectionExactnessTest {
     assertThat(readTotal()).isEqualTo(-100);
     deployFailingProjector(isKeyed, 1);
     await(projections.startRebuild(name));
-    return waitForStatus(status -> status.getError().contains("missing1"));
+    return waitForPendingError("missing1");
   }
 
   private void deployFailingProjector(boolean isKeyed, int version) throws IOException {
@@ -1286,6 +1287,26 @@ class ProjectionExactnessTest {
         new SqlLedger(POSTGRES, name)
             .queryColumn("SELECT sum(amount)::bigint FROM " + name + ".payments");
     return Long.parseLong(totals.getFirst());
+  }
+
+  private ProjectionResponse waitForPendingError(String text) {
+    return waitForStatus(
+        status -> status.getBuildsCount() > 1 && status.getBuilds(1).getError().contains(text));
+  }
+
+  private void assertReadsNeedAllowIncomplete() {
+    ProjectionResponse status = waitForStatus(other -> !other.getIncompleteReason().isEmpty());
+    assertThat(status.getError()).isEmpty();
+    String query = "SELECT count(*) FROM " + name + ".pinlog_watermarks";
+    SqlLedger ledger = new SqlLedger(POSTGRES, name);
+    if (status.getSqlSchema().isEmpty()) {
+      assertThatThrownBy(() -> await(projections.getRow(name, "all")))
+          .hasMessageContaining("allowIncomplete");
+    } else {
+      assertThatThrownBy(() -> ledger.queryColumn(query))
+          .hasStackTraceContaining(status.getIncompleteReason());
+      ledger.queryColumn("SET pinlog.allow_incomplete = on;" + query);
+    }
   }
 
   private ProjectionResponse waitForStatus(Predicate<ProjectionResponse> condition) {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.api.v1.ProjectionView;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
@@ -67,8 +68,11 @@ class ProjectionOperationsTest {
         """);
     await(new ProjectionClient(cluster.getClient()).startRebuild("depended"));
     waitUntil(
-        () -> readError(cluster.getClient(), "depended").contains("depend on the replaced schema"));
-    assertThat(readError(cluster.getClient(), "depended"))
+        () ->
+            readStatus(cluster.getClient(), "depended")
+                .getWarning()
+                .contains("depend on the replaced schema"));
+    assertThat(readStatus(cluster.getClient(), "depended").getWarning())
         .contains(
             "column grade of table reviews", "policy listed", "reviews_id_fkey", "table part");
     assertThat(ledger.queryColumn("SELECT grade FROM public.reviews")).containsExactly("A");
@@ -302,7 +306,11 @@ class ProjectionOperationsTest {
   }
 
   private static String readError(PinlogClient client, String name) {
-    return await(new ProjectionClient(client).getStatus(name)).getPartitions(0).getError();
+    return readStatus(client, name).getError();
+  }
+
+  private static ProjectionResponse readStatus(PinlogClient client, String name) {
+    return await(new ProjectionClient(client).getStatus(name)).getPartitions(0);
   }
 
   private static void waitUntil(BooleanSupplier condition) {

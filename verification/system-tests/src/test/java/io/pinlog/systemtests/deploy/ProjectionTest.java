@@ -10,7 +10,7 @@ import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.api.v1.ProjectionRow;
 import io.pinlog.api.v1.ProjectionView;
-import io.pinlog.api.v1.ReadValuesRequest;
+import io.pinlog.api.v1.RowsQuery;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.DeployClient;
@@ -184,7 +184,7 @@ class ProjectionTest {
 
     await(deploys.deployRelease(application.buildProjectionRelease(2, "1 / amount")));
     assertThatThrownBy(() -> await(deploys.retireRelease("retained", release, false)))
-        .hasMessageContaining("projection retained has not finished building version 2");
+        .hasMessageContaining("cannot be retired");
     await(deploys.deployRelease(application.buildProjectionRelease(2, "1 + amount")));
     assertThat(readSettledTotal(application)).isEqualTo(1);
     await(deploys.retireRelease("retained", release, false));
@@ -233,14 +233,19 @@ class ProjectionTest {
         .hasMessageContaining("Timed out waiting for projection awaited");
   }
 
-  /** Counts the entries of the projection's table, without each partition's checkpoint. */
+  /** Counts the row fragments of the projection's first build. */
   private int countStoredRows(SampleApplication application) {
-    ReadValuesRequest request =
-        ReadValuesRequest.newBuilder().setTable("projection/" + application.name).build();
+    RowsQuery.Builder query = RowsQuery.newBuilder();
+    query
+        .getReadRowsBuilder()
+        .setProjection(application.name)
+        .getRowsBuilder()
+        .setBuildId(1)
+        .setIsDivided(true);
     return await(new ClusterClient(CLUSTER.getClient()).listPartitions()).stream()
         .mapToInt(
             partition ->
-                await(store.readValues(partition.getGroupId(), request)).getEntriesCount() - 1)
+                await(store.queryRows(partition.getGroupId(), query.build())).getFragmentsCount())
         .sum();
   }
 

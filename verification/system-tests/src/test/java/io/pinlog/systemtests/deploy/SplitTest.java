@@ -115,7 +115,7 @@ class SplitTest {
   }
 
   @Test
-  void projectionKeepsItsRowsWhileTheHalvesComputeTheirOwn() throws IOException {
+  void projectionKeepsItsRowsThroughSplitsWhileItsProjectorFails() throws IOException {
     SampleApplication application = new SampleApplication(cluster, "totals");
     ProjectionClient projections =
         new ProjectionClient(cluster.getClient().withTimeout(SampleApplication.TIMEOUT));
@@ -126,7 +126,7 @@ class SplitTest {
     application.incrementStreams(STREAM_COUNT);
     waitUntil(() -> await(projections.getStatus("totals")).getLagMs() == 0);
 
-    // The projector now fails, so no half gets any rows of its own.
+    // The projector now fails, so no half could compute rows again.
     application.setFlag(true);
     cluster.splitPartition(cluster.splitPartition(1));
     application.incrementStreams(STREAM_COUNT);
@@ -140,8 +140,6 @@ class SplitTest {
       assertThat(await(projections.getRow("totals", "totals/" + key)).getRows(0).getValue())
           .isEqualTo(encodeTotal(2));
     }
-    assertTotals(await(projections.listRows("totals", null, 1_000)), 2);
-    waitUntil(() -> !await(projections.getPartitionStatus("totals", 1)).hasInherited());
     assertTotals(await(projections.listRows("totals", null, 1_000)), 2);
   }
 

@@ -6,18 +6,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pinlog.api.Slots;
 import io.pinlog.api.Splits;
 import io.pinlog.api.v1.DeleteStreamResponse;
-import io.pinlog.api.v1.ProjectionResponse;
+import io.pinlog.api.v1.ProjectionRow;
+import io.pinlog.api.v1.ProjectionView;
 import io.pinlog.api.v1.SlotRange;
-import io.pinlog.client.DeployClient;
 import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.RetentionClient;
 import io.pinlog.systemtests.ClusterExtension;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.assertj.core.api.SoftAssertions;
 import org.awaitility.Awaitility;
@@ -37,7 +34,7 @@ class DeletionSplitTest {
   final ClusterExtension cluster = new ClusterExtension(options -> options.setPartitionCount(1));
 
   @Test
-  void deletionWaitsUntilTheRebuildAfterASplitHasAppliedTheStream() throws Exception {
+  void deletionAfterASplitWaitsUntilTheRebuildHasAppliedTheStream() throws Exception {
     var tickets = new TicketApplication(cluster, "ticket");
     tickets.deployVersion(1, PROJECTION);
     List<String> keys = IntStream.range(0, 8).mapToObj(String::valueOf).toList();
@@ -49,8 +46,8 @@ class DeletionSplitTest {
 
     // A projector that throws stalls the rebuild in both halves.
     tickets.deployVersion(2, PROJECTION.replace("note.text()", "note.text().substring(100)"));
+    await(new ProjectionClient(cluster.getClient()).startRebuild("ticket"));
     cluster.splitPartition(1);
-    await(new ProjectionClient(cluster.getClient()).getStatus("ticket"));
     List<CompletableFuture<DeleteStreamResponse>> deletions =
         streamIds.stream().map(new RetentionClient(cluster.getClient())::deleteWorkflow).toList();
     Awaitility.await()
@@ -61,39 +58,6 @@ class DeletionSplitTest {
     deletions.forEach(deletion -> assertThat(await(deletion).getRecordCount()).isEqualTo(2));
     TicketApplication.waitUntilEqual(
         tickets::readRows, keys.stream().map(key -> "expired note of " + key).toList());
-  }
-
-  @Test
-  void bothHalvesKeepTheLiveVersionWhileAnotherPartitionRefusesTheNewOne() throws Exception {
-    cluster.splitPartition(1);
-    var tickets = new TicketApplication(cluster, "ticket");
-    tickets.deployVersion(1, PROJECTION);
-    List<String> keys = IntStream.range(10, 26).mapToObj(String::valueOf).toList();
-    Map<Integer, String> streamIdsByQuarter = new HashMap<>();
-    keys.stream()
-        .map(tickets::closeTicket)
-        .forEach(id -> streamIdsByQuarter.put(4 * Slots.computeSlot(id) / Slots.COUNT, id));
-    assertThat(streamIdsByQuarter).containsKeys(0, 2, 3);
-    var retention = new RetentionClient(cluster.getClient());
-    await(retention.deleteWorkflow(streamIdsByQuarter.get(0)));
-    tickets.deployVersion(
-        2,
-        PROJECTION
-            .replace("forgetsDeletedStreams", "version = 2, forgetsDeletedStreams")
-            .replace("note.text()", "\"second version\""));
-
-    cluster.splitPartition(2);
-
-    waitForPartitions(status -> !status.hasInherited() && !status.getHasStaleRows());
-    assertThat(tickets.readRows()).hasSameSizeAs(keys).allMatch(row -> row.contains("note of"));
-    await(retention.deleteWorkflow(streamIdsByQuarter.get(2)));
-    await(retention.deleteWorkflow(streamIdsByQuarter.get(3)));
-    await(new DeployClient(cluster.getClient()).rollBackApplication("ticket"));
-    waitForPartitions(status -> !status.getRebuilding() && status.getLagMs() == 0);
-    assertThat(tickets.readRows())
-        .hasSameSizeAs(keys)
-        .filteredOn(row -> row.startsWith("expired note of"))
-        .hasSize(3);
   }
 
   @Test
@@ -130,12 +94,11 @@ class DeletionSplitTest {
                 "forgetting", "ticket", "version = 2, forgetsDeletedStreams = true", lowerKey)
             + formatProjector("retyped", "other", "version = 2", otherKey));
     TicketApplication.waitUntilEqual(
-        () -> await(projections.getPartitionStatus("stopped", 2)).getReadyVersion(), 2);
+        () -> await(projections.getPartitionStatus("stopped", 2)).getBuilds(1).getLagMs(), 0L);
 
-    int childId = cluster.splitPartition(2);
+    cluster.splitPartition(2);
     SoftAssertions assertions = new SoftAssertions();
     for (String name : List.of("stopped", "forgetting", "retyped")) {
-      waitForRecomputedHalves(name, childId);
       assertions
           .assertThatCode(
               () ->
@@ -153,7 +116,7 @@ class DeletionSplitTest {
   }
 
   @Test
-  void splitDoesNotRecomputeALiveVersionThatWouldOmitADeletedStream() throws Exception {
+  void splitKeepsADeletedStreamInTheLiveRowsWhileAForgettingVersionIsPending() throws Exception {
     cluster.splitPartition(1);
     var tickets = new TicketApplication(cluster, "ticket");
     String lowerKey = findKey("ticket", Splits.getLowerHalf(Slots.ALL));
@@ -166,30 +129,12 @@ class DeletionSplitTest {
     tickets.deployVersion(
         2,
         formatProjector("exact", "ticket", "version = 2, forgetsDeletedStreams = true", lowerKey));
-    TicketApplication.waitUntilEqual(
-        () -> await(projections.getPartitionStatus("exact", 2)).getReadyVersion(), 2);
 
-    int childId = cluster.splitPartition(2);
-    waitForRecomputedHalves("exact", childId);
-    assertThat(List.of(2, childId))
-        .map(groupId -> await(projections.getPartitionStatus("exact", groupId)))
-        .filteredOn(status -> Slots.containsSlot(status.getSlots(), Slots.computeSlot(deletedId)))
-        .extracting(ProjectionResponse::getVersion)
-        .containsExactly(2);
-  }
+    cluster.splitPartition(2);
 
-  private void waitForRecomputedHalves(String name, int childId) {
-    var projections = new ProjectionClient(cluster.getClient());
-    for (int groupId : List.of(2, childId)) {
-      Awaitility.await()
-          .atMost(Duration.ofMinutes(1))
-          .until(
-              () -> await(projections.getPartitionStatus(name, groupId)),
-              status ->
-                  Slots.countSlots(status.getSlots()) == Slots.COUNT / 4
-                      && (status.getReadyWatermark() > 0
-                          || (status.getVersion() == 2 && status.getWatermark() > 0)));
-    }
+    ProjectionView view = await(projections.listRows("exact", null, 10));
+    assertThat(view.getPartitionsList()).hasSize(3).allMatch(status -> status.getVersion() == 1);
+    assertThat(view.getRowsList()).extracting(ProjectionRow::getKey).contains(deletedId);
   }
 
   private static String findKey(String streamType, SlotRange slots) {
@@ -213,16 +158,5 @@ class DeletionSplitTest {
         }
         """
         .formatted(name, streamType, options, failingKey);
-  }
-
-  private void waitForPartitions(Predicate<ProjectionResponse> condition) {
-    var projections = new ProjectionClient(cluster.getClient());
-    Awaitility.await()
-        .atMost(Duration.ofMinutes(1))
-        .untilAsserted(
-            () ->
-                assertThat(await(projections.getStatus("ticket")).getPartitionsList())
-                    .hasSize(3)
-                    .allMatch(condition));
   }
 }

@@ -159,9 +159,15 @@ class SecuredClusterTest {
   }
 
   @Test
-  void checkBeforeARebuildNeedsTheRoleOfTheRebuild() {
-    Request.Builder check = Request.newBuilder().setGroupId(1);
-    check.getProjectionBuilder().setName("absent").setCheckRebuild(true);
+  void rebuildNeedsTheDeployRole() {
+    Request.Builder check = Request.newBuilder();
+    check
+        .getDeployBuilder()
+        .getRolloutBuilder()
+        .setApplication("absent")
+        .setRequestId("r1")
+        .getChangeBuildBuilder()
+        .setProjection("absent");
     try (PinlogClient client = CLUSTER.connectClient(CLUSTER.createToken("writer", ROLE_WRITE))) {
       assertThat(getOutcome(client.execute(check.build()))).isEqualTo("PERMISSION_DENIED");
     }
