@@ -22,6 +22,10 @@ public final class Protocol {
   public static final String CLUSTER_KEY_PREFIX = "cluster/";
 
   public static final String TOKEN_KEY_PREFIX = "token/";
+
+  /** The reason of an {@code UNAVAILABLE} that names the groups which lack a revocation. */
+  public static final String REVOCATION_INCOMPLETE_REASON = "REVOCATION_INCOMPLETE";
+
   public static final String APPLICATION_STATE_KEY_PREFIX = "application/state/";
 
   /** Followed by a release's SHA-256 in hexadecimal. The value is its manifest. */

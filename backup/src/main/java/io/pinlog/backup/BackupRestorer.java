@@ -230,17 +230,19 @@ public final class BackupRestorer {
 
   /**
    * Nodes that keep their key file accept the old tokens, so they need the old revocations. Omits
-   * the entries of the caller's token, whose revocation would stop the restore.
+   * the revocation of the caller's token, which would stop the restore.
    */
   private void restoreTokens(Consumer<String> progress) throws IOException {
     if (!hasTokenEntries()) {
+      TokenRevocations.listCaller(client);
       TokenRevocations.restoreNames(client, manifest, progress);
       return;
     }
     List<MetadataEntry> entries = listMissingTokenEntries();
-    String callerSuffix = "/" + TokenRevocations.findCallerName(client).orElse("");
+    String callerSuffix = "/revoked/" + TokenRevocations.findCallerName(client).orElse("");
     Predicate<MetadataEntry> isCaller = entry -> entry.getKey().endsWith(callerSuffix);
     Parallel.runAll(entries.stream().filter(isCaller.negate()).toList(), this::writeMetadataEntry);
+    TokenRevocations.listCaller(client);
   }
 
   private boolean hasTokenEntries() {

@@ -62,6 +62,21 @@ final class TokenRevocations {
     return requestList(executor, "").map(TokenResponse::getCallerName);
   }
 
+  /** A restored cluster refuses a token that it does not list, so this adds the caller's. */
+  static void listCaller(RequestExecutor executor) {
+    requestList(executor, "")
+        .filter(TokenResponse::hasCaller)
+        .map(TokenResponse::getCaller)
+        .ifPresent(caller -> recreateToken(executor, caller));
+  }
+
+  private static void recreateToken(RequestExecutor executor, Identity token) {
+    var _ =
+        awaitUnlessConflict(
+            new TokenClient(executor)
+                .createToken(token.getName(), token.getRole(), token.getApplicationsList()));
+  }
+
   /** Is safe to repeat. Only an existing token can be revoked, so each is created first. */
   static void restoreNames(
       RequestExecutor executor, BackupManifest manifest, Consumer<String> progress) {
@@ -77,11 +92,7 @@ final class TokenRevocations {
       if (!targetHash.equals(key.getSignatureHash())) {
         return;
       }
-      for (Identity token : manifest.getValidTokensList()) {
-        var _ =
-            awaitUnlessConflict(
-                tokens.createToken(token.getName(), token.getRole(), token.getApplicationsList()));
-      }
+      manifest.getValidTokensList().forEach(token -> recreateToken(executor, token));
     }
     for (String name : manifest.getRevokedTokenNamesList()) {
       var _ = awaitUnlessConflict(tokens.createToken(name, TokenRole.ROLE_READ, List.of()));

@@ -40,10 +40,18 @@ public final class TokenClient {
         .thenApply(TokenResponse::getTokensList);
   }
 
-  /** Other nodes learn of the revocation about a second after the future completes. */
+  /**
+   * Succeeds once every group refuses the token. Fails with {@code UNAVAILABLE}, and names the
+   * groups, if some have not committed the revocation.
+   */
   public CompletableFuture<Empty> revokeToken(String name) {
+    return revokeAndListUnconfirmedNodes(name).thenApply(addresses -> Empty.getDefaultInstance());
+  }
+
+  /** Like {@link #revokeToken}. Yields the nodes that may still show their status to the token. */
+  public CompletableFuture<List<String>> revokeAndListUnconfirmedNodes(String name) {
     return execute(TokenRequest.newBuilder().setRevoke(name))
-        .thenApply(response -> Empty.getDefaultInstance());
+        .thenApply(TokenResponse::getUnconfirmedAddressesList);
   }
 
   private CompletableFuture<TokenResponse> execute(TokenRequest.Builder request) {

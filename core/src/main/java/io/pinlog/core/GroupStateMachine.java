@@ -1,5 +1,6 @@
 package io.pinlog.core;
 
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.BuildInfo;
 import io.pinlog.api.v1.Request;
@@ -64,6 +65,9 @@ public interface GroupStateMachine extends StateMachine<List<Response>> {
   default String findApplication(String streamType) {
     return "";
   }
+
+  /** Returns the applied revocations, or null while corruption hides them. Does not block. */
+  @Nullable Set<String> findRevocationKeys();
 
   /** See {@link HistoryStore#rejectState}. */
   void rejectState();

@@ -1,5 +1,6 @@
 package io.pinlog.core;
 
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Failures;
 import io.pinlog.api.FeatureLevels;
@@ -66,6 +67,7 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
   }
 
   private final HistoryStore store;
+  private final RevokedTokens revokedTokens = new RevokedTokens();
   private volatile @Nullable Marker expectedMarker;
   private @Nullable HistoryTransaction transaction;
   private long appliedIndex;
@@ -82,11 +84,21 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
     this.store = store;
     this.appliedIndex = store.getAppliedIndex();
     this.descriptor = store.getDescriptor();
+    try (HistoryView view = store.openView()) {
+      revokedTokens.loadKeys(view);
+    } catch (CorruptDataException e) {
+      // The first command reads the table again, and its exception starts the repair.
+    }
   }
 
   @Override
   public final void setBuild(BuildInfo build) {
     this.build = build;
+  }
+
+  @Override
+  public final @Nullable Set<String> findRevocationKeys() {
+    return revokedTokens.findKeys();
   }
 
   @Override
@@ -147,7 +159,7 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
       }
       current.setSavepoint();
       try {
-        responses.add(applyDecodedCommand(metered, index, command));
+        responses.add(routeCommand(metered, index, command));
       } catch (CorruptDataException | UncheckedIOException e) {
         // Storage errors are local to this replica, so they must not decide a replicated result.
         storageFailure = e;
@@ -285,6 +297,21 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
     reloadState();
   }
 
+  private Supplier<Response> routeCommand(HistoryTransaction current, long index, Command command) {
+    if (revokedTokens.findKeys() == null) {
+      revokedTokens.loadKeys(current);
+    }
+    if (!(command instanceof Command.Parsed(Request request) && request.hasRevokeToken())) {
+      return applyDecodedCommand(current, index, command);
+    } else if (featureLevel < FeatureLevels.FOURTH_LEVEL) {
+      // An older build parses it as a request without an operation.
+      return applyDecodedCommand(
+          current, index, new Command.Parsed(request.toBuilder().clearOperation().build()));
+    }
+    Response response = revokedTokens.revokeToken(current, getSlots(), request);
+    return () -> response;
+  }
+
   /**
    * An entry is applied only under its own level, or this replica would diverge. A later level
    * stops the node. An earlier one, which the log of an idle partition can still have, needs a
@@ -339,6 +366,7 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
     appliedIndex = store.getAppliedIndex();
     descriptor = store.getDescriptor();
     try (HistoryView view = store.openView()) {
+      revokedTokens.loadKeys(view);
       onStateReplaced(view);
     }
   }

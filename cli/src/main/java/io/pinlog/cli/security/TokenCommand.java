@@ -105,8 +105,15 @@ public final class TokenCommand implements TopLevelCommand {
 
     @Override
     protected void runCommand(PinlogClient client) {
-      await(new TokenClient(client).revokeToken(name));
-      printResult(Map.of("revoked", name), "Revoked token " + name);
+      List<String> addresses = await(new TokenClient(client).revokeAndListUnconfirmedNodes(name));
+      printResult(
+          Map.of("revoked", name, "unconfirmedNodes", addresses),
+          "Revoked token "
+              + name
+              + (addresses.isEmpty()
+                  ? ""
+                  : "\nThese nodes have not confirmed it, and may show their status to the token until they reach the metadata group: "
+                      + String.join(", ", addresses)));
     }
   }
 }

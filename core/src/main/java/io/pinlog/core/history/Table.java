@@ -86,6 +86,8 @@ public enum Table {
   PROJECTION_CHECKPOINTS(81, Split.SHARED, Backup.CUSTOM, Deletion.NONE),
   REQUEST_OUTCOMES(84, Split.SLOT_FIRST, Backup.COPIED, Deletion.CUSTOM, RequestOutcome.parser()),
   REFUSAL_QUOTAS(85, Split.SHARED, Backup.DROPPED, Deletion.NONE),
+  /** A backup has the metadata group's revocations. */
+  REVOKED_TOKENS(86, Split.SHARED, Backup.DROPPED, Deletion.NONE),
   ;
 
   /** Where a key has the slot that selects its half. */

@@ -131,12 +131,12 @@ public final class Dispatcher {
         RequestValidator.checkRecordCount(request.getStoreCommand().getAppend());
         RequestValidator.validateRequest(request);
         switch (request.getOperationCase()) {
-          case STORE_COMMAND, IMPORT_COMMAND, METADATA_COMMAND, RESTORE_COMMAND ->
+          case STORE_COMMAND, IMPORT_COMMAND, METADATA_COMMAND, RESTORE_COMMAND, REVOKE_TOKEN ->
               dispatch.addToGroup(request, commands);
           case STORE_QUERY, IMPORT_QUERY, METADATA_QUERY, BACKUP_QUERY ->
               dispatch.addToGroup(request, LocalGroup.isScan(request) ? scans : queries);
           case WORKFLOW, DELIVERY, RETENTION, DEPLOY, PROJECTION, UPCAST_QUERY, CHECK_MAPPING ->
-              workerCalls.add(dispatch.createWorkerCall(request));
+              dispatch.addWorkerCall(request, workerCalls);
           case CLUSTER, BLOB, TOKEN, FAN_OUT -> dispatch.executeOnNode(request);
           case OPERATION_NOT_SET ->
               throw new PinlogException(
@@ -184,14 +184,42 @@ public final class Dispatcher {
       LocalGroup group = getGroup(request);
       if (!group.isLeader()) {
         sendResponse(request, group.createNotLeaderResponse());
-      } else if (admitRequest(request)) {
-        requestsByGroup.computeIfAbsent(group, key -> new ArrayList<>()).add(request);
+        return;
+      }
+      // A token's name does not belong in the log.
+      Request untagged =
+          request.getTokenName().isEmpty() ? request : request.toBuilder().clearTokenName().build();
+      if (acceptToken(group, request) && admitRequest(untagged)) {
+        requestsByGroup.computeIfAbsent(group, key -> new ArrayList<>()).add(untagged);
       }
     }
 
-    WorkerCall createWorkerCall(Request request) {
-      var _ = getGroup(request);
-      return new WorkerCall(request, startNanos, createCallback(request));
+    void addWorkerCall(Request request, List<WorkerCall> calls) {
+      LocalGroup group = getGroup(request);
+      Consumer<Response> callback = createCallback(request);
+      WorkerCall call = new WorkerCall(request, startNanos, callback);
+      String revocationKey =
+          request.hasWorkflow() ? null : access.findRevocationKey(caller, request);
+      if (revocationKey != null) {
+        // The worker of a deposed leader could execute such a request through other leaders.
+        group
+            .confirmToken(revocationKey)
+            .thenAccept(
+                refusal ->
+                    refusal.ifPresentOrElse(callback, () -> workerLink.forwardCalls(List.of(call))));
+      } else if (acceptToken(group, request)) {
+        calls.add(call);
+      }
+    }
+
+    /** Answers {@code request}, and returns false, if the group has revoked its token. */
+    private boolean acceptToken(LocalGroup group, Request request) {
+      String revocationKey = access.findRevocationKey(caller, request);
+      Response refusal = revocationKey == null ? null : group.findTokenRefusal(revocationKey);
+      if (refusal != null) {
+        sendResponse(request, refusal);
+      }
+      return refusal == null;
     }
 
     void executeOnNode(Request request) {

@@ -1,5 +1,6 @@
 package io.pinlog.server.group;
 
+import java.util.Set;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Failures;
 import io.pinlog.api.FeatureLevels;
@@ -40,6 +41,8 @@ public final class GroupRuntime implements LocalGroup {
   public static final String RESERVED_KEY_PREFIX = Protocol.CLUSTER_KEY_PREFIX;
 
   private static final int MAX_PENDING_QUERIES = 32_768;
+  private static final Response TOKEN_REVOKED_RESPONSE =
+      Failures.createResponse(ErrorCode.UNAUTHENTICATED, "The token is revoked");
   private static final Response RESERVED_KEY_RESPONSE =
       Failures.createResponse(
           ErrorCode.INVALID_ARGUMENT,
@@ -184,6 +187,26 @@ public final class GroupRuntime implements LocalGroup {
     return refusal == null
         ? batcher.submitAppends(appends, count)
         : CompletableFuture.completedFuture(Collections.nCopies(count, refusal));
+  }
+
+  @Override
+  public @Nullable Response findTokenRefusal(String revocationKey) {
+    // A new leader may not have applied what its predecessor committed.
+    Set<String> keys = getStatus().leaderReady() ? stateMachine.findRevocationKeys() : null;
+    if (keys == null) {
+      return createNotLeaderResponse();
+    }
+    return keys.contains(revocationKey) ? TOKEN_REVOKED_RESPONSE : null;
+  }
+
+  @Override
+  public CompletableFuture<Optional<Response>> confirmToken(String revocationKey) {
+    return replica
+        .awaitReadBarrier()
+        .handle(
+            (_, error) ->
+                Optional.ofNullable(
+                    error == null ? findTokenRefusal(revocationKey) : convertError(error)));
   }
 
   @Override

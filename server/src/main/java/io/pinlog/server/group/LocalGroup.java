@@ -1,5 +1,7 @@
 package io.pinlog.server.group;
 
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
@@ -57,6 +59,15 @@ public interface LocalGroup {
    * Answers queries from the applied state, which is outdated if another node has become leader.
    */
   CompletableFuture<List<Response>> executeQueriesWithoutBarrier(List<Request> queries);
+
+  /**
+   * Returns the refusal of a request of the token with {@code revocationKey}, or null. A deposed
+   * leader may miss a revocation, so the request must still commit or pass a read barrier.
+   */
+  @Nullable Response findTokenRefusal(String revocationKey);
+
+  /** Like {@link #findTokenRefusal}, after a read barrier. */
+  CompletableFuture<Optional<Response>> confirmToken(String revocationKey);
 
   /** Returns the application that owns a stream type, or an empty string. */
   String findApplication(String streamType);

@@ -1,5 +1,6 @@
 package io.pinlog.server.security;
 
+import io.pinlog.api.v1.Identity;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.pinlog.api.DurableFiles;
 import io.pinlog.api.PinlogException;
@@ -26,8 +27,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A node's durable copy of the metadata entries on which authorization depends: revocations, and
- * the applications of stream types and projections. Those entries never change once written, so the
+ * A node's durable copy of the metadata entries on which authorization depends: issued and revoked
+ * tokens, whether the cluster was restored, and the applications of stream types and projections. What it uses of them never changes once written, so the
  * copy can be incomplete but not wrong. Thread-safe.
  */
 final class AccessCache implements AutoCloseable {
@@ -41,6 +42,8 @@ final class AccessCache implements AutoCloseable {
   private final Map<String, String> values = new ConcurrentHashMap<>();
   private final Set<String> revokedNames = ConcurrentHashMap.newKeySet();
   private final String revocationPrefix;
+  private final String recordPrefix;
+  private final Map<String, Identity> identitiesByName = new ConcurrentHashMap<>();
   private final ChecksummedFile file;
   private final MetadataClient metadata;
   private final IntSupplier nodeCount;
@@ -49,22 +52,24 @@ final class AccessCache implements AutoCloseable {
   private final Thread poller =
       Thread.ofVirtual().name("access-cache").unstarted(this::pollEntries);
   private volatile boolean loaded;
+  private volatile boolean refreshed;
   private long polledRevision = -1;
   private int savedCount = -1;
 
   AccessCache(
       Path dataDirectory,
       MetadataClient metadata,
-      String revocationPrefix,
+      TokenKey key,
       IntSupplier nodeCount,
       Consumer<Throwable> fatalErrorHandler)
       throws IOException {
     this.fatalErrorHandler = fatalErrorHandler;
     this.nodeCount = nodeCount;
     this.metadata = metadata;
-    this.revocationPrefix = revocationPrefix;
+    revocationPrefix = key.getRevocationPrefix();
+    recordPrefix = key.getRecordPrefix();
     keyPrefixes =
-        List.of(revocationPrefix, Protocol.STREAM_TYPE_KEY_PREFIX, Protocol.PROJECTION_KEY_PREFIX);
+        List.of(revocationPrefix, recordPrefix, Protocol.RESTORE_ID_KEY, Protocol.STREAM_TYPE_KEY_PREFIX, Protocol.PROJECTION_KEY_PREFIX);
     file = new ChecksummedFile(DiskDirectory.open(dataDirectory), "access", FORMAT_VERSION);
     try {
       byte[] content = file.loadContent();
@@ -81,6 +86,18 @@ final class AccessCache implements AutoCloseable {
   /** Returns whether the node has ever read all entries, in this process or an earlier one. */
   boolean isLoaded() {
     return loaded;
+  }
+
+  /** Returns whether this process has read all entries. A stored copy may be of any age. */
+  boolean isRefreshed() {
+    return refreshed;
+  }
+
+  /** A restored cluster may share its key with tokens that its backup did not list. */
+  boolean isUnlisted(Identity token) {
+    return values.containsKey(Protocol.RESTORE_ID_KEY)
+        && !token.equals(Identities.FIRST_ADMIN)
+        && !token.equals(identitiesByName.get(token.getName()));
   }
 
   boolean isRevoked(String tokenName) {
@@ -105,6 +122,9 @@ final class AccessCache implements AutoCloseable {
   private void addEntry(MetadataEntry entry) {
     if (entry.getKey().startsWith(revocationPrefix)) {
       revokedNames.add(entry.getKey().substring(revocationPrefix.length()));
+    } else if (entry.getKey().startsWith(recordPrefix)) {
+      Identity identity = TokenService.parseRecord(entry).getIdentity();
+      identitiesByName.put(identity.getName(), identity);
     } else {
       values.put(entry.getKey(), entry.getValue().toStringUtf8());
     }
@@ -119,9 +139,6 @@ final class AccessCache implements AutoCloseable {
           LOG.debug("Cannot read the token revocations: {}", e.getMessage());
         } catch (RuntimeException e) {
           LOG.warn("Cannot save the token revocations: {}", e.toString());
-          if (DurableFiles.isSyncFailure(e)) {
-            fatalErrorHandler.accept(e);
-          }
         }
         Thread.sleep(
             Math.max(MIN_POLL_INTERVAL_MS, POLL_INTERVAL_MS_PER_NODE * nodeCount.getAsInt()));
@@ -131,7 +148,8 @@ final class AccessCache implements AutoCloseable {
     }
   }
 
-  private void refreshEntries() {
+  /** Reads and saves the current entries. Blocks. */
+  synchronized void refreshEntries() {
     long revision = Futures.await(metadata.getRevision());
     if (revision == polledRevision) {
       return;
@@ -140,10 +158,22 @@ final class AccessCache implements AutoCloseable {
     keyPrefixes.forEach(prefix -> entries.addAll(Futures.await(metadata.listEntries(prefix))));
     entries.forEach(this::addEntry);
     loaded = true;
+    refreshed = true;
     if (entries.size() != savedCount) {
-      file.saveContent(MetadataResponse.newBuilder().addAllEntries(entries).build().toByteArray());
+      saveEntries(entries);
       savedCount = entries.size();
     }
     polledRevision = revision;
+  }
+
+  private void saveEntries(List<MetadataEntry> entries) {
+    try {
+      file.saveContent(MetadataResponse.newBuilder().addAllEntries(entries).build().toByteArray());
+    } catch (RuntimeException e) {
+      if (DurableFiles.isSyncFailure(e)) {
+        fatalErrorHandler.accept(e);
+      }
+      throw e;
+    }
   }
 }

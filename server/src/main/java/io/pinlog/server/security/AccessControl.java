@@ -66,6 +66,11 @@ public interface AccessControl {
     return CompletableFuture.completedFuture(caller);
   }
 
+  /** Returns the key whose revocation refuses {@code request}, or null if no token sent it. */
+  default @Nullable String findRevocationKey(Identity caller, Request request) {
+    return null;
+  }
+
   /** Executes an authorized request. The future never fails: an error is a failure response. */
   CompletableFuture<Response> handleTokenRequest(TokenRequest request);
 

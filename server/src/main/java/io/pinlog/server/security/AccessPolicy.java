@@ -69,7 +69,7 @@ final class AccessPolicy {
       case BLOB -> getPermission(request.getBlob());
       case FAN_OUT -> getPermission(request.getFanOut());
       // TokenService limits the caller to the tokens within its own scope.
-      case TOKEN -> forAnyScope(ROLE_ADMIN);
+      case TOKEN -> request.getToken().hasRefresh() ? NODE_ONLY : forAnyScope(ROLE_ADMIN);
       default -> NODE_ONLY;
     };
   }
@@ -251,7 +251,7 @@ final class AccessPolicy {
     };
   }
 
-  /** A JAR has no application until it is inspected. */
+  /** A JAR has no application until it is inspected. {@link DownloadRights} limits reads. */
   private static Permission getPermission(BlobRequest request) {
     return switch (request.getOperationCase()) {
       case GET_STATUS, WRITE_CHUNK, READ_CHUNK, FETCH, REPLICATE -> forAnyScope(ROLE_DEPLOY);

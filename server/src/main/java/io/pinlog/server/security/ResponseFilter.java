@@ -1,5 +1,7 @@
 package io.pinlog.server.security;
 
+import io.pinlog.api.Failures;
+import io.pinlog.api.v1.ErrorCode;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.pinlog.api.v1.Identity;
@@ -28,6 +30,13 @@ public final class ResponseFilter {
                           response.getFanOut().getResponsesList(),
                           relayed -> filterResponse(caller, relayed))))
           .build();
+    } else if (response.getDeploy().hasManifest()
+        && !scope.contains(response.getDeploy().getManifest().getApplication())) {
+      return Failures.createResponse(
+          ErrorCode.PERMISSION_DENIED,
+          "Token %s: expected a release of the applications %s, found one of %s"
+              .formatted(
+                  caller.getName(), scope, response.getDeploy().getManifest().getApplication()));
     } else if (response.getDeploy().hasApplications()) {
       Response.Builder filtered = response.toBuilder();
       filtered

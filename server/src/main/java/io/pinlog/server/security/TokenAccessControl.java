@@ -1,5 +1,6 @@
 package io.pinlog.server.security;
 
+import io.pinlog.api.RequestExecutor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
@@ -43,6 +44,7 @@ public final class TokenAccessControl implements AccessControl, AutoCloseable {
   private final String revocationPrefix;
   private final AccessCache cache;
   private final TokenService tokens;
+  private final DownloadRights downloads;
   private final IntSupplier nodeCount;
   private final MemoryBudget lookupBudget;
 
@@ -65,9 +67,9 @@ public final class TokenAccessControl implements AccessControl, AutoCloseable {
     key = security.getTokenKey();
     revocationPrefix = key.getRevocationPrefix();
     MetadataClient metadata = new MetadataClient(client.withTimeout(METADATA_TIMEOUT));
-    tokens = new TokenService(key, metadata);
-    cache =
-        new AccessCache(dataDirectory, metadata, revocationPrefix, nodeCount, fatalErrorHandler);
+    cache = new AccessCache(dataDirectory, metadata, key, nodeCount, fatalErrorHandler);
+    tokens = new TokenService(key, metadata, new RevocationSender(client), cache::refreshEntries);
+    downloads = new DownloadRights(metadata);
   }
 
   @Override
@@ -87,6 +89,19 @@ public final class TokenAccessControl implements AccessControl, AutoCloseable {
 
   @Override
   public CompletableFuture<Request> authorizeRequest(Identity caller, Request request) {
+    CompletableFuture<Request> decision =
+        authorizeRequest(caller, request, needsCurrentRevocations(request));
+    return request.getBlob().hasReadChunk()
+        ? decision.thenCompose(
+            authorized ->
+                downloads
+                    .checkRight(caller, request.getBlob().getRelease())
+                    .thenApply(_ -> authorized))
+        : decision;
+  }
+
+  private CompletableFuture<Request> authorizeRequest(
+      Identity caller, Request request, boolean readsRevocation) {
     try {
       if (caller.getRole() == TokenRole.ROLE_NODE) {
         return CompletableFuture.completedFuture(Attribution.attributeRequest(caller, request));
@@ -94,7 +109,7 @@ public final class TokenAccessControl implements AccessControl, AutoCloseable {
       checkNotRevoked(caller);
       Permission permission = AccessPolicy.getPermission(request);
       Identities.checkRole(caller, permission.role());
-      List<String> missingKeys = listMissingKeys(caller, permission, request);
+      List<String> missingKeys = listMissingKeys(caller, permission, request, readsRevocation);
       return missingKeys.isEmpty()
           ? CompletableFuture.completedFuture(admitRequest(caller, permission, request))
           : fetchEntries(missingKeys, request)
@@ -112,7 +127,23 @@ public final class TokenAccessControl implements AccessControl, AutoCloseable {
   public CompletableFuture<?> confirmCaller(Identity caller) {
     return caller.getRole() == TokenRole.ROLE_NODE
         ? CompletableFuture.completedFuture(caller)
-        : authorizeRequest(caller, STATUS_REQUEST);
+        : authorizeRequest(caller, STATUS_REQUEST, !cache.isRefreshed());
+  }
+
+  @Override
+  public @Nullable String findRevocationKey(Identity caller, Request request) {
+    String name = caller.getRole() == TokenRole.ROLE_NODE ? request.getTokenName() : caller.getName();
+    return name.isEmpty() ? null : revocationPrefix + name;
+  }
+
+  @Override
+  public RequestExecutor restrictExecutor(Identity caller, RequestExecutor executor) {
+    return AccessControl.super.restrictExecutor(
+        caller,
+        caller.getRole() == TokenRole.ROLE_NODE
+            ? executor
+            : request ->
+                executor.execute(request.toBuilder().setTokenName(caller.getName()).build()));
   }
 
   @Override
@@ -127,14 +158,28 @@ public final class TokenAccessControl implements AccessControl, AutoCloseable {
     cache.close();
   }
 
-  private List<String> listMissingKeys(Identity caller, Permission permission, Request request) {
+  /**
+   * No group's leader checks the requests that a node executes itself. Those that an operator needs
+   * without a quorum use the node's copy, and the others ask the metadata group.
+   */
+  private static boolean needsCurrentRevocations(Request request) {
+    ClusterRequest cluster = request.getCluster();
+    return request.hasToken()
+        || request.getBlob().hasReadChunk()
+        || cluster.hasFinalizeUpgrade()
+        || cluster.hasUpdateMap()
+        || cluster.hasPurge();
+  }
+
+  private List<String> listMissingKeys(
+      Identity caller, Permission permission, Request request, boolean readsRevocation) {
     List<String> keys = new ArrayList<>(0);
-    if (!cache.isLoaded()) {
-      if (nodeCount.getAsInt() > 0) {
-        keys.add(revocationPrefix + caller.getName());
-      } else {
-        checkAllowedBeforeJoining(caller, request);
-      }
+    if (!cache.isLoaded() && nodeCount.getAsInt() == 0) {
+      checkAllowedBeforeJoining(caller, request);
+    } else if (!cache.isLoaded() || readsRevocation || cache.isUnlisted(caller)) {
+      keys.add(revocationPrefix + caller.getName());
+      keys.add(key.getRecordPrefix() + caller.getName());
+      keys.add(Protocol.RESTORE_ID_KEY);
     }
     if (caller.getApplicationsCount() > 0) {
       for (String reservationKey : permission.reservationKeys()) {
@@ -147,14 +192,12 @@ public final class TokenAccessControl implements AccessControl, AutoCloseable {
   }
 
   /**
-   * A node outside any cluster knows no revocations, so it serves only what an initialization
-   * needs. The first token is the only one that exists before its cluster.
+   * A node outside any cluster knows no revocations, so it only starts an initialization, for which
+   * a client first reads its empty map.
    */
   private static void checkAllowedBeforeJoining(Identity caller, Request request) {
     ClusterRequest cluster = request.getCluster();
-    if (!cluster.hasInitializeCluster()
-        && !cluster.hasGetClusterMap()
-        && !(request.hasCluster() && caller.getName().equals(Identities.FIRST_ADMIN.getName()))) {
+    if (!cluster.hasInitializeCluster() && !cluster.hasGetClusterMap()) {
       throw new PinlogException(
           ErrorCode.UNAVAILABLE,
           "The node has not joined a cluster, so it cannot check whether token %s is revoked. If the cluster is new, run `pinlog cluster init`"
@@ -179,6 +222,11 @@ public final class TokenAccessControl implements AccessControl, AutoCloseable {
   }
 
   private Request admitRequest(Identity caller, Permission permission, Request request) {
+    if (cache.isUnlisted(caller)) {
+      throw createRefusal(
+          "Token %s is not in the backup from which the cluster was restored. To accept it, create it again with the same role and applications"
+              .formatted(caller.getName()));
+    }
     if (caller.getApplicationsCount() > 0) {
       if (permission.clusterWide() || !permission.applications().isEmpty()) {
         Identities.checkScope(caller, permission.applications());
@@ -187,7 +235,17 @@ public final class TokenAccessControl implements AccessControl, AutoCloseable {
         Identities.checkScope(caller, List.of(getApplication(reservationKey)));
       }
     }
-    return Attribution.attributeRequest(caller, request);
+    return request.hasFanOut()
+        ? tagFanOut(caller, request)
+        : Attribution.attributeRequest(caller, request);
+  }
+
+  /** The relay sends the requests with its node's rights. */
+  private static Request tagFanOut(Identity caller, Request request) {
+    Request.Builder tagged = request.toBuilder();
+    tagged.getFanOutBuilder().getTemplateBuilder().setTokenName(caller.getName());
+    tagged.getFanOutBuilder().getVariantsBuilderList().forEach(Request.Builder::clearTokenName);
+    return tagged.build();
   }
 
   /** A name that no application has reserved counts as an application of its own. */

@@ -48,8 +48,12 @@ final class TokenService {
 
   private final TokenKey key;
   private final MetadataClient metadata;
+  private final RevocationSender sender;
+  private final Runnable refresher;
 
-  TokenService(TokenKey key, MetadataClient metadata) {
+  TokenService(TokenKey key, MetadataClient metadata, RevocationSender sender, Runnable refresher) {
+    this.sender = sender;
+    this.refresher = refresher;
     this.key = key;
     this.metadata = metadata;
   }
@@ -62,8 +66,15 @@ final class TokenService {
           response
               .addAllTokens(listTokens(request.getCaller()))
               .setCallerName(request.getCaller().getName())
+              .setCaller(request.getCaller())
               .setSignatureHash(key.computeSignatureHash(request.getSignedContent()));
-      case REVOKE -> revokeToken(request.getCaller(), request.getRevoke());
+      case REVOKE -> {
+        String name = request.getRevoke();
+        revokeToken(request.getCaller(), name);
+        response.addAllUnconfirmedAddresses(
+            sender.sendRevocation(name, key.getRevocationPrefix() + name));
+      }
+      case REFRESH -> refresher.run();
       case OPERATION_NOT_SET ->
           throw new PinlogException(
               ErrorCode.INVALID_ARGUMENT, "The token request has no known operation");
@@ -163,7 +174,7 @@ final class TokenService {
         .forEach(application -> StreamIds.validateName("application", application));
   }
 
-  private static TokenRecord parseRecord(MetadataEntry entry) {
+  static TokenRecord parseRecord(MetadataEntry entry) {
     TokenRecord record = StoredMessages.parseMessage(TokenRecord.parser(), entry.getValue());
     if (record.getFormatVersion() != FORMAT_VERSION) {
       throw new PinlogException(

@@ -1,5 +1,6 @@
 package io.pinlog.worker.outcome;
 
+import io.pinlog.api.WorkflowRequests;
 import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.SignalRequest;
@@ -17,7 +18,7 @@ public record RequestIdentity(String streamId, String requestId, String operatio
   /** Returns null if {@code request} has no ID, is a dry run, or is a delivery. */
   public static @Nullable RequestIdentity findIdentity(WorkflowRequest request) {
     ResetWorkflowRequest reset =
-        request.hasReset() ? request.getReset() : request.getResetWithActions();
+        WorkflowRequests.getReset(request);
     return switch (request.getOperationCase()) {
       case SIGNAL -> request.getSignal().hasDeliveryId() ? null : fromSignal(request.getSignal());
       case CANCEL ->

@@ -1,5 +1,6 @@
 package io.pinlog.client.internal.routing;
 
+import io.pinlog.api.Protocol;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.grpc.ManagedChannel;
@@ -219,7 +220,9 @@ public final class Router {
 
   private static boolean isRetried(Failure failure) {
     return switch (failure.getCode()) {
-      case NOT_LEADER, UNAVAILABLE -> true;
+      case NOT_LEADER -> true;
+      // The node has already retried, and a timeout would hide the names of the groups.
+      case UNAVAILABLE -> !failure.getReason().equals(Protocol.REVOCATION_INCOMPLETE_REASON);
       // Retries would multiply the flood.
       case OVERLOADED -> !failure.getReason().equals(Outcomes.TOO_MANY_REFUSALS);
       default -> false;

@@ -66,6 +66,23 @@ class RestoredTokenTest {
     AccountClient.waitUntil(() -> listTokens(keptToken).equals("UNAUTHENTICATED"));
   }
 
+  /** The backups of releases before 0.3.0 list no token. */
+  @Test
+  void restoredClusterRefusesATokenThatItDoesNotList(@TempDir Path directory) throws Exception {
+    String restorerToken = cluster.createToken("restorer", TokenRole.ROLE_ADMIN);
+    String unlistedToken = cluster.createToken("unlisted", TokenRole.ROLE_ADMIN);
+    runCommand("backup", "create", directory.toString());
+    editManifest(directory, manifest -> manifest.clearTokenEntries().clearValidTokens());
+    replaceDataDirectory();
+
+    cluster.runCommand(restorerToken, "backup", "restore", directory.toString()).requireSuccess();
+
+    assertThat(listTokens(restorerToken)).isEqualTo("OK");
+    assertThat(listTokens(unlistedToken)).isEqualTo("UNAUTHENTICATED");
+    cluster.createToken("unlisted", TokenRole.ROLE_READ);
+    assertThat(listTokens(unlistedToken)).isEqualTo("UNAUTHENTICATED");
+  }
+
   @Test
   void revokedNamesOfAnotherKeyAreNotRestored(@TempDir Path directory) throws Exception {
     cluster.createToken("billing", TokenRole.ROLE_READ);

@@ -1,5 +1,12 @@
 package io.pinlog.systemtests.security;
 
+import io.pinlog.client.internal.MetadataClient;
+import io.pinlog.client.ProjectionClient;
+import io.pinlog.client.ReleaseClient;
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
+import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.GroupInfo;
 import static io.pinlog.api.v1.TokenRole.ROLE_ADMIN;
 import static io.pinlog.api.v1.TokenRole.ROLE_NODE;
 import static io.pinlog.api.v1.TokenRole.ROLE_READ;
@@ -241,21 +248,16 @@ class SecuredClusterTest {
           new ClusterClient(request -> client.executeOnNode(CLUSTER.getAddress(), request));
       await(node.getNodeStatus());
       await(new TokenClient(EXTENSION.getClient()).revokeToken("revoked"));
-      waitUntil(() -> getOutcome(node.getNodeStatus()).equals("UNAUTHENTICATED"));
+      assertThat(getOutcome(node.getNodeStatus())).isEqualTo("UNAUTHENTICATED");
     }
     LocalCluster nodes = EXTENSION.getCluster();
-    waitUntil(
-        () ->
-            Files.readString(
-                    nodes.getNode(0).getDataDirectory().resolve("access"),
-                    StandardCharsets.ISO_8859_1)
-                .contains("/revoked/revoked"));
 
     nodes.getNodes().forEach(LocalNode::kill);
     nodes.getNode(0).start();
     try (PinlogClient client = CLUSTER.connectClient(validToken)) {
       waitUntil(nodes.getNode(0)::isLive);
       assertThat(CLUSTER.sendGet(revokedToken, "/v1/cluster").statusCode()).isEqualTo(401);
+      assertThat(CLUSTER.sendGet(CLUSTER.adminToken, "/metrics").statusCode()).isEqualTo(503);
       assertThat(CLUSTER.sendGet(validToken, "/v1/cluster").body()).contains("\"available\":false");
       StoreClient store =
           new StoreClient(request -> client.executeOnNode(CLUSTER.getAddress(), request));
@@ -265,6 +267,56 @@ class SecuredClusterTest {
     } finally {
       nodes.getNodes().forEach(LocalNode::start);
       nodes.waitUntilHealthy();
+    }
+  }
+
+  /** The metadata group lacks this revocation, so every node's copy is like a cut-off node's. */
+  @Test
+  void partitionRefusesARevokedTokenThatNoNodeKnows() throws Exception {
+    CLUSTER.deployExample("freight-v1");
+    String token = CLUSTER.createToken("unannounced", ROLE_READ);
+    List<String> paths =
+        List.of("/v1/streams/claim/a", "/v1/workflows/claim/a", "/v1/projections/claim-totals");
+    try (PinlogClient node = CLUSTER.connectAsNode();
+        PinlogClient client = CLUSTER.connectClient(token)) {
+      String key =
+          await(new MetadataClient(node).listEntries(Protocol.TOKEN_KEY_PREFIX)).stream()
+              .map(entry -> entry.getKey().replace("/issued/", "/revoked/"))
+              .filter(candidate -> candidate.endsWith("/unannounced"))
+              .findAny()
+              .orElseThrow();
+      for (GroupInfo group : await(new ClusterClient(node).listPartitions())) {
+        await(
+            node.execute(
+                Request.newBuilder().setGroupId(group.getGroupId()).setRevokeToken(key).build()));
+      }
+
+      for (String path : paths) {
+        assertThat(CLUSTER.sendGet(token, path).statusCode()).as(path).isEqualTo(401);
+      }
+      assertThat(getOutcome(new StoreClient(client).readStream("claim/a", 0)))
+          .isEqualTo("UNAUTHENTICATED");
+      assertThat(getOutcome(new ProjectionClient(client).getStatus("claim-totals")))
+          .isEqualTo("UNAUTHENTICATED");
+      assertThat(getOutcome(new ClusterClient(client).getNodeStatus())).isEqualTo("OK");
+    }
+  }
+
+  @Test
+  void downloadNeedsAnApplicationThatReferencesTheRelease() throws Exception {
+    CLUSTER.deployExample("freight-v1");
+    ByteString release =
+        Hashes.computeSha256(Files.readAllBytes(Examples.getReleaseJar("freight-v1")));
+    for (String application : List.of("freight", "ledger")) {
+      String token = CLUSTER.createToken(application + "-downloader", ROLE_DEPLOY, application);
+      String expected = application.equals("freight") ? "OK" : "PERMISSION_DENIED";
+      try (PinlogClient client = CLUSTER.connectClient(token)) {
+        assertThat(getOutcome(new ReleaseClient(client).downloadRelease(release)))
+            .isEqualTo(expected);
+        Request.Builder inspection = Request.newBuilder().setGroupId(Protocol.METADATA_GROUP_ID);
+        inspection.getDeployBuilder().setInspectRelease(release);
+        assertThat(getOutcome(client.execute(inspection.build()))).isEqualTo(expected);
+      }
     }
   }
 
@@ -283,7 +335,7 @@ class SecuredClusterTest {
       waitUntil(node::isLive);
       for (String path : List.of("/metrics", "/openapi.yaml", "/v1/cluster")) {
         assertThat(CLUSTER.sendGet(token, path).statusCode()).as(path).isEqualTo(503);
-        assertThat(CLUSTER.sendGet(CLUSTER.adminToken, path).statusCode()).as(path).isEqualTo(200);
+        assertThat(CLUSTER.sendGet(CLUSTER.adminToken, path).statusCode()).as(path).isEqualTo(503);
       }
     } finally {
       node.kill();
