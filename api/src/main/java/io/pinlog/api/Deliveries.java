@@ -25,6 +25,8 @@ public final class Deliveries {
   /** The reason with which an append fails while its delivery has a revocable refusal. */
   public static final String REVOCABLE_REASON = "REVOCABLY_REFUSED";
 
+  public static final String RECEIVER_DELETED_REASON = "WORKFLOW_DELETED";
+
   /** The order of one sender's signals. */
   public static final Comparator<DeliveryId> ORDER =
       Comparator.comparingLong(DeliveryId::getPosition)
@@ -149,7 +151,7 @@ public final class Deliveries {
         .build();
   }
 
-  /** Returns the ID of the only stream under which the listed deliveries are stored, if any. */
+  /** Returns the ID of the stream under which the listing starts, if any. */
   public static Optional<String> findListedStreamId(ListDeliveriesRequest request) {
     return Optional.of(request.getRefused() ? request.getReceiver() : request.getSender())
         .filter(Deliveries::isStreamId);
@@ -163,7 +165,10 @@ public final class Deliveries {
       throw new FieldChecker("Delivery", "listing")
           .createException("the cursor of an earlier page", Hashes.formatHex(cursor));
     }
-    return findListedStreamId(request).map(Slots::computeSlot).orElse(slot);
+    // The refusals of a deleted receiver are in any partition.
+    return request.getRefused() && !cursor.isEmpty()
+        ? slot
+        : findListedStreamId(request).map(Slots::computeSlot).orElse(slot);
   }
 
   /** Returns the stream type that a listing's filter names, or an empty string for no filter. */

@@ -98,6 +98,8 @@ public final class RequestValidator {
       case REFUSE_DELIVERY -> validateDelivery(command.getRefuseDelivery());
       case WITHDRAW_REFUSAL -> validateDelivery(command.getWithdrawRefusal());
       case RECORD_ATTEMPTS -> validateAttempts(command.getRecordAttempts());
+      case LIST_REFUSAL -> validateDelivery(command.getListRefusal());
+      case ANONYMIZE_REFUSAL -> validateDelivery(command.getAnonymizeRefusal());
       case STORE_OUTCOME ->
           validateStream(command.getStoreOutcome().getStreamId())
               .checkText(

@@ -1,5 +1,6 @@
 package io.pinlog.client;
 
+import java.util.UUID;
 import static java.util.Objects.requireNonNull;
 
 import io.pinlog.api.PinlogException;
@@ -45,6 +46,7 @@ final class PurgePoller {
 
   private final RequestExecutor executor;
   private final PurgeRequest.Builder request;
+  private final String purgeId = UUID.randomUUID().toString();
   private final Consumer<PurgeReport> listener;
   private final CompletableFuture<PurgeReport> result = new CompletableFuture<>();
   private final Set<Target> pendingTargets = ConcurrentHashMap.newKeySet();
@@ -196,7 +198,7 @@ final class PurgePoller {
         Request.newBuilder()
             .setGroupId(group.getGroupId())
             .setRetention(
-                RetentionRequest.newBuilder().setPreparePurge(Empty.getDefaultInstance()));
+                RetentionRequest.newBuilder().setPreparePurge(Empty.getDefaultInstance()).setPurgeId(purgeId));
     if (group.getGroupId() != Protocol.METADATA_GROUP_ID) {
       preparation.setPartitionSlots(group.getSlots());
     }

@@ -155,6 +155,18 @@ public final class StoreClient {
         StoreCommand.newBuilder().setWithdrawRefusal(refusal));
   }
 
+  public CompletableFuture<Empty> listRefusal(Delivery refusal) {
+    return executeCommand(
+        targetStream(refusal.getId().getSenderId()),
+        StoreCommand.newBuilder().setListRefusal(refusal));
+  }
+
+  public CompletableFuture<Empty> anonymizeRefusal(Delivery refusal) {
+    return executeCommand(
+        targetStream(refusal.getReceiverId()),
+        StoreCommand.newBuilder().setAnonymizeRefusal(refusal));
+  }
+
   public CompletableFuture<Delivery> getDelivery(Delivery delivery) {
     return executeQuery(
         targetStream(delivery.getReceiverId()),

@@ -1,5 +1,6 @@
 package io.pinlog.worker;
 
+import io.pinlog.worker.task.DeliveryReceiver;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
@@ -79,9 +80,9 @@ final class DeliveryExtension implements WorkerExtension {
   public void close() {}
 
   private ListDeliveriesResponse listDeliveries(ListDeliveriesRequest request) {
-    OwnedPartition partition = partitions.getPartitionOfSlot(Deliveries.computeStartSlot(request));
     ListDeliveriesResponse.Builder page = Futures.await(store.listDeliveries(request)).toBuilder();
     if (!request.getRefused()) {
+      OwnedPartition partition = partitions.getPartitionOfSlot(Deliveries.computeStartSlot(request));
       for (Delivery.Builder delivery : page.getDeliveriesBuilderList()) {
         findScanner(partition)
             .flatMap(scanner -> scanner.findLastFailure(delivery.getId()))
@@ -115,6 +116,7 @@ final class DeliveryExtension implements WorkerExtension {
           id,
           "expected a pending signal, found that " + outcome.getReceiverId() + " has applied it");
     }
+    Futures.await(DeliveryReceiver.listRefusal(store, partition, outcome));
     LOG.warn(
         "Stream {}: delivery {} to {} has ended: {}",
         id.getSenderId(),

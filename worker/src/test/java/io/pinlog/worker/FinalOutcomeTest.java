@@ -18,7 +18,6 @@ import org.junit.jupiter.api.Test;
 class FinalOutcomeTest extends WorkerTestBase {
   @BeforeEach
   void openAccount() {
-    setFeatureLevel(FeatureLevels.FOURTH_LEVEL);
     worker.sendDeposit(STREAM, 0);
   }
 
@@ -153,11 +152,6 @@ class FinalOutcomeTest extends WorkerTestBase {
       worker.sendDeposit(STREAM, 5);
       Futures.await(startWithdrawal("w"));
     }
-  }
-
-  private void setFeatureLevel(int level) {
-    partition.featureLevel = level;
-    partition.sendAssignment();
   }
 
   private CompletableFuture<SignalResponse> startWithdrawal(String requestId) {

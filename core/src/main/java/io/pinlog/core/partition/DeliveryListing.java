@@ -35,10 +35,16 @@ final class DeliveryListing {
   }
 
   ListDeliveriesResponse readPage(HistoryView view, SlotRange slots) {
-    ByteString prefix =
-        Deliveries.findListedStreamId(request)
-            .map(streamId -> new StreamKey(streamId).toBytes())
-            .orElse(ByteString.EMPTY);
+    StreamKey stream = Deliveries.findListedStreamId(request).map(StreamKey::new).orElse(null);
+    ByteString prefix = stream == null ? ByteString.EMPTY : stream.toBytes();
+    if (stream != null && request.getRefused()) {
+      if (!request.getCursor().isEmpty() && !request.getCursor().startsWith(prefix)) {
+        prefix = ByteString.EMPTY;
+      } else if (view.getTombstone(stream) != null) {
+        // Its senders store its refusals, so the listing continues through all partitions.
+        return response.setCursor(Keys.encodeSlot(0)).build();
+      }
+    }
     boolean complete =
         view.scanRange(
             request.getRefused() ? Table.REFUSED_DELIVERIES : Table.TASKS,

@@ -1,5 +1,8 @@
 package io.pinlog.core.partition;
 
+import io.pinlog.api.Tasks;
+import io.pinlog.api.Failures;
+import io.pinlog.api.v1.RequestOutcome;
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
 import com.google.protobuf.ByteString;
@@ -30,6 +33,10 @@ import org.jspecify.annotations.Nullable;
  * refusal, which no sender records as an outcome, can return to pending.
  */
 final class DeliveryOutcomes {
+  private static final Failure SENDER_DELETED_FAILURE =
+      Failures.createFailure(
+          ErrorCode.REJECTED, "The signal was refused, and its sender has been deleted");
+
   private DeliveryOutcomes() {}
 
   /** Throws {@code REJECTED} if the delivery is refused, or a later one has been applied. */
@@ -88,6 +95,31 @@ final class DeliveryOutcomes {
         createRefusalKey(receiver, delivery.getId()),
         refusal.build().toByteString());
     return refusal.build();
+  }
+
+  /**
+   * A deleted receiver stores nothing, so its refusal is kept, and erased, with the sender. A late
+   * attempt at an applied signal gets that refusal too, but its task is no longer pending.
+   */
+  static void listRefusalInSender(CommandContext context, StreamKey sender, Delivery refusal) {
+    DeliveryId id = refusal.getId();
+    // No receiver's key has an empty sender.
+    ByteString key = createRefusalKey(sender, id.toBuilder().clearSenderId().build());
+    if (new PendingTasks(context.transaction, sender, 0)
+            .containsTask(Tasks.SIGNAL_ID_PREFIX + Deliveries.formatId(id))
+        && context.transaction.getValue(Table.REFUSED_DELIVERIES, key) == null) {
+      context.transaction.putValue(Table.REFUSED_DELIVERIES, key, refusal.toByteString());
+      Statistics.countRefusedDelivery(context);
+    }
+  }
+
+  /** A delayed attempt must stay refused, so the hash that is its request ID remains for good. */
+  static void anonymizeRefusal(HistoryTransaction transaction, StreamKey receiver, DeliveryId id) {
+    if (findRefusal(transaction, receiver, id) != null) {
+      transaction.deleteValue(Table.REFUSED_DELIVERIES, createRefusalKey(receiver, id));
+      RequestOutcomes.refusePermanently(
+          transaction, receiver, createRequestId(id), SENDER_DELETED_FAILURE);
+    }
   }
 
   /** Deletes {@code refusal} if it is revocable, and no command has stored it again. */
@@ -173,7 +205,7 @@ final class DeliveryOutcomes {
           .setFailure(
               Failure.newBuilder()
                   .setCode(ErrorCode.REJECTED)
-                  .setReason("WORKFLOW_DELETED")
+                  .setReason(Deliveries.RECEIVER_DELETED_REASON)
                   .setMessage("Stream " + receiver + " has been deleted"))
           .build();
     }
@@ -181,10 +213,21 @@ final class DeliveryOutcomes {
     if (refusal != null) {
       return refusal;
     }
-    ByteString requestId = ByteString.copyFromUtf8(Deliveries.createRequestId(delivery.getId()));
-    return reader.findPosition(receiver, requestId) < 0
-        ? delivery.toBuilder().setStatus(DeliveryStatus.DELIVERY_PENDING).build()
-        : delivery.toBuilder().setStatus(DeliveryStatus.DELIVERY_APPLIED).clearFailure().build();
+    ByteString requestId = createRequestId(delivery.getId());
+    if (reader.findPosition(receiver, requestId) >= 0) {
+      return delivery.toBuilder().setStatus(DeliveryStatus.DELIVERY_APPLIED).clearFailure().build();
+    }
+    RequestOutcome anonymized = RequestOutcomes.findOutcome(reader, receiver, requestId);
+    return anonymized != null && anonymized.getRefusal().equals(SENDER_DELETED_FAILURE)
+        ? delivery.toBuilder()
+            .setStatus(DeliveryStatus.DELIVERY_REFUSED)
+            .setFailure(SENDER_DELETED_FAILURE)
+            .build()
+        : delivery.toBuilder().setStatus(DeliveryStatus.DELIVERY_PENDING).build();
+  }
+
+  private static ByteString createRequestId(DeliveryId id) {
+    return ByteString.copyFromUtf8(Deliveries.createRequestId(id));
   }
 
   private static boolean isRefusalBy(StreamKey receiver, ByteString value) {

@@ -262,7 +262,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
 
   private static int getMinFeatureLevel(StoreCommand command) {
     return switch (command.getOperationCase()) {
-      case STORE_OUTCOME, SWEEP_OUTCOMES -> FeatureLevels.FOURTH_LEVEL;
+      case STORE_OUTCOME, SWEEP_OUTCOMES, LIST_REFUSAL, ANONYMIZE_REFUSAL -> FeatureLevels.FOURTH_LEVEL;
       default -> 0;
     };
   }
@@ -313,6 +313,16 @@ public final class PartitionStateMachine extends HistoryStateMachine {
         StreamKey stream = resolveStream(slots, request, command.getStoreOutcome().getStreamId());
         response.setStoreOutcome(
             RequestOutcomes.storeOutcome(context, stream, command.getStoreOutcome()));
+      }
+      case LIST_REFUSAL -> {
+        Delivery refusal = command.getListRefusal();
+        StreamKey sender = resolveStream(slots, request, refusal.getId().getSenderId());
+        DeliveryOutcomes.listRefusalInSender(context, sender, refusal);
+      }
+      case ANONYMIZE_REFUSAL -> {
+        Delivery refusal = command.getAnonymizeRefusal();
+        StreamKey receiver = resolveStream(slots, request, refusal.getReceiverId());
+        DeliveryOutcomes.anonymizeRefusal(context.transaction, receiver, refusal.getId());
       }
       case SWEEP_OUTCOMES ->
           response.setSweepCursor(

@@ -87,6 +87,19 @@ final class RequestOutcomes {
     return response.setOutcome(outcome).build();
   }
 
+  /** Replaces a refusal that is stored elsewhere, so it needs no quota. */
+  static void refusePermanently(
+      HistoryTransaction transaction, StreamKey stream, ByteString requestId, Failure refusal) {
+    RequestOutcome outcome =
+        RequestOutcome.newBuilder()
+            .setOperation("delivery")
+            .setRefusal(refusal)
+            .setTimeMs(Long.MAX_VALUE)
+            .build();
+    transaction.putValue(
+        Table.REQUEST_OUTCOMES, createKey(stream, requestId), outcome.toByteString());
+  }
+
   static boolean hasOutcomes(HistoryReader reader, StreamKey stream) {
     return !reader.scanPrefix(Table.REQUEST_OUTCOMES, stream.toBytes(), (_, _) -> false);
   }

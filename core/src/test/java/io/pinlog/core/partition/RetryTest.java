@@ -1,5 +1,7 @@
 package io.pinlog.core.partition;
 
+import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.Delivery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -130,6 +132,18 @@ class RetryTest extends PartitionFixture {
       case WRITE_ROWS ->
           KeyedRowsTest.createWrite("", "first", /* isDivided= */ true, List.of("all"), 0);
       case STORE_OUTCOME -> RequestOutcomesTest.createRefusal(CLAIM, "b", "reason", 1);
+      case LIST_REFUSAL -> {
+        Decision signal = createDecision(DecisionKind.SEND_SIGNAL, "claim/2", 0);
+        applySuccessfully(createAppend(CLAIM, epoch, 1, createStep("b", signal)));
+        var refusal = Delivery.newBuilder().setReceiverId("claim/2");
+        refusal.getIdBuilder().setSenderId(CLAIM).setPosition(1);
+        yield createRequest(StoreCommand.newBuilder().setListRefusal(refusal));
+      }
+      case ANONYMIZE_REFUSAL -> {
+        Delivery refusal =
+            applySuccessfully(DeliveryOutcomesTest.createRefusal(CLAIM, 1, "reason")).getDelivery();
+        yield createRequest(StoreCommand.newBuilder().setAnonymizeRefusal(refusal));
+      }
       case SWEEP_OUTCOMES -> {
         applySuccessfully(createCommand(StoreCommand.OperationCase.STORE_OUTCOME, epoch));
         yield RequestOutcomesTest.createSweep(Long.MAX_VALUE, ByteString.EMPTY);

@@ -14,8 +14,6 @@ class RevokedTokensTest extends PartitionFixture {
 
   @Test
   void revocationSurvivesARestartAndASplit() {
-    raiseFeatureLevel(FeatureLevels.FOURTH_LEVEL);
-
     applySuccessfully(REVOCATION);
 
     assertThat(new PartitionStateMachine(store, Slots.ALL).findRevocationKeys())
@@ -27,7 +25,7 @@ class RevokedTokensTest extends PartitionFixture {
 
   @Test
   void thirdLevelHasNoRevocation() {
-    raiseFeatureLevel(FeatureLevels.THIRD_LEVEL);
+    featureLevel = FeatureLevels.THIRD_LEVEL;
 
     assertThat(applyEntry(REVOCATION))
         .isEqualTo(applyEntry(REVOCATION.toBuilder().clearOperation().build()));

@@ -32,7 +32,7 @@ public record OutcomeSweeper(RequestExecutor executor, SlotRange slots) {
   }
 
   /** Expires nothing, so it needs no clock. */
-  public void removeOutcomesOfDeletedStreams() {
+  void removeOutcomesOfDeletedStreams() {
     ByteString cursor = ByteString.EMPTY;
     do {
       cursor = sweepPage(0, cursor);

@@ -30,10 +30,6 @@ record PurgePreparation(RequestExecutor executor) {
   }
 
   PurgeReport preparePartition(int groupId, SlotRange slots) {
-    if (await(new StoreClient(executor).getPartitionState(groupId)).getFeatureLevel()
-        >= FeatureLevels.FOURTH_LEVEL) {
-      new OutcomeSweeper(executor, slots).removeOutcomesOfDeletedStreams();
-    }
     for (ImportNamespace namespace :
         queryImports(slots, ImportQuery.newBuilder().setListNamespaces(Empty.getDefaultInstance()))
             .getNamespacesList()) {

@@ -1,5 +1,6 @@
 package io.pinlog.worker.retention;
 
+import io.pinlog.worker.outcome.OutcomeEraser;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.pinlog.api.PinlogException;
@@ -46,6 +47,7 @@ public final class RetentionExtension implements WorkerExtension {
   private final WorkerContext context;
   private final DeletionHolds holds;
   private final ArchiveSweeper sweeper;
+  private final OutcomeEraser outcomeEraser;
   private final UnindexedDeliveries unindexedDeliveries;
 
   /** The streams that this worker's policies are copying to an archive. */
@@ -59,6 +61,7 @@ public final class RetentionExtension implements WorkerExtension {
 
   public RetentionExtension(WorkerContext context) {
     this.context = context;
+    outcomeEraser = new OutcomeEraser(context.getExecutor(), context.getEnvironment());
     unindexedDeliveries = new UnindexedDeliveries(context);
     holds = new DeletionHolds(context.getEnvironment());
     sweeper = new ArchiveSweeper(context);
@@ -161,9 +164,13 @@ public final class RetentionExtension implements WorkerExtension {
 
   private PurgeReport preparePurge(Request request) {
     PurgePreparation preparation = new PurgePreparation(context.getExecutor());
-    return request.getGroupId() == Protocol.METADATA_GROUP_ID
-        ? preparation.prepareMetadata()
-        : preparation.preparePartition(request.getGroupId(), request.getPartitionSlots());
+    if (request.getGroupId() == Protocol.METADATA_GROUP_ID) {
+      return preparation.prepareMetadata();
+    }
+    return preparation.preparePartition(request.getGroupId(), request.getPartitionSlots())
+        .toBuilder()
+        .mergeFrom(outcomeEraser.pollErasure(request))
+        .build();
   }
 
   private DeleteStreamResponse deleteStream(

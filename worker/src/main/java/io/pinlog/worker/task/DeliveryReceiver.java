@@ -1,5 +1,6 @@
 package io.pinlog.worker.task;
 
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
@@ -75,12 +76,23 @@ public final class DeliveryReceiver {
     return (Deliveries.isFinalRefusal(cause.getFailure())
             ? store.refuseDelivery(delivery)
             : store.getDelivery(delivery))
+        .thenCompose(outcome -> listRefusal(store, partition, outcome).thenApply(_ -> outcome))
         .thenCompose(
             outcome ->
                 outcome.getStatus() == DeliveryStatus.DELIVERY_APPLIED
                     ? streams.sendSignal(partition, signal)
                     : CompletableFuture.failedFuture(
                         PinlogException.fromRemoteFailure(outcome.getFailure())));
+  }
+
+  /** Stores {@code outcome} with its sender if it is a deleted receiver's, who cannot list it. */
+  public static CompletableFuture<?> listRefusal(
+      StoreClient store, OwnedPartition partition, Delivery outcome) {
+    return partition.getFeatureLevel() >= FeatureLevels.FOURTH_LEVEL
+            && outcome.getFailure().getReason().equals(Deliveries.RECEIVER_DELETED_REASON)
+            && !outcome.getFailure().getFromServingRelease()
+        ? store.listRefusal(outcome)
+        : CompletableFuture.completedFuture(outcome);
   }
 
   private static Delivery createRefusal(

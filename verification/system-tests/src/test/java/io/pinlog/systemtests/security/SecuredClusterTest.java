@@ -1,5 +1,6 @@
 package io.pinlog.systemtests.security;
 
+import static io.pinlog.api.v1.TokenRole.ROLE_DEPLOY;
 import io.pinlog.client.internal.MetadataClient;
 import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.ReleaseClient;
