@@ -58,6 +58,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [The determinism scan](determinism-scan.md) | Amended by [runtime-dependence](runtime-dependence.md) |
 | [Logic that depends on the JVM, and restores that collide](runtime-dependence.md) | Holds |
 | [Deciding a workflow signal in the receiver's log](delivery.md) | Holds |
+| [One outcome for each request ID, and revocations](request-outcomes.md) | Holds |
 | [Isolation of applications](isolation.md) | Holds |
 | [Resetting workflows](reset.md) | Holds |
 | [Deleting streams: commands, policies and archives](retention.md) | Holds |

@@ -1,6 +1,5 @@
 package io.pinlog.client;
 
-import java.util.UUID;
 import static java.util.Objects.requireNonNull;
 
 import io.pinlog.api.PinlogException;
@@ -23,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -198,7 +198,9 @@ final class PurgePoller {
         Request.newBuilder()
             .setGroupId(group.getGroupId())
             .setRetention(
-                RetentionRequest.newBuilder().setPreparePurge(Empty.getDefaultInstance()).setPurgeId(purgeId));
+                RetentionRequest.newBuilder()
+                    .setPreparePurge(Empty.getDefaultInstance())
+                    .setPurgeId(purgeId));
     if (group.getGroupId() != Protocol.METADATA_GROUP_ID) {
       preparation.setPartitionSlots(group.getSlots());
     }

@@ -1,6 +1,5 @@
 package io.pinlog.core;
 
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.BuildInfo;
 import io.pinlog.api.v1.Request;
@@ -15,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A state machine whose log entries are serialized {@code RequestBatch} messages. The result of an

@@ -1,6 +1,5 @@
 package io.pinlog.worker;
 
-import io.pinlog.worker.task.DeliveryReceiver;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
@@ -31,6 +30,7 @@ import io.pinlog.worker.outcome.OutcomeCommitter;
 import io.pinlog.worker.outcome.RequestIdentity;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
+import io.pinlog.worker.task.DeliveryReceiver;
 import io.pinlog.worker.task.TaskScanner;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -82,7 +82,8 @@ final class DeliveryExtension implements WorkerExtension {
   private ListDeliveriesResponse listDeliveries(ListDeliveriesRequest request) {
     ListDeliveriesResponse.Builder page = Futures.await(store.listDeliveries(request)).toBuilder();
     if (!request.getRefused()) {
-      OwnedPartition partition = partitions.getPartitionOfSlot(Deliveries.computeStartSlot(request));
+      OwnedPartition partition =
+          partitions.getPartitionOfSlot(Deliveries.computeStartSlot(request));
       for (Delivery.Builder delivery : page.getDeliveriesBuilderList()) {
         findScanner(partition)
             .flatMap(scanner -> scanner.findLastFailure(delivery.getId()))

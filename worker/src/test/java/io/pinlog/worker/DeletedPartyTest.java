@@ -1,6 +1,5 @@
 package io.pinlog.worker;
 
-import io.pinlog.api.v1.ResetWorkflowRequest;
 import static io.pinlog.worker.DeletionFenceTest.deleteWorkflow;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ListDeliveriesRequest;
 import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.TableEntry;
 import io.pinlog.client.DeliveryClient;
 import io.pinlog.client.Futures;
@@ -101,7 +101,11 @@ class DeletedPartyTest extends WorkerTestBase {
     try (RetentionExtension retention = new RetentionExtension(worker.runtime.getContext())) {
       waitUntil(
           () ->
-              retention.handleRequest(request.build()).getRetention().getPurge().getPendingWorkCount()
+              retention
+                      .handleRequest(request.build())
+                      .getRetention()
+                      .getPurge()
+                      .getPendingWorkCount()
                   == 0);
     }
   }

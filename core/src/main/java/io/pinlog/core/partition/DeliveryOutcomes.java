@@ -1,20 +1,20 @@
 package io.pinlog.core.partition;
 
-import io.pinlog.api.Tasks;
-import io.pinlog.api.Failures;
-import io.pinlog.api.v1.RequestOutcome;
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.pinlog.api.Deliveries;
+import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
+import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.DeliveryStatus;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.RequestOutcome;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.KeyBuilder;

@@ -262,7 +262,8 @@ public final class PartitionStateMachine extends HistoryStateMachine {
 
   private static int getMinFeatureLevel(StoreCommand command) {
     return switch (command.getOperationCase()) {
-      case STORE_OUTCOME, SWEEP_OUTCOMES, LIST_REFUSAL, ANONYMIZE_REFUSAL -> FeatureLevels.FOURTH_LEVEL;
+      case STORE_OUTCOME, SWEEP_OUTCOMES, LIST_REFUSAL, ANONYMIZE_REFUSAL ->
+          FeatureLevels.FOURTH_LEVEL;
       default -> 0;
     };
   }

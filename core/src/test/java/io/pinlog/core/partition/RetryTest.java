@@ -1,12 +1,12 @@
 package io.pinlog.core.partition;
 
-import io.pinlog.api.v1.Decision;
-import io.pinlog.api.v1.Delivery;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Slots;
+import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.KeyValue;
 import io.pinlog.api.v1.Request;

@@ -206,7 +206,8 @@ public final class Dispatcher {
             .confirmToken(revocationKey)
             .thenAccept(
                 refusal ->
-                    refusal.ifPresentOrElse(callback, () -> workerLink.forwardCalls(List.of(call))));
+                    refusal.ifPresentOrElse(
+                        callback, () -> workerLink.forwardCalls(List.of(call))));
       } else if (acceptToken(group, request)) {
         calls.add(call);
       }

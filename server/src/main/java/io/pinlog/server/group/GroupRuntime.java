@@ -1,6 +1,5 @@
 package io.pinlog.server.group;
 
-import java.util.Set;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Failures;
 import io.pinlog.api.FeatureLevels;
@@ -25,6 +24,7 @@ import io.pinlog.server.threads.ProposalPacer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;

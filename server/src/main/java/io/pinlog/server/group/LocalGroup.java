@@ -1,14 +1,14 @@
 package io.pinlog.server.group;
 
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This node's replica of one group. Thread-safe and non-blocking.

@@ -1,10 +1,10 @@
 package io.pinlog.server.security;
 
-import io.pinlog.api.v1.Identity;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.pinlog.api.DurableFiles;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.Identity;
 import io.pinlog.api.v1.MetadataEntry;
 import io.pinlog.api.v1.MetadataResponse;
 import io.pinlog.client.Futures;
@@ -28,8 +28,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * A node's durable copy of the metadata entries on which authorization depends: issued and revoked
- * tokens, whether the cluster was restored, and the applications of stream types and projections. What it uses of them never changes once written, so the
- * copy can be incomplete but not wrong. Thread-safe.
+ * tokens, whether the cluster was restored, and the applications of stream types and projections.
+ * What it uses of them never changes once written, so the copy can be incomplete but not wrong.
+ * Thread-safe.
  */
 final class AccessCache implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AccessCache.class);
@@ -69,7 +70,12 @@ final class AccessCache implements AutoCloseable {
     revocationPrefix = key.getRevocationPrefix();
     recordPrefix = key.getRecordPrefix();
     keyPrefixes =
-        List.of(revocationPrefix, recordPrefix, Protocol.RESTORE_ID_KEY, Protocol.STREAM_TYPE_KEY_PREFIX, Protocol.PROJECTION_KEY_PREFIX);
+        List.of(
+            revocationPrefix,
+            recordPrefix,
+            Protocol.RESTORE_ID_KEY,
+            Protocol.STREAM_TYPE_KEY_PREFIX,
+            Protocol.PROJECTION_KEY_PREFIX);
     file = new ChecksummedFile(DiskDirectory.open(dataDirectory), "access", FORMAT_VERSION);
     try {
       byte[] content = file.loadContent();

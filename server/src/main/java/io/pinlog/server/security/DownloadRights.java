@@ -41,7 +41,8 @@ final class DownloadRights {
                 application ->
                     metadata
                         .getEntry(Protocol.APPLICATION_STATE_KEY_PREFIX + application)
-                        .thenApply(state -> state.isPresent() && isReferenced(state.get(), release)))
+                        .thenApply(
+                            state -> state.isPresent() && isReferenced(state.get(), release)))
             .toList();
     return CompletableFuture.allOf(lookups.toArray(CompletableFuture<?>[]::new))
         .thenRun(

@@ -1,9 +1,9 @@
 package io.pinlog.server.security;
 
-import io.pinlog.api.Failures;
-import io.pinlog.api.v1.ErrorCode;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import io.pinlog.api.Failures;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Identity;
 import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.PartitionState;

@@ -1,10 +1,9 @@
 package io.pinlog.server.security;
 
-import java.util.function.Function;
-import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
@@ -21,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 
 /** Spreads a revocation that the metadata group has stored. Thread-safe; blocks. */
 record RevocationSender(RequestExecutor client, Function<String, RequestExecutor> nodeConnector) {
@@ -86,7 +86,9 @@ record RevocationSender(RequestExecutor client, Function<String, RequestExecutor
   }
 
   private CompletableFuture<Optional<String>> refreshNode(NodeInfo node) {
-    return nodeConnector.apply(node.getAddress()).execute(REFRESH_REQUEST)
+    return nodeConnector
+        .apply(node.getAddress())
+        .execute(REFRESH_REQUEST)
         .handle((_, error) -> error == null ? Optional.empty() : Optional.of(node.getAddress()));
   }
 }

@@ -1,12 +1,12 @@
 package io.pinlog.server.security;
 
-import io.pinlog.api.RequestExecutor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
 import com.google.common.io.BaseEncoding;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.ClusterRequest;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
@@ -132,7 +132,8 @@ public final class TokenAccessControl implements AccessControl, AutoCloseable {
 
   @Override
   public @Nullable String findRevocationKey(Identity caller, Request request) {
-    String name = caller.getRole() == TokenRole.ROLE_NODE ? request.getTokenName() : caller.getName();
+    String name =
+        caller.getRole() == TokenRole.ROLE_NODE ? request.getTokenName() : caller.getName();
     return name.isEmpty() ? null : revocationPrefix + name;
   }
 

@@ -14,7 +14,6 @@ import io.pinlog.api.v1.ListDeliveriesResponse;
 import io.pinlog.api.v1.PurgeReport;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.SlotRange;
-import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
@@ -72,7 +71,8 @@ public final class OutcomeEraser {
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
-      throw new PinlogException(ErrorCode.UNAVAILABLE, "The purge's preparation was interrupted", e);
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE, "The purge's preparation was interrupted", e);
     }
     if (erasure.isCompletedExceptionally()) {
       erasures.invalidate(key);

@@ -17,8 +17,7 @@ public record RequestIdentity(String streamId, String requestId, String operatio
 
   /** Returns null if {@code request} has no ID, is a dry run, or is a delivery. */
   public static @Nullable RequestIdentity findIdentity(WorkflowRequest request) {
-    ResetWorkflowRequest reset =
-        WorkflowRequests.getReset(request);
+    ResetWorkflowRequest reset = WorkflowRequests.getReset(request);
     return switch (request.getOperationCase()) {
       case SIGNAL -> request.getSignal().hasDeliveryId() ? null : fromSignal(request.getSignal());
       case CANCEL ->

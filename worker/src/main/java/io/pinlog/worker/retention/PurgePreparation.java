@@ -2,7 +2,6 @@ package io.pinlog.worker.retention;
 
 import static io.pinlog.client.Futures.await;
 
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.BucketState;
@@ -15,9 +14,7 @@ import io.pinlog.api.v1.ReadQuarantineRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StreamInspection;
-import io.pinlog.client.StoreClient;
 import io.pinlog.worker.deploy.ReportRedactor;
-import io.pinlog.worker.outcome.OutcomeSweeper;
 import io.pinlog.worker.projection.RemovedProjections;
 import java.util.HashSet;
 import java.util.Set;

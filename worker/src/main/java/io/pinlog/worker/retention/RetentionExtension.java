@@ -1,6 +1,5 @@
 package io.pinlog.worker.retention;
 
-import io.pinlog.worker.outcome.OutcomeEraser;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
 import io.pinlog.api.PinlogException;
@@ -31,6 +30,7 @@ import io.pinlog.worker.archive.Archive;
 import io.pinlog.worker.archive.ArchivedHistory;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.extension.WorkerExtension;
+import io.pinlog.worker.outcome.OutcomeEraser;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -167,7 +167,8 @@ public final class RetentionExtension implements WorkerExtension {
     if (request.getGroupId() == Protocol.METADATA_GROUP_ID) {
       return preparation.prepareMetadata();
     }
-    return preparation.preparePartition(request.getGroupId(), request.getPartitionSlots())
+    return preparation
+        .preparePartition(request.getGroupId(), request.getPartitionSlots())
         .toBuilder()
         .mergeFrom(outcomeEraser.pollErasure(request))
         .build();

@@ -1,7 +1,7 @@
 package io.pinlog.worker.task;
 
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Deliveries;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.Delivery;

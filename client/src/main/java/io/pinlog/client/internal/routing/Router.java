@@ -1,6 +1,5 @@
 package io.pinlog.client.internal.routing;
 
-import io.pinlog.api.Protocol;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.grpc.ManagedChannel;
@@ -11,6 +10,7 @@ import io.pinlog.api.Failures;
 import io.pinlog.api.MapDeltas;
 import io.pinlog.api.Outcomes;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterRequest;
 import io.pinlog.api.v1.Empty;

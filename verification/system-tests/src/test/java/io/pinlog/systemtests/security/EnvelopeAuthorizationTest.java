@@ -49,11 +49,11 @@ class EnvelopeAuthorizationTest {
       WRITE APPLICATION store_command.handoff.stream_id store_command.handoff.stream_type
       WRITE APPLICATION workflow.signal workflow.cancel workflow.unpark
       WRITE APPLICATION workflow.retry_task workflow.cancel_task
-      DEPLOY APPLICATION workflow.reset
+      DEPLOY APPLICATION workflow.reset workflow.reset_with_actions
       DEPLOY ANY blob.get_status blob.write_chunk blob.fetch deploy.inspect_release
       DEPLOY APPLICATION deploy.rollout.deploy deploy.rollout.rollback deploy.rollout.patch
       DEPLOY APPLICATION deploy.rollout.finalize_takeover deploy.job.replay deploy.job.migration
-      DEPLOY APPLICATION projection.rebuild deploy.rollout.retirement
+      DEPLOY APPLICATION projection.rebuild deploy.rollout.retirement deploy.rollout.change_build
       DEPLOY CLUSTER deploy.job.collect_snapshots blob.read_chunk
       DEPLOY ANY blob.replicate
       ADMIN CLUSTER cluster.finalize_upgrade cluster.purge retention.prepare_purge

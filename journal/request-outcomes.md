@@ -1,0 +1,59 @@
+# One outcome for each request ID
+
+## Problem
+
+A refusal stored nothing, so an attempt that the network had delayed could be applied after its retry was refused. Two fences
+([ages](bugs/rejected-signal-is-stored-later.md), then [echoed times](bugs/delayed-attempt-outlives-refusal.md)) left HTTP and gRPC open,
+because a delayed attempt has the bytes of a new call. They also failed valid calls with `ATTEMPT_SUPERSEDED`. Both had rejected stored
+refusals in order to keep a rejected ID usable. That promise and a final refusal contradict each other, so it is now dropped.
+
+## Options
+
+The options were decided by counterexamples. Only the chosen one was measured.
+
+| Option | Result |
+|---|---|
+| A record in the history | A missing or closed workflow has none to extend, and positions and digests would change |
+| Commit the refusal under the epoch and position, in the stream's batch | It would save a read barrier, but hold the stream's accepted steps for a commit, and need code in each operation |
+| Commit it after the attempt, without an epoch | Chosen. The attempt has already confirmed its state. If a record committed in between, the request runs again and finds it |
+| A limit on the stored total | After one flood, every refusal would be `OVERLOADED` for seven days |
+| A token bucket of bytes | Chosen. It bounds the total too, needs no bookkeeping in deletions or splits, and recovers at once |
+| An index by expiry time | It doubles the keys, and names the stream in a second table. A sweep every six hours needs neither |
+
+## Counterexamples that changed the design
+
+- **Appends of events store no refusal.** A deposed writer's delayed append would store `STALE_EPOCH` under the ID with which its successor
+  repeats it, and the usual loop of `WRONG_POSITION`, read, append repeats its IDs too. An append that is behind can never succeed, so it is final without
+  storage. One that is ahead stays open, because a failover can reorder a pipeline of appends.
+- **A bulk reset's ID does not cover its flags.** Adding a flag for the last tenth of the workflows would reset the others twice. But a stored
+  `NOTHING_TO_UNDO` would make the same command skip the next incident, without an error. The command therefore looks up 16 numbered IDs, and runs a
+  dry run first, so that a million workflows with nothing to undo store nothing.
+- **A deletion removes one page of outcomes.** A flood can put 11 million on one stream, and one command for all would stall the partition.
+- **Undeployed types store nothing**, because each name would get a quota. Repairs have their own, so that a failing migration cannot use up that of signals.
+- **`cancel-task` of a signal reserves its ID first**, because the receiver's log decides it, and the sender may store no record.
+
+Handoffs, deletions and `fail-delivery` lose the fences without a replacement, and their errors say that they are not final. A deletion that was refused
+can thus still run from a delayed attempt. The Java client still reports `UNAVAILABLE` if one of its own attempts is unanswered.
+
+## Refused deliveries
+
+A deleted receiver cannot store its refusal: that would bring its ID back, and a late attempt at an applied signal would be listed as refused. So the sender's
+partition stores it, if the task is still pending. A purge cannot simply delete the refusals of a deleted sender, because a delayed attempt would then be applied.
+It replaces each with a permanent outcome under the delivery's request ID, which is a hash.
+
+## Revocations
+
+| Option | Result |
+|---|---|
+| A lease on each node's copy | Every token would stop working in an outage of the metadata group |
+| Success once every node has stored it | One dead node would fail each revocation, and a node on an old disk would forget it |
+| Commit it to every group, whose leader checks the token that a forwarded request names | Chosen. Nodes are also told at once, and the command names those that do not answer |
+
+A node that is cut off cannot tell a revocation from an outage, in which an operator needs its status. That remains a [condition](../docs/guarantees.md#access).
+A deposed leader may lack a revocation, so a request that a worker can execute through other leaders first waits for a read barrier. A workflow request does not,
+because that would cost each signal a round trip. It relies on the commit, or on the next owner's epoch.
+
+## Checks
+
+`RequestOutcomesTest` runs all 5,040 orders of an append, two refusals, a reservation, a handoff, a split and a sweep. In the simulator, `ONE_OUTCOME_PER_REQUEST` catches
+the mutant without the append's check in 20 of 34 seeds, and the one without the refusal's check in 1 of 700. A mutant that overwrites the first refusal survived 100 seeds; only the test of all orders covers it.
