@@ -28,6 +28,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 |---|---|
 | [Membership and placement](cluster-membership.md) | Amended by [control-plane](control-plane.md) and [placement](placement.md) |
 | [A control plane with a flat cost per node](control-plane.md) | Holds |
+| [A wiped member can only join, and a lost node can return](cluster-identity.md) | Holds |
 | [The placement controller](placement.md) | Holds for replicas. [leadership-policy](leadership-policy.md) moves leaders |
 | [Splitting a partition](splits.md) | Holds |
 | [Requests to every partition](fan-out.md) | Holds |

@@ -140,6 +140,9 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
     if (featureLevel == 0 || batch.getFeatureLevel() > featureLevel) {
       applyFeatureLevel(current, index, batch.getFeatureLevel());
     }
+    if (featureLevel < build.getMinFeatureLevel() && !entry.commands().isEmpty()) {
+      requirePeerState(index);
+    }
     for (Command command : entry.commands()) {
       if (command instanceof Command.Append append) {
         current.announceAppend(append.stream(), append.records().getFirst().requestId());
@@ -312,11 +315,7 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
     return () -> response;
   }
 
-  /**
-   * An entry is applied only under its own level, or this replica would diverge. A later level
-   * stops the node. An earlier one, which the log of an idle partition can still have, needs a
-   * peer's state.
-   */
+  /** Stops the node at a level that it does not support, because this replica would diverge. */
   private void applyFeatureLevel(HistoryTransaction current, long index, int entryLevel) {
     int oldLevel = StoredFeatureLevel.readLevel(current);
     featureLevel = StoredFeatureLevel.raiseLevel(current, entryLevel);
@@ -327,17 +326,7 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
                   .formatted(index, featureLevel, FeatureLevels.describeBuild(build)));
       throw storageFailure;
     }
-    if (featureLevel < build.getMinFeatureLevel()) {
-      storageFailure =
-          new CorruptDataException(
-              "Log entry %d has feature level %d, but this is %s, so the replica needs the state of a peer. If no peer has it, %s"
-                  .formatted(
-                      index,
-                      featureLevel,
-                      FeatureLevels.describeBuild(build),
-                      FeatureLevels.UPGRADE_STEPS));
-      throw storageFailure;
-    }
+
     if (featureLevel > oldLevel) {
       try {
         onFeatureLevelRaised(current, oldLevel, featureLevel);
@@ -346,6 +335,21 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
         throw e;
       }
     }
+  }
+
+  /**
+   * The log of an idle partition can have commands of a level that this build no longer implements.
+   */
+  private void requirePeerState(long index) {
+    storageFailure =
+        new CorruptDataException(
+            "Log entry %d has feature level %d, but this is %s, so the replica needs the state of a peer. If no peer has it, %s"
+                .formatted(
+                    index,
+                    featureLevel,
+                    FeatureLevels.describeBuild(build),
+                    FeatureLevels.UPGRADE_STEPS));
+    throw storageFailure;
   }
 
   private void applyMarker(long markerId) {

@@ -69,7 +69,7 @@ public final class RemoveCommand extends NodeChangeCommand {
         throw e;
       }
       String state =
-          "is permanently declared lost, and is removed once the metadata group has a quorum";
+          "is declared lost, and is removed once the metadata group has a quorum. If that was a mistake, start it";
       throw new PinlogException(
           e.getCode(),
           e.getFailure().getMessage() + "\n" + describeNodes(map, declaredIds, state),
@@ -81,7 +81,7 @@ public final class RemoveCommand extends NodeChangeCommand {
     if (!confirmed) {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT,
-          ("Declaring node %s lost is permanent. If another replica of one of its partitions has an old or"
+          ("Declaring node %s lost removes it for good. If another replica of one of its partitions has an old or"
                   + " damaged disk, acknowledged appends may be lost. Add --yes to confirm")
               .formatted(description));
     }

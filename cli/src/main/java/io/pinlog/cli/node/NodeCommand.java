@@ -14,6 +14,7 @@ import io.pinlog.client.Addresses;
 import io.pinlog.client.Credentials;
 import io.pinlog.importer.cutover.FenceWatchdog;
 import io.pinlog.importer.cutover.SourceProber;
+import io.pinlog.server.membership.ClusterIdFile;
 import io.pinlog.server.node.NodeConfig;
 import io.pinlog.server.node.NodeServer;
 import io.pinlog.server.security.NodeSecurity;
@@ -50,6 +51,13 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
       paramLabel = "DIR",
       description = "The node's data directory. It is created if missing.")
   private Path dataDirectory = Path.of("");
+
+  @Option(
+      names = "--cluster-id-file",
+      paramLabel = "FILE",
+      description =
+          "Holds the ID of the only cluster that the node may be in, and is written when it joins. Put it on another disk than DIR. Default: DIR.cluster-id.")
+  private @Nullable Path clusterIdFile;
 
   @Option(
       names = "--listen",
@@ -134,6 +142,7 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
     NodeConfig config =
         new NodeConfig(
             dataDirectory,
+            clusterIdFile == null ? ClusterIdFile.getDefaultPath(dataDirectory) : clusterIdFile,
             listenAddress,
             advertisedAddress.isEmpty() ? listenAddress : advertisedAddress,
             Addresses.splitAddresses(seedAddresses),

@@ -127,6 +127,7 @@ final class ScratchCluster implements AutoCloseable {
     return new NodeServer(
         new NodeConfig(
             directory.resolve("node-" + index),
+            directory.resolve("cluster-id-" + index),
             address,
             address,
             addresses,

@@ -196,7 +196,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
 
   @Override
   protected void onFeatureLevelRaised(HistoryTransaction transaction, int oldLevel, int newLevel) {
-    if (oldLevel < FeatureLevels.THIRD_LEVEL) {
+    if (oldLevel < FeatureLevels.THIRD_LEVEL && newLevel >= FeatureLevels.THIRD_LEVEL) {
       HandoffKeys.convertToThirdLevel(transaction);
       DeliveryOutcomes.deleteOrphanedFirstLevelRefusals(transaction);
     }

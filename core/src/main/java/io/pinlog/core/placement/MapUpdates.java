@@ -137,8 +137,18 @@ public final class MapUpdates {
           "Cannot remove node %s: expected no replicas, found replicas of groups %s"
               .formatted(describeNode(map, nodeId), groupIds));
     }
+    if (wouldLeaveOneNode(map, nodeId)) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "Cannot remove node %s yet: expected two other nodes, because no node can join a single one; found 1. Start another node"
+              .formatted(describeNode(map, nodeId)));
+    }
     ClusterMaps.findNode(map, nodeId).ifPresent(node -> deleteEntry(map, node, next));
     ReplicaAssignment.reassignReplicas(next.addRemovedNodeIds(nodeId), Map.of());
+  }
+
+  public static boolean wouldLeaveOneNode(ClusterMap map, long removedId) {
+    return map.getNodesCount() == 2 && ClusterMaps.findNode(map, removedId).isPresent();
   }
 
   /** Keeps the address, by which a repeated removal may name the node. */

@@ -2,6 +2,7 @@ package io.pinlog.server.cluster;
 
 import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Uninterruptibles;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Splits;
 import io.pinlog.api.v1.ClusterMap;
@@ -114,14 +115,21 @@ final class ClusterInitializer {
       }
     }
     checkNodeCount(parameters, nodes.size());
-    members.forEach(ClusterInitializer::checkAddressIsUnused);
+    members.forEach(ClusterInitializer::checkNodeIsNew);
     int featureLevel = UpgradePlanner.selectInitialLevel(members);
+    if (featureLevel < FeatureLevels.CURRENT_BUILD.getMinFeatureLevel()) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Expected every node to support feature level %d, found one that supports at most %d"
+              .formatted(FeatureLevels.CURRENT_BUILD.getMinFeatureLevel(), featureLevel));
+    }
     ClusterMap proposal =
         InitialPlacement.createMap(nodes.values(), parameters).toBuilder()
             .setFeatureLevel(featureLevel)
             .setRequiredFeatureLevel(featureLevel)
             .setInitialFeatureLevel(featureLevel)
             .build();
+
     Futures.await(
         control.sendRequest(
             arbiter, ControlRequest.newBuilder().setInstallMap(proposal), REQUEST_TIMEOUT));
@@ -152,8 +160,16 @@ final class ClusterInitializer {
         .toList();
   }
 
-  /** A second cluster at a member's address would acknowledge writes that the first one lacks. */
-  private static void checkAddressIsUnused(NodeStatus status) {
+  /**
+   * A second cluster at a member's address would acknowledge writes that the first one lacks. A
+   * dial reveals a member whose whole machine was replaced.
+   */
+  private static void checkNodeIsNew(NodeStatus status) {
+    if (!status.getInitializationRefusal().isEmpty()) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Node %s %s".formatted(status.getNode().getAddress(), status.getInitializationRefusal()));
+    }
     if (!status.getDialingClusterId().isEmpty()) {
       throw new PinlogException(
           ErrorCode.CONFLICT,

@@ -207,7 +207,10 @@ final class ControlPlane {
   /** Without a quorum, the map does not show that a member's disk has been replaced. */
   private List<NodeStatus> fetchStatusesByAddress(ClusterMap map) {
     List<NodeInfo> addresses =
-        map.getNodesList().stream()
+        Stream.concat(
+                map.getNodesList().stream(),
+                map.getRemovedNodesList().stream()
+                    .filter(node -> !membership.isBanned(node.getNodeId())))
             .filter(node -> node.getNodeId() != membership.getNodeId())
             .map(node -> node.toBuilder().clearNodeId().build())
             .toList();

@@ -11,11 +11,11 @@ import io.pinlog.api.v1.ReplicaReport;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
- * A declaration is permanent, so one that would leave a group without any quorum is refused. The
- * map lists the voters that a group is moving to, and only its replicas know the current ones.
+ * Refuses a declaration that would leave a group without any quorum. A declared node that has
+ * returned counts. The map lists the voters that a group is moving to, and only its replicas know
+ * the current ones.
  *
  * @param excludedNodes the nodes that were declared lost or removed earlier
  * @param statuses of the nodes that answer at the members' addresses
@@ -24,7 +24,7 @@ record LostNodeCheck(
     ClusterMap map, long lostNodeId, LongPredicate excludedNodes, List<NodeStatus> statuses) {
   void checkMajoritiesRemain() {
     List<ReplicaReport> reports =
-        streamIncludedStatuses()
+        statuses.stream()
             .flatMap(status -> status.getReplicasList().stream())
             .filter(report -> report.getVoterNodeIdsCount() > 0)
             .toList();
@@ -60,7 +60,7 @@ record LostNodeCheck(
 
   /** A replica without a configuration cannot vote until a leader has sent it the state. */
   private boolean reportsState(long nodeId, GroupInfo group) {
-    return streamIncludedStatuses()
+    return statuses.stream()
         .filter(status -> status.getNode().getNodeId() == nodeId)
         .flatMap(status -> status.getReplicasList().stream())
         .anyMatch(
@@ -74,7 +74,8 @@ record LostNodeCheck(
     List<Long> otherAbsentIds =
         candidateIds.stream()
             .filter(id -> id != lostNodeId)
-            .filter(id -> isDeclared(id) || isReplaced(id) || statelessIds.contains(id))
+            .filter(
+                id -> isRunning(id) ? statelessIds.contains(id) : isDeclared(id) || isReplaced(id))
             .toList();
     int remainingCount =
         voterCount - otherAbsentIds.size() - (candidateIds.contains(lostNodeId) ? 1 : 0);
@@ -95,10 +96,10 @@ record LostNodeCheck(
 
   private String describeAbsence(long nodeId) {
     String cause;
-    if (isDeclared(nodeId)) {
-      cause = "was declared lost, or is being declared";
-    } else if (isRunning(nodeId)) {
+    if (isRunning(nodeId)) {
       cause = "has no data of this group";
+    } else if (isDeclared(nodeId)) {
+      cause = "was declared lost, or is being declared; if it has its data, start it";
     } else {
       cause = "has been replaced";
     }
@@ -112,8 +113,7 @@ record LostNodeCheck(
   /** Another node may know a declaration that has not reached this one, or is still pending. */
   private boolean isDeclared(long nodeId) {
     return excludedNodes.test(nodeId)
-        || streamIncludedStatuses()
-            .anyMatch(status -> status.getLostNodeIdsList().contains(nodeId));
+        || statuses.stream().anyMatch(status -> status.getLostNodeIdsList().contains(nodeId));
   }
 
   /** Returns whether the node does not answer, and another ID has taken its address. */
@@ -126,9 +126,5 @@ record LostNodeCheck(
                 address ->
                     runningNodes.stream().map(NodeInfo::getAddress).anyMatch(address::equals))
             .orElse(true);
-  }
-
-  private Stream<NodeStatus> streamIncludedStatuses() {
-    return statuses.stream().filter(status -> !excludedNodes.test(status.getNode().getNodeId()));
   }
 }

@@ -119,7 +119,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
                 membership.getNodeId(),
                 random.nextLong(),
                 () -> membership.getMap().getClusterId(),
-                membership::isExcluded,
+                membership::isBanned,
                 () -> FeatureLevels.getRequiredLevel(membership.getMap())),
             config.credentials());
     closer.register(dialer::close);
@@ -334,10 +334,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
 
   @Override
   public Optional<String> findAddress(long peerId) {
-    return membership
-        .findNode(peerId)
-        .filter(_ -> !membership.isExcluded(peerId))
-        .map(NodeInfo::getAddress);
+    return membership.findPeerAddress(peerId);
   }
 
   @Override

@@ -87,7 +87,8 @@ final class PlacementController {
   /** A declaration needs no quorum, so its command may have ended before the map could change. */
   private void removeDeclaredNodes() {
     for (NodeInfo node : membership.getMap().getNodesList()) {
-      if (membership.isExcluded(node.getNodeId())) {
+      if (membership.isExcluded(node.getNodeId())
+          && !MapUpdates.wouldLeaveOneNode(membership.getMap(), node.getNodeId())) {
         ClusterMapUpdate removal =
             ClusterMapUpdate.newBuilder()
                 .setRemoveNode(RemoveNode.newBuilder().setNodeId(node.getNodeId()).setLost(true))

@@ -72,8 +72,10 @@ final class StatusReporter {
       return Optional.of("shutting down");
     } else if (!membership.isInitialized()) {
       return Optional.of("not in a cluster");
-    } else if (membership.isExcluded(membership.getNodeId())) {
+    } else if (membership.isBanned(membership.getNodeId())) {
       return Optional.of("removed from the cluster");
+    } else if (membership.isExcluded(membership.getNodeId())) {
+      return Optional.of("declared lost; it replicates until its groups have replaced it");
     } else if (membership.findNode(membership.getNodeId()).isEmpty()) {
       return MapUpdates.findGrowthRefusal(membership.getMap())
           .or(() -> Optional.of("waiting for the metadata group to admit this node"));
@@ -100,6 +102,7 @@ final class StatusReporter {
         .setProblem(problem.orElse(""))
         .setClusterId(membership.getMap().getClusterId())
         .setDialingClusterId(membership.getDialingClusterId())
+        .setInitializationRefusal(membership.findInitializationRefusal())
         .setMapVersion(membership.getMap().getVersion())
         .setLeadershipEligible(membership.isLeadershipEligible())
         .setFetchingReleases(disk.isFetchingReleases())

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 /**
  * The settings of one node.
  *
+ * @param clusterIdFile see {@link ClusterIdFile}
  * @param address the HOST:PORT at which peers and clients reach this node
  * @param seedAddresses the nodes with which to initialize a cluster, or through which to join one
  * @param zone the failure domain; may be empty
@@ -18,6 +19,7 @@ import java.util.function.Consumer;
  */
 public record ClusterNodeConfig(
     Path dataDirectory,
+    Path clusterIdFile,
     String address,
     List<String> seedAddresses,
     String zone,
@@ -33,6 +35,7 @@ public record ClusterNodeConfig(
       Consumer<Throwable> fatalErrorHandler) {
     this(
         dataDirectory,
+        ClusterIdFile.getDefaultPath(dataDirectory),
         address,
         seedAddresses,
         zone,

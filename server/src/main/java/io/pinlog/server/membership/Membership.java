@@ -49,7 +49,8 @@ public final class Membership {
       NodeFile file,
       Map<Long, NodeInfo> nodes,
       List<GroupInfo> hostedGroups,
-      Set<Long> excludedIds) {
+      Set<Long> excludedIds,
+      Set<Long> bannedIds) {
     View(NodeFile file) {
       this(
           file,
@@ -59,7 +60,17 @@ public final class Membership {
           Stream.concat(
                   file.getLostNodeIdsList().stream(),
                   file.getClusterMap().getRemovedNodeIdsList().stream())
-              .collect(toUnmodifiableSet()));
+              .collect(toUnmodifiableSet()),
+          listBannedIds(file.getClusterMap()));
+    }
+
+    private static Set<Long> listBannedIds(ClusterMap map) {
+      Set<Long> nodeIds = new HashSet<>(map.getRemovedNodeIdsList());
+      if (!nodeIds.isEmpty()) {
+        map.getGroupsList()
+            .forEach(group -> ClusterMaps.listHostIds(group).forEach(nodeIds::remove));
+      }
+      return nodeIds;
     }
 
     /** Returns the file without the groups and nodes that this node needs no connection to. */
@@ -86,6 +97,7 @@ public final class Membership {
   }
 
   private final DataDirectory directory;
+  private final ClusterIdFile clusterIdFile;
   private final Consumer<Throwable> fatalErrorHandler;
   private final NodeInfo localNode;
   private final List<NodeInfo> seedNodes;
@@ -106,7 +118,10 @@ public final class Membership {
     NodeFile file = directory.loadNodeFile();
     // Nothing in the directory has been written, opened or repaired yet.
     checkFeatureLevel(file);
+    this.clusterIdFile = new ClusterIdFile(config.clusterIdFile(), config.dataDirectory());
+    clusterIdFile.checkStoredId(file.getClusterMap().getClusterId());
     directory.saveNodeFile(file);
+    clusterIdFile.recordClusterId(file.getClusterMap().getClusterId());
     this.view = new View(file);
     this.localNode =
         NodeInfo.newBuilder()
@@ -155,8 +170,11 @@ public final class Membership {
     if (!isInitialized()) {
       throw new PinlogException(
           ErrorCode.UNAVAILABLE,
-          "Node %s is not in a cluster yet; create one with `pinlog cluster init`"
-              .formatted(localNode.getAddress()));
+          clusterIdFile.getClusterId().isEmpty()
+              ? "Node %s is not in a cluster yet; create one with `pinlog cluster init`"
+                  .formatted(localNode.getAddress())
+              : "Node %s has no data, and %s"
+                  .formatted(localNode.getAddress(), findInitializationRefusal()));
     }
     return getMap();
   }
@@ -183,6 +201,32 @@ public final class Membership {
   /** Returns whether the node was declared lost or removed. */
   public boolean isExcluded(long nodeId) {
     return view.excludedIds().contains(nodeId);
+  }
+
+  /**
+   * Returns whether the node may no longer replicate. Until every group has replaced an excluded
+   * node, it may return, because its declaration may be a mistake that has taken a majority.
+   */
+  public boolean isBanned(long nodeId) {
+    return view.bannedIds().contains(nodeId);
+  }
+
+  /**
+   * Returns the address at which a peer replicates, even if the map no longer lists it as a node.
+   */
+  public Optional<String> findPeerAddress(long nodeId) {
+    return findNode(nodeId)
+        .or(
+            () ->
+                getMap().getRemovedNodesList().stream()
+                    .filter(node -> node.getNodeId() == nodeId && !isBanned(nodeId))
+                    .findAny())
+        .map(NodeInfo::getAddress);
+  }
+
+  /** Returns why this node must not be one of a new cluster's first nodes, or "". */
+  public String findInitializationRefusal() {
+    return isInitialized() ? "" : clusterIdFile.findInitializationRefusal();
   }
 
   /** Returns whether the node's own {@code --join} list has its address. */
@@ -218,7 +262,7 @@ public final class Membership {
   }
 
   public boolean isLeadershipEligible() {
-    return canServe() && !stopping && !isDraining();
+    return canServe() && !stopping && !isDraining() && !isExcluded(getNodeId());
   }
 
   public void setWorkerEligible(boolean eligible) {
@@ -248,10 +292,10 @@ public final class Membership {
         .build();
   }
 
-  /** Ignores {@code map} unless it is the first one, or a later version of the same cluster. */
+  /** Ignores {@code map} unless it is a later version of this node's cluster, or it has none. */
   public synchronized void adoptMap(ClusterMap map) {
     if (map.getVersion() > getMap().getVersion()
-        && (!isInitialized() || map.getClusterId().equals(getMap().getClusterId()))) {
+        && clusterIdFile.admitsCluster(map.getClusterId())) {
       View updated = new View(view.file().toBuilder().setClusterMap(map).build());
       if (System.nanoTime() - saveNanos < SAVE_INTERVAL.toNanos()
           && updated.selectLocalPart().equals(view.selectLocalPart())) {
@@ -324,6 +368,8 @@ public final class Membership {
     try {
       checkFeatureLevel(updated.file());
       directory.saveNodeFile(updated.file());
+      // After the map, so that a crash in between leaves an initialization that can be repeated.
+      clusterIdFile.recordClusterId(updated.file().getClusterMap().getClusterId());
     } catch (RuntimeException e) {
       if (!stopping) {
         fatalErrorHandler.accept(e);

@@ -15,6 +15,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The settings of a node.
  *
+ * @param clusterIdFile outside {@code dataDirectory}, for the ID of the only cluster that it may
+ *     join
  * @param listenAddress the HOST:PORT to bind
  * @param advertisedAddress the HOST:PORT at which peers and clients reach the node
  * @param security null if the node is not secured
@@ -24,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record NodeConfig(
     Path dataDirectory,
+    Path clusterIdFile,
     String listenAddress,
     String advertisedAddress,
     List<String> seedAddresses,

@@ -87,6 +87,7 @@ public final class NodeServer implements AutoCloseable {
               ClusterNode.open(
                   new ClusterNodeConfig(
                       config.dataDirectory(),
+                      config.clusterIdFile(),
                       config.advertisedAddress(),
                       config.seedAddresses(),
                       config.zone(),

@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param incarnation random for each start of the process
  * @param clusterId yields an empty string while the node is not in a cluster
- * @param excludedNodes the nodes that may no longer replicate
+ * @param bannedNodes the nodes that may no longer replicate
  * @param requiredFeatureLevel yields the level that a node must support to replicate
  */
 public record LocalIdentity(
     long nodeId,
     long incarnation,
     Supplier<String> clusterId,
-    LongPredicate excludedNodes,
+    LongPredicate bannedNodes,
     IntSupplier requiredFeatureLevel) {
   static final int PROTOCOL_VERSION = 1;
 
@@ -53,7 +53,7 @@ public record LocalIdentity(
       return "expected both nodes in one cluster, found cluster IDs \"%.64s\" and \"%s\""
           .formatted(remote.getClusterId(), localClusterId);
     }
-    if (!remote.getControl() && excludedNodes.test(remote.getSenderNodeId())) {
+    if (!remote.getControl() && bannedNodes.test(remote.getSenderNodeId())) {
       return "node %s was removed from the cluster"
           .formatted(formatNodeId(remote.getSenderNodeId()));
     }

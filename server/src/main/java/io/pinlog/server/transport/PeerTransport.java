@@ -127,11 +127,11 @@ public final class PeerTransport implements Transport, AutoCloseable {
     return clock.readTime(memberIds);
   }
 
-  /** Sends a heartbeat to each peer now, and disconnects the peers that have become excluded. */
+  /** Sends a heartbeat to each peer now, and disconnects the peers that have been banned. */
   public void announceChange() {
     connections.forEach(
         (peerId, connection) -> {
-          if (identity.excludedNodes().test(peerId)) {
+          if (identity.bannedNodes().test(peerId)) {
             connection.closeConnection();
           } else {
             connection.sendHeartbeat();

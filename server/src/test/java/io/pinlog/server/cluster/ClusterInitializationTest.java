@@ -4,10 +4,12 @@ import static io.pinlog.server.cluster.TestCluster.callWithRetries;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.InitializeCluster;
 import io.pinlog.client.Futures;
 import io.pinlog.core.placement.InitialPlacement;
+import io.pinlog.server.membership.ClusterIdFile;
 import io.pinlog.server.membership.DataDirectory;
 import io.pinlog.storage.wal.ChecksummedFile;
 import io.pinlog.storage.wal.DiskDirectory;
@@ -99,8 +101,11 @@ final class ClusterInitializationTest {
     cluster.startNodes();
     ClusterMap map =
         InitialPlacement.createMap(
-            cluster.nodes.stream().map(node -> node.node.getNodeStatus().getNode()).toList(),
-            InitializeCluster.getDefaultInstance());
+                cluster.nodes.stream().map(node -> node.node.getNodeStatus().getNode()).toList(),
+                InitializeCluster.getDefaultInstance())
+            .toBuilder()
+            .setFeatureLevel(FeatureLevels.FOURTH_LEVEL)
+            .build();
     cluster.nodes.forEach(TestNode::stop);
     try (DataDirectory directory = DataDirectory.open(cluster.nodes.getLast().dataDirectory)) {
       directory.saveNodeFile(directory.loadNodeFile().toBuilder().setClusterMap(map).build());
@@ -113,12 +118,50 @@ final class ClusterInitializationTest {
   }
 
   @Test
-  void emptyOnlySeedDoesNotCreateASecondCluster() throws IOException {
+  void wipedSeedCanOnlyJoinItsClusterWhileAllMembersAreDown() throws IOException {
+    cluster.startCluster(3);
+    String clusterId = cluster.getStatus().getClusterId();
+    TestNode seed = cluster.nodes.getFirst();
+    cluster.nodes.forEach(TestNode::stop);
+    seed.deleteData();
+    seed.seedAddresses = List.of(seed.address);
+    seed.start();
+
+    assertThatThrownBy(() -> Futures.await(seed.createClient().initializeCluster()))
+        .hasMessageContainingAll("belongs to cluster " + clusterId, "--join");
+
+    seed.stop();
+    seed.seedAddresses = List.of(cluster.nodes.getLast().address);
+    cluster.startNodes();
+    TestCluster.awaitCondition()
+        .until(() -> seed.node.getClusterMap().getClusterId().equals(clusterId));
+  }
+
+  @Test
+  void nodeRefusesTheMapAndTheDataOfAnotherCluster() throws IOException {
+    cluster.startCluster(3);
+    cluster.createNodes(1);
+    TestNode foreign = cluster.nodes.getLast();
+    Files.writeString(ClusterIdFile.getDefaultPath(foreign.dataDirectory), "0123456789ABCDEF\r\n");
+    foreign.start();
+
+    assertThatThrownBy(() -> Futures.await(foreign.createClient().initializeCluster()))
+        .hasMessageContaining("belongs to cluster 0123456789abcdef");
+    assertThat(foreign.node.getClusterMap().getVersion()).isZero();
+
+    TestNode member = cluster.nodes.getFirst();
+    member.stop();
+    Files.writeString(ClusterIdFile.getDefaultPath(member.dataDirectory), "0123456789abcdef");
+    assertThatThrownBy(member::start).hasMessageContaining("found 0123456789abcdef");
+  }
+
+  @Test
+  void replacedMachineOfTheOnlySeedDoesNotCreateASecondCluster() throws IOException {
     cluster.startCluster(3);
     String clusterId = cluster.getStatus().getClusterId();
     TestNode seed = cluster.nodes.getFirst();
     seed.stop();
-    seed.deleteData();
+    seed.replaceMachine();
     seed.seedAddresses = List.of(seed.address);
     seed.start();
     TestCluster.awaitCondition()
@@ -145,7 +188,7 @@ final class ClusterInitializationTest {
         .until(() -> cluster.getStatus().getHealthy() && seed.node.getHostedGroupIds().isEmpty());
     // After a restart, no member has a message for the seed.
     cluster.nodes.forEach(TestNode::stop);
-    seed.deleteData();
+    seed.replaceMachine();
     seed.seedAddresses = List.of(seed.address);
     cluster.nodes.forEach(node -> node.seedAddresses = List.of(seed.address));
     cluster.startNodes();

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
+import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterRequest;
 import io.pinlog.api.v1.ClusterStatus;
 import io.pinlog.api.v1.GroupStatus;
@@ -13,6 +15,8 @@ import io.pinlog.api.v1.Response;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
 import io.pinlog.server.membership.ClusterNodeConfig;
+import io.pinlog.server.membership.DataDirectory;
+import io.pinlog.server.membership.Membership;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -339,6 +343,62 @@ final class ClusterMembershipTest {
     callWithRetries(() -> client.removeLostNode(formerId));
     cluster.waitUntilHealthy(3);
     cluster.assertKeysArePresent();
+  }
+
+  @Test
+  void nodeThatWasDeclaredLostByMistakeRestoresTheMajority() throws IOException {
+    cluster.startCluster(3);
+    TestNode wiped = cluster.nodes.get(1);
+    TestNode declared = cluster.nodes.get(2);
+    long formerId = wiped.node.getNodeId();
+    long declaredId = declared.node.getNodeId();
+    cluster.nodes.forEach(TestNode::stop);
+    wiped.deleteData();
+    cluster.nodes.getFirst().start();
+    ClusterClient client = cluster.nodes.getFirst().createClient();
+    callWithRetries(() -> client.declareLostNode(declaredId));
+    wiped.start();
+    assertThatThrownBy(() -> Futures.await(client.declareLostNode(formerId)))
+        .hasMessageContaining("if it has its data, start it");
+
+    declared.start();
+    callWithRetries(() -> client.removeLostNode(formerId));
+
+    cluster.assertKeysArePresent();
+    awaitCondition()
+        .until(() -> declared.node.getNodeStatus().getProblem().equals("removed from the cluster"));
+    declared.stop();
+    cluster.waitUntilHealthy(2);
+    cluster.assertKeysArePresent();
+  }
+
+  @Test
+  void removedNodeReplicatesUntilEveryGroupHasReplacedIt(@TempDir Path nodeDirectory)
+      throws IOException {
+    ClusterMap.Builder map =
+        ClusterMap.newBuilder()
+            .setClusterId("0123456789abcdef")
+            .setVersion(1)
+            .setFeatureLevel(FeatureLevels.FOURTH_LEVEL)
+            .addRemovedNodeIds(3);
+    map.addRemovedNodesBuilder().setNodeId(3).setAddress("db3:7400");
+    map.addGroupsBuilder()
+        .setGroupId(1)
+        .addAllReplicaNodeIds(List.of(1L, 2L))
+        .addRetiringNodeIds(3);
+    Path path = nodeDirectory.resolve("node");
+    try (DataDirectory data = DataDirectory.open(path)) {
+      Membership membership =
+          new Membership(data, new ClusterNodeConfig(path, "db1:7400", List.of(), "", _ -> {}));
+      membership.adoptMap(map.build());
+      assertThat(membership.isBanned(3)).isFalse();
+      assertThat(membership.findPeerAddress(3)).contains("db3:7400");
+
+      map.getGroupsBuilder(0).clearRetiringNodeIds();
+      membership.adoptMap(map.setVersion(2).build());
+      assertThat(membership.isBanned(3)).isTrue();
+      assertThat(membership.findPeerAddress(3)).isEmpty();
+    }
   }
 
   @Test

@@ -62,10 +62,19 @@ final class LostNodeCheckTest {
 
   @Test
   void aDeclarationThatOnlyAnotherNodeKnowsCounts() {
-    NodeStatus status = NodeStatus.newBuilder().addReplicas(createReport(1L, 2L, 4L)).build();
+    NodeStatus status =
+        NodeStatus.newBuilder()
+            .setNode(createNode(4))
+            .addReplicas(createReport(1L, 2L, 4L))
+            .build();
+    NodeStatus declaration = status.toBuilder().addLostNodeIds(2).build();
 
-    assertThatThrownBy(() -> checkLoss(1, status.toBuilder().addLostNodeIds(2).build()))
+    assertThatThrownBy(() -> checkLoss(1, declaration))
         .hasMessageContainingAll(REFUSAL, "is being declared");
+    assertThatCode(
+            () -> checkLoss(1, declaration, status.toBuilder().setNode(createNode(2)).build()))
+        .as("node 2 has returned")
+        .doesNotThrowAnyException();
     assertThatCode(() -> checkLoss(1, status.toBuilder().addLostNodeIds(1).build()))
         .doesNotThrowAnyException();
   }

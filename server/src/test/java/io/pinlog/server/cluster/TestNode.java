@@ -6,10 +6,12 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import io.pinlog.client.ClusterClient;
+import io.pinlog.server.membership.ClusterIdFile;
 import io.pinlog.server.membership.ClusterNodeConfig;
 import io.pinlog.server.transport.EventLoops;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Consumer;
@@ -64,6 +66,11 @@ final class TestNode {
 
   void deleteData() throws IOException {
     MoreFiles.deleteRecursively(dataDirectory);
+  }
+
+  void replaceMachine() throws IOException {
+    deleteData();
+    Files.delete(ClusterIdFile.getDefaultPath(dataDirectory));
   }
 
   /** Returns a client that makes one attempt on this node. */

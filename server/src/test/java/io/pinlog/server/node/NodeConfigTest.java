@@ -45,7 +45,16 @@ class NodeConfigTest {
   private static InetSocketAddress resolveAddress(
       String listen, String advertised, boolean insecure) {
     return new NodeConfig(
-            Path.of("unused"), listen, advertised, List.of(), "", null, insecure, List.of(), 0)
+            Path.of("unused"),
+            Path.of("unused-id"),
+            listen,
+            advertised,
+            List.of(),
+            "",
+            null,
+            insecure,
+            List.of(),
+            0)
         .resolveListenAddress();
   }
 }
