@@ -28,16 +28,18 @@ public final class Retries {
     }
     return Optional.of(
         new PinlogException(
-            ErrorCode.CONFLICT,
-            "Stream %s: expected request ID %s to repeat the %s %s at position %s, found %s %s; use a new request ID"
-                .formatted(
-                    streamId,
-                    input.getRequestId(),
-                    stored.getKind(),
-                    stored.getPayloadType(),
-                    stored.getPosition(),
-                    input.getKind(),
-                    input.getPayload().getType())));
+            Outcomes.markFinal(
+                Failures.createFailure(
+                    ErrorCode.CONFLICT,
+                    "Stream %s: expected request ID %s to repeat the %s %s at position %s, found %s %s; use a new request ID"
+                        .formatted(
+                            streamId,
+                            input.getRequestId(),
+                            stored.getKind(),
+                            stored.getPayloadType(),
+                            stored.getPosition(),
+                            input.getKind(),
+                            input.getPayload().getType())))));
   }
 
   /**

@@ -158,7 +158,7 @@ class SignalTest extends WorkerTestBase {
     assertFailure(
         worker.startSignal(STREAM, "r", "Deposit", " ".repeat(Protocol.MAX_EVENT_BYTES + 1)),
         ErrorCode.LIMIT_EXCEEDED);
-    assertFailure(worker.startSignal(STREAM, "r", "Close", "{}"), ErrorCode.NOT_FOUND);
+    assertFailure(worker.startSignal(STREAM, "s", "Close", "{}"), ErrorCode.NOT_FOUND);
     assertFailure(worker.client.getWorkflow(STREAM), ErrorCode.NOT_FOUND);
     assertThat(worker.appendCount).hasValue(0);
   }

@@ -66,7 +66,13 @@ public final class OutcomeCommitter {
       Throwable error,
       Supplier<CompletableFuture<T>> attempt) {
     Failure failure = PinlogException.from(error).getFailure();
+    if (failure.getFinal() && partition.getFeatureLevel() < FeatureLevels.FOURTH_LEVEL) {
+      return CompletableFuture.failedFuture(
+          PinlogException.fromRemoteFailure(failure.toBuilder().clearFinal().build()));
+    }
+    // A final conflict already names the ID's other use.
     if (!Outcomes.isStoredRefusal(failure.getCode())
+        || (failure.getFinal() && failure.getCode() == ErrorCode.CONFLICT)
         || partition.getFeatureLevel() < FeatureLevels.FOURTH_LEVEL
         || partition.getLastGeneration(StreamIds.getType(request.streamId())) == 0) {
       return CompletableFuture.failedFuture(error);
