@@ -146,6 +146,12 @@ groups:
         annotations:
           summary: "A certificate of {{ $labels.instance }} expires within 30 days."
 
+      - alert: PinlogLogicNotDeterministic
+        expr: max by (application) (pinlog_replay_mismatches) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "A node cannot reproduce records of {{ $labels.application }}. See pinlog release list."
+
       - alert: PinlogRolloutSlow
         expr: max by (application) (pinlog_rollout_age_seconds) > 3600
         labels: {severity: warning}

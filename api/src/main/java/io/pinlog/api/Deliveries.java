@@ -41,6 +41,9 @@ public final class Deliveries {
   private static final String OPERATOR_REASON = "FAILED_BY_OPERATOR";
   private static final Pattern ID_PATTERN = Pattern.compile("([0-9]{1,18}):([0-9]{1,9})");
 
+  /** The event has another shape than its receiver declares, or the receiver's is internal. */
+  public static final String INCOMPATIBLE_REASON = "INCOMPATIBLE_EVENT";
+
   private Deliveries() {}
 
   /** Returns the pending delivery of a {@code SEND_SIGNAL} task. */
@@ -104,13 +107,14 @@ public final class Deliveries {
   }
 
   /**
-   * Returns whether {@code failure} ends a delivery. A fault or a rollout can cause any other
+   * Returns whether {@code failure} ends a delivery. A fault or a deploy can cause any other
    * failure, so that leaves the delivery pending.
    */
   public static boolean isFinalRefusal(Failure failure) {
     return switch (failure.getCode()) {
       case REJECTED -> true;
-      case NOT_FOUND, INVALID_ARGUMENT, LIMIT_EXCEEDED -> failure.getFromServingRelease();
+      case NOT_FOUND, INVALID_ARGUMENT, LIMIT_EXCEEDED ->
+          failure.getFromServingRelease() && !failure.getReason().equals(INCOMPATIBLE_REASON);
       default -> false;
     };
   }

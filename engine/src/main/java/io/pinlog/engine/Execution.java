@@ -117,6 +117,9 @@ final class Execution implements Tasks.Listener {
       // Not checked on replay, where the step has already committed.
       checkState(requireDefinition(definition, pin));
     }
+    if (input.hasStateSample()) {
+      StateSamples.completeSample(record, position, stateBytes, this::encodeState);
+    }
     return finishRecord(position == 0 ? record.setPin(pin) : record.clearPin());
   }
 
@@ -125,7 +128,7 @@ final class Execution implements Tasks.Listener {
       throws ReflectiveOperationException {
     checkAdmissible(RecordKind.MIGRATED);
     tasks.listTasks().forEach(target::checkTaskSupported);
-    ByteString oldState = requireDefinition(definition, pin).getStateCodec().encodeJson(state);
+    ByteString oldState = encodeState();
     StreamRecord.Builder record =
         StreamRecord.newBuilder()
             .setKind(RecordKind.MIGRATED)
@@ -146,6 +149,20 @@ final class Execution implements Tasks.Listener {
 
   List<LogMessage> getLogMessages() {
     return logMessages;
+  }
+
+  /**
+   * Compares the state after {@code record}, which has a sample, if its release has replayed it.
+   */
+  Execution checkSample(StreamRecord record) {
+    if (definition != null && definition.getRelease().getId().equals(record.getRelease())) {
+      StateSamples.checkSample(record.getStateSample(), encodeState());
+    }
+    return this;
+  }
+
+  private ByteString encodeState() {
+    return requireDefinition(definition, pin).getStateCodec().encodeJson(state);
   }
 
   private void checkState(WorkflowDefinition workflow) {

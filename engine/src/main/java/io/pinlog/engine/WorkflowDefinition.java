@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JavaType;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Deliveries;
 import io.pinlog.api.Digests;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.PendingTask;
@@ -255,8 +257,11 @@ public final class WorkflowDefinition {
         ? type.isAnnotationPresent(Internal.class)
         : INTERNAL_CLASSES.get(type)) {
       throw new PinlogException(
-          ErrorCode.INVALID_ARGUMENT,
-          "expected a signal, found the @Internal event " + type.getSimpleName());
+          Failure.newBuilder()
+              .setCode(ErrorCode.INVALID_ARGUMENT)
+              .setReason(Deliveries.INCOMPATIBLE_REASON)
+              .setMessage("expected a signal, found the @Internal event " + type.getSimpleName())
+              .build());
     }
   }
 

@@ -130,16 +130,29 @@ public final class WorkflowInstance {
   private WorkflowInstance replayOnce(
       List<StreamRecord> records, Function<StreamRecord, Optional<WorkflowDefinition>> resolver) {
     Execution execution = new Execution(progress, definition, state);
+    long sampledPosition = findLastSample(records);
     for (StreamRecord record : records) {
       try {
         // Outside callLogic: a failure to fetch a release is not a failure of the logic.
         WorkflowDefinition next = record.hasPin() ? resolver.apply(record).orElse(null) : null;
         UserCode.callLogic(() -> execution.replayRecord(record, next));
+        if (record.getPosition() == sampledPosition) {
+          UserCode.callLogic(() -> execution.checkSample(record));
+        }
       } catch (PinlogException e) {
         throw UserCode.addLocation(getStreamId(), record.getPosition(), e);
       }
     }
     return execution.createInstance();
+  }
+
+  /** Only the last sample of a page is compared, because an earlier difference usually persists. */
+  private static long findLastSample(List<StreamRecord> records) {
+    long position = -1;
+    for (StreamRecord record : records) {
+      position = record.hasStateSample() ? record.getPosition() : position;
+    }
+    return position;
   }
 
   /** Returns false if the task has finished, or its timer was cancelled or restarted. */

@@ -1,31 +1,31 @@
 package io.pinlog.worker;
 
 import static io.pinlog.client.Futures.await;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
-import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.JobProgress;
+import io.pinlog.api.v1.JobRequest;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.ListStreamsResponse;
 import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.PartitionState;
-import io.pinlog.api.v1.ReplayJob;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionCount;
 import io.pinlog.client.ClusterClient;
-import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.StoreClient;
+import io.pinlog.client.internal.JobPoller;
+import io.pinlog.worker.environment.RuntimeIdentity;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.logic.HistoryReplayer;
-import java.io.File;
+import io.pinlog.worker.replay.ReplayMismatches;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -33,7 +33,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -42,12 +41,15 @@ import org.slf4j.LoggerFactory;
 /**
  * Decides whether a worker may take ownership. If the current owners run another Pinlog build or
  * JDK, it replays a sample of each logic version in its node's partitions, and is refused if it
- * fails on a history that the owner replays. Without an owner to compare with it is admitted:
- * refusing would stop the cluster, and every rehydration checks digests anyway.
+ * fails on a history that the owner replays. After a restart of all nodes there is no owner, and
+ * the state samples in the history tell whether another runtime wrote it.
  */
 final class RuntimeCheck {
   /** Ends the owner names of this build and JDK. */
-  static final String OWNER_SUFFIX = "/runtime-" + computeRuntimeId();
+  static final String OWNER_SUFFIX = "/runtime-" + RuntimeIdentity.HEX_ID;
+
+  /** The system property that admits the runtime whose ID it has, without a check. */
+  private static final String OVERRIDE_PROPERTY = "pinlog.acceptRuntime";
 
   private static final Logger LOG = LoggerFactory.getLogger(RuntimeCheck.class);
   private static final Duration DETECTION_TIMEOUT = Duration.ofSeconds(5);
@@ -60,6 +62,7 @@ final class RuntimeCheck {
   /** Below the time after which the node replaces a worker that has not attached. */
   private static final Duration SAMPLING_TIMEOUT = Duration.ofSeconds(80);
 
+  private static final Duration RETRY_INTERVAL = Duration.ofMillis(50);
   private static final int FALLBACK_PARTITION_COUNT = 8;
   private static final int STREAMS_PER_VERSION = 4;
   private static final int MAX_RECORDS_PER_STREAM = 50_000;
@@ -81,6 +84,9 @@ final class RuntimeCheck {
 
   /** Blocks until it has decided. */
   boolean admitsWorker() {
+    if (RuntimeIdentity.HEX_ID.equals(System.getProperty(OVERRIDE_PROPERTY))) {
+      return true;
+    }
     List<GroupInfo> partitions;
     try {
       partitions = selectPartitions();
@@ -93,7 +99,7 @@ final class RuntimeCheck {
     }
     for (GroupInfo partition : partitions) {
       try {
-        if (hasTimeLeft() && !samplePartition(partition.getGroupId())) {
+        if (hasTimeLeft() && !samplePartition(partition)) {
           return false;
         }
       } catch (PinlogException e) {
@@ -128,11 +134,33 @@ final class RuntimeCheck {
     return samples.get(Math.floorMod(nodeId, samples.size()));
   }
 
-  /**
-   * A partition that does not answer has no owner to compare with. After a power failure, one that
-   * this node already leads must not wait for the elections of the others.
-   */
+  /** After a restart of all nodes, the first must wait for a quorum to learn anything. */
   private boolean hasOtherRuntime(List<GroupInfo> partitions) {
+    Set<Integer> answeredIds = new HashSet<>();
+    do {
+      if (findsOtherRuntime(partitions, answeredIds)) {
+        return true;
+      }
+    } while (answeredIds.isEmpty() && !partitions.isEmpty() && pauseWithin(NODE_START_TIMEOUT));
+    return false;
+  }
+
+  /** Returns false if the check has already run for {@code timeout}, or is interrupted. */
+  private boolean pauseWithin(Duration timeout) {
+    try {
+      context.getEnvironment().sleepFor(RETRY_INTERVAL);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+    return context.getEnvironment().getNanoTime() - startNanos < timeout.toNanos();
+  }
+
+  /**
+   * Adds the partitions that answer to {@code answeredIds}. After a power failure, one that this
+   * node already leads must not wait for the elections of the others.
+   */
+  private boolean findsOtherRuntime(List<GroupInfo> partitions, Set<Integer> answeredIds) {
     StoreClient detector = new StoreClient(client.withTimeout(DETECTION_TIMEOUT));
     Map<Integer, CompletableFuture<Boolean>> pendingResults = new HashMap<>();
     for (GroupInfo partition : partitions) {
@@ -140,22 +168,24 @@ final class RuntimeCheck {
           partition.getGroupId(),
           detector
               .getPartitionState(partition.getGroupId())
-              .thenApply(RuntimeCheck::hasOwnerOnOtherRuntime)
-              .exceptionally(_ -> false));
+              .thenApply(RuntimeCheck::hasOwnerOnOtherRuntime));
     }
 
-    Set<Integer> answeredIds = new HashSet<>();
     while (!pendingResults.isEmpty() && !leadsAnyPartition(answeredIds)) {
-      await(CompletableFuture.anyOf(pendingResults.values().toArray(CompletableFuture<?>[]::new)));
-      for (var result : pendingResults.entrySet()) {
+      await(
+          CompletableFuture.anyOf(pendingResults.values().toArray(CompletableFuture<?>[]::new))
+              .handle((_, _) -> true));
+      for (var result : Map.copyOf(pendingResults).entrySet()) {
         if (result.getValue().isDone()) {
-          if (result.getValue().resultNow()) {
-            return true;
+          pendingResults.remove(result.getKey());
+          if (!result.getValue().isCompletedExceptionally()) {
+            if (result.getValue().resultNow()) {
+              return true;
+            }
+            answeredIds.add(result.getKey());
           }
-          answeredIds.add(result.getKey());
         }
       }
-      pendingResults.keySet().removeAll(answeredIds);
     }
     return false;
   }
@@ -173,7 +203,8 @@ final class RuntimeCheck {
         .anyMatch(owner -> !owner.isEmpty() && !owner.endsWith(OWNER_SUFFIX));
   }
 
-  private boolean samplePartition(int groupId) {
+  private boolean samplePartition(GroupInfo partition) {
+    int groupId = partition.getGroupId();
     PartitionState state = await(store.getPartitionState(groupId));
     ListStreamsRequest.Builder request =
         ListStreamsRequest.newBuilder().addStatuses(StreamStatus.STREAM_OPEN);
@@ -189,7 +220,7 @@ final class RuntimeCheck {
         break;
       }
       ListStreamsResponse page = await(store.listStreams(groupId, request.build()));
-      if (!page.getHeadsList().stream().allMatch(head -> sampleStream(state, head))) {
+      if (!page.getHeadsList().stream().allMatch(head -> sampleStream(partition, state, head))) {
         return false;
       }
       request.setCursor(page.getCursor());
@@ -198,7 +229,7 @@ final class RuntimeCheck {
   }
 
   /** Returns false if the stream's owner replays it and this worker does not. */
-  private boolean sampleStream(PartitionState state, StreamHead head) {
+  private boolean sampleStream(GroupInfo partition, PartitionState state, StreamHead head) {
     String streamId = head.getStreamId();
     Version version = new Version(StreamIds.getType(streamId), head.getPin().getLogicVersion());
     if (head.hasParking()
@@ -235,15 +266,45 @@ final class RuntimeCheck {
           .anyMatch(withdrawn -> canReplay(head, withdrawn))) {
         return true;
       }
-      ReplayJob job = ReplayJob.newBuilder().setStreamId(streamId).build();
-      if (await(new DeployClient(client).replayStreams(job, _ -> {})).getFailureCount() > 0) {
+      if (!isCausedByRuntime(partition, head, release)) {
         return true;
       }
       LOG.error(
-          "This worker takes no ownership, because its build or JDK fails on a history that the current owner replays: {}",
+          "This worker takes no ownership, because its build or JDK fails on a history of another one. Return to that, or add -D{}={} to PINLOG_WORKER_JAVA_OPTIONS to let such streams park: {}",
+          OVERRIDE_PROPERTY,
+          RuntimeIdentity.HEX_ID,
           e.getMessage());
       return false;
     }
+  }
+
+  /** Logic that no runtime can replay must not keep the workers from starting. */
+  private boolean isCausedByRuntime(GroupInfo partition, StreamHead head, ByteString release) {
+    String streamId = head.getStreamId();
+    try {
+      JobRequest.Builder job =
+          JobRequest.newBuilder().setJobId(context.getEnvironment().createUniqueId().toString());
+      job.getReplayBuilder().setStreamId(streamId);
+      JobPoller owner =
+          new JobPoller(client.withTimeout(DETECTION_TIMEOUT), job.build(), List.of(partition));
+      JobProgress progress;
+      do {
+        progress = owner.pollPartitions();
+      } while (!progress.getFinished());
+      return progress.getFailureCount() == 0;
+    } catch (PinlogException e) {
+      LOG.debug("Stream {} has no owner to compare with", streamId, e);
+    }
+    Set<Integer> runtimeIds =
+        store
+            .scanRecords(streamId, head.getPinPosition())
+            .filter(record -> record.hasStateSample() && record.getRelease().equals(release))
+            .map(record -> record.getStateSample().getRuntimeId())
+            .collect(Collectors.toSet());
+    return !runtimeIds.isEmpty()
+        && !runtimeIds.contains(RuntimeIdentity.ID)
+        && !new ReplayMismatches(client, context.getEnvironment())
+            .hasMismatch(StreamIds.getType(streamId), head.getPin().getLogicVersion(), release);
   }
 
   private boolean canReplay(StreamHead head, ByteString release) {
@@ -269,20 +330,5 @@ final class RuntimeCheck {
 
   private boolean hasTimeLeft() {
     return context.getEnvironment().getNanoTime() - startNanos < SAMPLING_TIMEOUT.toNanos();
-  }
-
-  /** Uses the names and sizes of the JARs, because reading them would delay every restart. */
-  private static String computeRuntimeId() {
-    String description =
-        Stream.concat(
-                Stream.of("java.runtime.version", "java.vendor", "os.arch", "user.language")
-                    .map(System::getProperty),
-                Pattern.compile(File.pathSeparator)
-                    .splitAsStream(System.getProperty("java.class.path"))
-                    .map(File::new)
-                    .map(file -> file.getName() + ":" + file.length())
-                    .sorted())
-            .collect(Collectors.joining("\n"));
-    return Hashes.formatHex(Hashes.computeSha256(description.getBytes(UTF_8)).substring(0, 4));
   }
 }

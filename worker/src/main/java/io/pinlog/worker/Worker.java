@@ -1,30 +1,38 @@
 package io.pinlog.worker;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.PinlogException;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Credentials;
+import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.ReleaseClient;
 import io.pinlog.worker.deploy.BackgroundLoop;
 import io.pinlog.worker.environment.SystemEnvironment;
 import io.pinlog.worker.link.StoreSocket;
 import io.pinlog.worker.logic.JarSource;
+import io.pinlog.worker.replay.BackgroundReplay;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A worker that is connected to its node over the network. */
 public final class Worker implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Worker.class);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration INITIAL_LOAD_TIMEOUT = Duration.ofSeconds(2);
+  private static final int HEAP_BYTES_PER_REPLAY_CACHE_BYTE = 64;
 
   private final PinlogClient client;
   private final StoreSocket socket;
   private final WorkerRuntime runtime;
   private final BackgroundLoop preloader;
+  private final BackgroundLoop replayLoop;
   private final CompletableFuture<?> restartRequest;
 
   private Worker(WorkerConfig config, Path linkSocket, Credentials credentials) throws IOException {
@@ -44,6 +52,10 @@ public final class Worker implements AutoCloseable {
     runtime.setRouteUpdater(
         group -> client.suggestLeader(group.getGroupId(), config.nodeAddress()));
     preloader = ReleasePreloader.createLoop(client, runtime.getContext());
+    replayLoop =
+        createReplayLoop(
+            runtime.createBackgroundReplay(
+                config.memoryBytes() / HEAP_BYTES_PER_REPLAY_CACHE_BYTE));
     restartRequest =
         RestartSchedule.delayRequest(
             runtime.getRestartRequest(),
@@ -75,6 +87,9 @@ public final class Worker implements AutoCloseable {
           if (new RuntimeCheck(worker.client, worker.runtime.getContext()).admitsWorker()) {
             loads.join();
             worker.socket.startThreads(worker.runtime.getLink());
+            if (BackgroundReplay.CPU_PERCENT > 0) {
+              worker.replayLoop.start();
+            }
           }
         });
     worker.preloader.start();
@@ -89,9 +104,26 @@ public final class Worker implements AutoCloseable {
   @Override
   public void close() {
     preloader.close();
+    replayLoop.close();
     socket.close();
     runtime.close();
     client.close();
+  }
+
+  private BackgroundLoop createReplayLoop(BackgroundReplay replay) {
+    return new BackgroundLoop(
+        runtime.getContext().getEnvironment(),
+        "background-replay",
+        BackgroundReplay.ROUND_INTERVAL,
+        () -> {
+          try {
+            runtime.getContext().yieldToFailoverBacklog();
+            return replay.runRound(Futures.await(new ClusterClient(client).getNodeStatus()));
+          } catch (PinlogException e) {
+            LOG.debug("A round of background replay has failed", e);
+            return BackgroundReplay.ROUND_INTERVAL;
+          }
+        });
   }
 
   private static JarSource createJarSource(ReleaseClient releases) {

@@ -30,6 +30,7 @@ import io.pinlog.worker.outcome.OutcomeCommitter;
 import io.pinlog.worker.outcome.OutcomeSweeper;
 import io.pinlog.worker.ownership.OwnedApplication;
 import io.pinlog.worker.ownership.OwnedPartition;
+import io.pinlog.worker.replay.BackgroundReplay;
 import io.pinlog.worker.standby.StandbyService;
 import io.pinlog.worker.standby.StandbyStates;
 import io.pinlog.worker.stream.ShadowMismatch;
@@ -215,6 +216,12 @@ public final class WorkerRuntime implements AutoCloseable {
 
   public Executor getStepExecutor() {
     return watchdog.getStepExecutor();
+  }
+
+  /** The caller runs its rounds. */
+  BackgroundReplay createBackgroundReplay(long cacheBytes) {
+    return new BackgroundReplay(
+        link, cluster.executor(), releases, watchdog, environment, cacheBytes);
   }
 
   public StoreLink getLink() {

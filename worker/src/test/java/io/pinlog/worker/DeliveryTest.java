@@ -128,6 +128,25 @@ class DeliveryTest extends WorkerTestBase {
   }
 
   @Test
+  void signalWithAnotherShapeIsNotRefusedFinally() {
+    worker.sendDeposit(STREAM, 0);
+    Request delivery = holdDelivery();
+    Request.Builder mismatched = delivery.toBuilder();
+    mismatched
+        .getWorkflowBuilder()
+        .getSignalBuilder()
+        .setPayload(TestWorker.createPayload("Deposit", "{'cents':1}"));
+
+    Failure failure =
+        assertFailure(partition.execute(mismatched.build()), ErrorCode.INVALID_ARGUMENT);
+
+    assertThat(Deliveries.isFinalRefusal(failure)).isFalse();
+    assertThat(listDeliveries(true)).isEmpty();
+    Futures.await(partition.execute(delivery));
+    assertThat(worker.getBalance(OTHER_STREAM)).isEqualTo(1);
+  }
+
+  @Test
   void missingWorkflowIsAFinalRefusal() {
     startPartition(AccountReleases.REFUSAL_HANDLER);
     sendTransfer("account/missing", 1);

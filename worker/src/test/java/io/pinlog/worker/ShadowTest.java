@@ -16,6 +16,7 @@ import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.stream.ShadowMismatch;
 import java.util.List;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -324,7 +325,10 @@ class ShadowTest extends WorkerTestBase {
   }
 
   private void migrateStream() {
-    worker.runtime.getContext().migrateStream(STREAM, "migration", Set.of(1), 2, false, _ -> {});
+    worker
+        .runtime
+        .getContext()
+        .migrateStream(STREAM, UUID.randomUUID().toString(), Set.of(1), 2, false, _ -> {});
   }
 
   private void deployTakeover(ByteString release) {

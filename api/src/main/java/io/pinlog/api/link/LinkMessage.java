@@ -33,7 +33,9 @@ public enum LinkMessage {
   /**
    * To the store: a group ID, and an {@code Int64Value} with the nanoseconds of a standby round.
    */
-  STANDBY_ROUND;
+  STANDBY_ROUND,
+  /** To the store: the {@code ReplayCounts} of a round of background replay. */
+  REPLAY_COUNTS;
 
   private static final List<LinkMessage> KINDS = List.of(values());
 

@@ -7,6 +7,7 @@ import io.pinlog.api.Deployments;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ReplayMismatch;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionCount;
@@ -15,6 +16,7 @@ import io.pinlog.cli.TextTable;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.VersionCounts;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -36,7 +38,8 @@ final class ReleaseListCommand extends ClientCommand {
       int newStreamPercent,
       long openCount,
       long closedCount,
-      long parkedCount) {}
+      long parkedCount,
+      boolean replayMismatch) {}
 
   record Result(List<Version> versions, Map<String, List<String>> rollbackReleases) {}
 
@@ -72,6 +75,7 @@ final class ReleaseListCommand extends ClientCommand {
             .getRollbackReleasesList()
             .forEach(release -> footer.append(' ').append(RolloutText.formatRelease(release)));
       }
+      state.getReplayMismatchesList().forEach(found -> footer.append(describeMismatch(found)));
       for (StreamTypeDeployment type : deployment.getStreamTypesList()) {
         for (VersionAssignment assignment : Deployments.listAssignments(type)) {
           int version = assignment.getLogicVersion();
@@ -92,7 +96,12 @@ final class ReleaseListCommand extends ClientCommand {
                   percent,
                   count.getOpenCount(),
                   count.getClosedCount(),
-                  count.getParkedCount()));
+                  count.getParkedCount(),
+                  state.getReplayMismatchesList().stream()
+                      .anyMatch(
+                          found ->
+                              found.getStreamType().equals(type.getStreamType())
+                                  && found.getLogicVersion() == version)));
           table.addRow(
               deployment.getApplication(),
               deployment.getGeneration(),
@@ -108,6 +117,15 @@ final class ReleaseListCommand extends ClientCommand {
       }
     }
     printResult(new Result(versions, rollbackReleases), table.toString() + footer);
+  }
+
+  private static String describeMismatch(ReplayMismatch mismatch) {
+    return "\nWarning: version %d of %s is not deterministic. Node %s could not reproduce a record at %s; its log names the stream."
+        .formatted(
+            mismatch.getLogicVersion(),
+            mismatch.getStreamType(),
+            mismatch.getNodeAddress(),
+            Instant.ofEpochMilli(mismatch.getTimeMs()));
   }
 
   private static int getNewStreamPercent(StreamTypeDeployment type, int version) {

@@ -14,6 +14,7 @@ import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LedGroup;
+import io.pinlog.api.v1.ReplayCounts;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SignalResponse;
@@ -253,6 +254,7 @@ public final class StepDriver {
         case STORE_REQUEST ->
             addRequest(reader.getId(), reader.parseBody(Request.parser()), workByGroupId);
         case REPLICA_QUERY -> queryReplica(reader.getId(), reader.parseBody(Request.parser()));
+        case REPLAY_COUNTS -> host.recordReplayCounts(reader.parseBody(ReplayCounts.parser()));
         case STANDBY_ROUND ->
             host.recordStandbyRound(
                 (int) reader.getId(), reader.parseBody(Int64Value.parser()).getValue());

@@ -1,6 +1,7 @@
 package io.pinlog.core.step;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.ReplayCounts;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import java.nio.ByteBuffer;
@@ -44,6 +45,8 @@ public interface StepHost {
 
   /** Reports that a standby has caught up with what was applied {@code durationNanos} ago. */
   default void recordStandbyRound(int groupId, long durationNanos) {}
+
+  default void recordReplayCounts(ReplayCounts counts) {}
 
   /** The parts of a step's time in the store. */
   enum Stage {

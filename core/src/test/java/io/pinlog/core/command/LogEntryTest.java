@@ -26,7 +26,8 @@ final class LogEntryTest {
         position: 1 epoch: 2 log_index: 3 release: "r" request_id: "id" kind: TIMER_FIRED
         payload { data: "p" } delivered_payload { data: "d" } time_ms: 4 digest: "g"
         decisions { name: "a" } decisions { name: "b" } pin { logic_version: 5 } task_id: "t"
-        completion {} delivery_id {} refused_signal {} reset {} tombstone {}
+        completion {} delivery_id {} refused_signal {} reset {} tombstone {} state_sample {}
+        previous_state: "s"
         """,
             StreamRecord.class);
     assertThat(record.getAllFields().keySet())
@@ -53,6 +54,8 @@ final class LogEntryTest {
                 .clearPayload()
                 .clearDeliveredPayload()
                 .clearTombstone()
+                .clearStateSample()
+                .clearPreviousState()
                 .clearTimeMs()
                 .clearCompletion()
                 .clearRefusedSignal()

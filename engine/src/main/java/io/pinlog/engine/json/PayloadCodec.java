@@ -1,9 +1,12 @@
 package io.pinlog.engine.json;
 
+import io.pinlog.api.Deliveries;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.EventSchema;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.Payload;
+import java.lang.reflect.InvocationTargetException;
 
 /** Converts between one class and the payloads with its name and schema version. */
 public record PayloadCodec(Class<?> type, String name, int version, Codec codec) {
@@ -20,10 +23,18 @@ public record PayloadCodec(Class<?> type, String name, int version, Codec codec)
     try {
       return Codec.requireValue(codec.decodeJson(payload.getData()));
     } catch (JsonException e) {
-      throw new PinlogException(
-          ErrorCode.INVALID_ARGUMENT,
-          "invalid %s (schema version %s): %s".formatted(name, version, e.getMessage()),
-          e);
+      // A constructor that throws refuses this value, as a rejection does.
+      boolean isShapeMismatch = !(e.getCause() instanceof InvocationTargetException);
+      PinlogException error =
+          new PinlogException(
+              Failure.newBuilder()
+                  .setCode(ErrorCode.INVALID_ARGUMENT)
+                  .setReason(isShapeMismatch ? Deliveries.INCOMPATIBLE_REASON : "")
+                  .setMessage(
+                      "invalid %s (schema version %s): %s".formatted(name, version, e.getMessage()))
+                  .build());
+      error.initCause(e);
+      throw error;
     }
   }
 

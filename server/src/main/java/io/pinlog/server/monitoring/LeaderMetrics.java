@@ -115,6 +115,8 @@ public final class LeaderMetrics {
           name,
           (double) state.getDeployment().getGeneration());
       samples.addSample(
+          "pinlog_replay_mismatches", "application", name, state.getReplayMismatchesCount());
+      samples.addSample(
           "pinlog_rollout_age_seconds",
           "application",
           name,

@@ -21,6 +21,9 @@ final class MetricDescriptions {
               "pinlog_projection_build_failed", "1 if a pending build fails or cannot go live"),
           Map.entry(
               "pinlog_application_generation", "The generation of the last committed deployment"),
+          Map.entry(
+              "pinlog_replay_mismatches",
+              "The logic versions that a background replay has failed in the last day"),
           Map.entry("pinlog_rollout_age_seconds", "The age of the unfinished rollout, or 0"),
           Map.entry("pinlog_takeover_age_seconds", "The age of the unfinalized takeover, or 0"),
           Map.entry("pinlog_import_lag_seconds", "The lag of the change feed"),

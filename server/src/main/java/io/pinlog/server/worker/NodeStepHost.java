@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.netty.buffer.ByteBuf;
@@ -14,6 +15,7 @@ import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestValidator;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ReplayCounts;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.core.step.StepDriver;
@@ -32,6 +34,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /** Connects a {@link StepDriver} to the node's replicas, its event loop and its metrics. */
@@ -66,6 +69,8 @@ final class NodeStepHost implements StepHost {
 
   private volatile Map<Stage, Timer> stageTimers = Map.of();
   private final Map<Integer, Long> standbyRoundStartNanos = new ConcurrentHashMap<>();
+  private final AtomicLong replayedRecordCount = new AtomicLong();
+  private final AtomicLong replaySkipCount = new AtomicLong();
   private volatile long admittedBytes;
   private @Nullable Channel channel;
   private long lingerEndNanos = System.nanoTime();
@@ -120,6 +125,19 @@ final class NodeStepHost implements StepHost {
                     .tag("stage", stage.name().toLowerCase(Locale.ROOT))
                     .serviceLevelObjectives(LatencyBuckets.createBounds())
                     .register(registry));
+    FunctionCounter.builder(
+            "pinlog.background.replay.records", replayedRecordCount, AtomicLong::get)
+        .description("The records that the background replay has reproduced")
+        .register(registry);
+    FunctionCounter.builder("pinlog.background.replay.skips", replaySkipCount, AtomicLong::get)
+        .description("How often the background replay has passed over new records")
+        .register(registry);
+  }
+
+  @Override
+  public void recordReplayCounts(ReplayCounts counts) {
+    replayedRecordCount.addAndGet(counts.getRecordCount());
+    replaySkipCount.addAndGet(counts.getSkipCount());
   }
 
   @Override

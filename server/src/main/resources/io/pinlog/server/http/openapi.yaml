@@ -1010,6 +1010,17 @@ components:
         deployment: {$ref: "#/components/schemas/Deployment"}
         installedGeneration: {type: integer, format: int64}
         rollout: {$ref: "#/components/schemas/Rollout"}
+        replayMismatches:
+          description: The logic versions whose records a node could not reproduce in the last day
+          type: array
+          items:
+            type: object
+            properties:
+              streamType: {type: string}
+              logicVersion: {type: integer}
+              release: {type: string}
+              nodeAddress: {type: string}
+              timeMs: {type: integer, format: int64}
     Applications:
       type: object
       required: [applications]

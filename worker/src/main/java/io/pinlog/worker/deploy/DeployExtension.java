@@ -19,6 +19,7 @@ import io.pinlog.worker.deploy.job.Waits;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.extension.WorkerExtension;
+import io.pinlog.worker.replay.ReplayMismatches;
 import io.pinlog.worker.stream.ShadowMismatch;
 import java.util.HashMap;
 import java.util.Map;
@@ -37,6 +38,7 @@ public final class DeployExtension implements WorkerExtension {
   private final WorkerEnvironment environment;
   private final RequestExecutor executor;
   private final ApplicationRepository repository;
+  private final ReplayMismatches mismatches;
   private final ManifestCatalog catalog;
   private final PartitionJobs jobs;
   private final Map<String, Long> reportedGenerations = new HashMap<>();
@@ -46,6 +48,7 @@ public final class DeployExtension implements WorkerExtension {
   public DeployExtension(WorkerContext context) {
     environment = context.getEnvironment();
     executor = context.getExecutor();
+    mismatches = new ReplayMismatches(context.getExecutor(), context.getEnvironment());
     repository = new ApplicationRepository(executor);
     catalog = new ManifestCatalog(repository, context::getRelease);
     jobs = new PartitionJobs(context, repository::listStates);
@@ -71,7 +74,10 @@ public final class DeployExtension implements WorkerExtension {
           response
               .getApplicationsBuilder()
               .addAllApplications(
-                  repository.listStates().stream().map(getCoordinator()::addProgress).toList());
+                  mismatches.addMismatches(
+                      repository.listStates().stream()
+                          .map(getCoordinator()::addProgress)
+                          .toList()));
       case LIST_GENERATIONS -> {
         StreamIds.validateName("application", request.getListGenerations());
         response

@@ -16,6 +16,7 @@ import io.pinlog.api.v1.Acquisition;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ReplayCounts;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.Response;
@@ -141,6 +142,10 @@ public final class StoreLink {
 
   public void sendStandbyRound(int groupId, long durationNanos) {
     addMessage(LinkMessage.STANDBY_ROUND, groupId, Int64Value.of(durationNanos));
+  }
+
+  public void sendReplayCounts(ReplayCounts counts) {
+    addMessage(LinkMessage.REPLAY_COUNTS, 0, counts);
   }
 
   private CompletableFuture<Response> sendRequest(LinkMessage kind, Request request) {

@@ -7,11 +7,15 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.HistoryPage;
 import io.pinlog.api.v1.LoadStreamResponse;
+import io.pinlog.api.v1.ReadChangesResponse;
+import io.pinlog.api.v1.SerializedChange;
 import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** A stream's head, one release's snapshot, and the first records after that snapshot. */
@@ -37,6 +41,17 @@ public record FirstPage(StreamHead head, @Nullable Snapshot snapshot, List<Strea
   /** Returns the number of records between the snapshot and the head. */
   public long getTailRecordCount() {
     return head.getNextPosition() - (snapshot == null ? 0 : snapshot.getPosition() + 1);
+  }
+
+  /** Returns the serialized changes of {@code page} by stream ID, as slices of the page. */
+  public static Map<String, List<StreamRecord>> groupChanges(ReadChangesResponse page) {
+    Map<String, List<StreamRecord>> recordsByStreamId = new LinkedHashMap<>();
+    for (SerializedChange change : page.getSerializedChangesList()) {
+      recordsByStreamId
+          .computeIfAbsent(change.getStreamId(), _ -> new ArrayList<>())
+          .addAll(parseRecords(List.of(change.getRecord())));
+    }
+    return recordsByStreamId;
   }
 
   /** The records' payloads and digests are slices of {@code page}. */

@@ -10,7 +10,6 @@ import io.pinlog.api.v1.HistoryStart;
 import io.pinlog.api.v1.PartitionState;
 import io.pinlog.api.v1.ReadChangesRequest;
 import io.pinlog.api.v1.ReadChangesResponse;
-import io.pinlog.api.v1.SerializedChange;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.SubscriptionCursor;
@@ -26,7 +25,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -160,24 +158,21 @@ final class PartitionStandby {
 
   /** Omits the streams whose last record no release wrote, such as those of a running import. */
   private List<Activity> groupChanges(ReadChangesResponse page) {
-    Map<String, List<ByteString>> recordsByStreamId = new LinkedHashMap<>();
-    for (SerializedChange change : page.getSerializedChangesList()) {
-      recordsByStreamId
-          .computeIfAbsent(change.getStreamId(), _ -> new ArrayList<>())
-          .add(change.getRecord());
-    }
     List<Activity> activities = new ArrayList<>();
-    recordsByStreamId.forEach(
-        (streamId, serialized) -> {
-          List<StreamRecord> records = FirstPage.parseRecords(serialized);
-          ByteString release = records.getLast().getRelease();
-          if (!release.isEmpty()) {
-            // A state keeps its release's ID, and this slice would keep the whole page in memory.
-            activities.add(
-                new Activity(
-                    streamId, listReleases(ByteString.copyFrom(release.toByteArray())), records));
-          }
-        });
+    FirstPage.groupChanges(page)
+        .forEach(
+            (streamId, records) -> {
+              ByteString release = records.getLast().getRelease();
+              if (!release.isEmpty()) {
+                // A state keeps its release's ID, and this slice would keep the whole page in
+                // memory.
+                activities.add(
+                    new Activity(
+                        streamId,
+                        listReleases(ByteString.copyFrom(release.toByteArray())),
+                        records));
+              }
+            });
     return activities;
   }
 

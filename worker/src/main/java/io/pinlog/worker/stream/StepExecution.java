@@ -17,9 +17,11 @@ import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.Futures;
 import io.pinlog.engine.Inputs;
 import io.pinlog.engine.LogMessage;
+import io.pinlog.engine.StateSamples;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.worker.environment.RuntimeIdentity;
 import io.pinlog.worker.link.StoreLink;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
@@ -211,7 +213,7 @@ final class StepExecution {
       return new StepResult.Refused(e.getFailure());
     }
     long initialCallNanos = session.runner.getCallNanos();
-    StepResult result = runStep(servingState.getRelease(), instance, input);
+    StepResult result = runStep(servingState.getRelease(), instance, requestSample(input));
     long stepMicros = (session.runner.getCallNanos() - initialCallNanos) / 1000;
     if (!session.hasFourthLevel() && hasBusinessKey(result)) {
       // A worker of release 0.3.0 would run the effect under another idempotency key.
@@ -249,6 +251,12 @@ final class StepExecution {
       executionMicros += stepMicros;
     }
     return result;
+  }
+
+  private StreamRecord requestSample(StreamRecord input) {
+    return session.canStoreStateSamples()
+        ? StateSamples.requestSample(input, instance.getNextPosition(), RuntimeIdentity.ID)
+        : input;
   }
 
   /** A state that is already too large may still have the steps that do not enlarge it. */

@@ -235,6 +235,10 @@ final class StreamSession {
     return partition.getFeatureLevel();
   }
 
+  boolean canStoreStateSamples() {
+    return partition.getFeatureLevel() >= FeatureLevels.FOURTH_LEVEL;
+  }
+
   /** Returns the time of a new record, from which close times and due times follow. */
   long getTimeMs() {
     return partition.getEnvironment().getRecordTimeMs(streamId);

@@ -53,6 +53,9 @@ final class SampleApplication {
           }
           return 0;
         }
+        static long getProcessId() {
+          return ProcessHandle.current().pid();
+        }
         static long getOffset() {
           return Long.getLong("sample.offset", 0);
         }

@@ -1,0 +1,42 @@
+# Background replay and state checksums
+
+## Problem
+
+The determinism scan had about 2,400 lines, and each tester found another expression that it misses. Such logic ran until a failover or a takeover
+replayed it, perhaps months later. Logic whose state differed, but not its decisions, was never found: the new owner answered queries from another state.
+A restart of all nodes on another JDK skipped the runtime check, which needed a running owner to compare with.
+
+The scan is now frozen, apart from false refusals.
+
+## What no check can exclude
+
+Let a check decide, before a step commits, whether every later replay reproduces it.
+
+1. **From the code.** Take logic that runs an arbitrary program for `n` steps, where `n` is in the event, and reads an identity hash if that has halted.
+   It is deterministic exactly if the program never halts. A static check therefore refuses some deterministic logic or accepts some other.
+2. **From executions.** Take two runtimes that agree on every call so far, and differ in one JDK method, such as a time-zone rule that changes next year.
+   Every execution before the commit is the same whether or not the second is ever installed. So is one in which a race or a hash collision has not happened yet.
+
+A check could refuse every call of the JDK and every `==`, but then ordinary `equals` methods and `HashMap` are refused too. So determinism stays a condition of P3,
+and the product's job is to report a violation early, and to stop a stream whose state it finds changed.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Instrument identity hashes and `==` | Rejected: the loader cannot rewrite the JDK's hash tables |
+| Execute each step on two nodes before it commits | Rejected: doubles the logic's CPU time, adds a round trip, and still misses a later JDK |
+| Compare a follower's state with the stored snapshots | Rejected: a state above 256 bytes has no snapshot for its first 20 records or so |
+| A checksum in some records, compared by every replay | Chosen. It takes 13 bytes, and is outside the digest |
+| One elected follower replays | Rejected: it needs failure detection, and misses a fault of the other node. Both followers replay, and under load they sample different streams |
+
+## Decisions
+
+- **A follower only reports.** A node with a faulty JDK would otherwise park every stream of two correct owners. An owner that cannot rebuild a state parks it, as for a digest.
+- **A report names no stream**, so that a deletion need not find it. The log has the details.
+- **The follower keeps snapshots, not objects.** Each visit then restores a state as a failover does, which exposes `==` between parts of a state. It also makes the cache's size exact.
+- **A snapshot in the head is useless as a start**, because no record follows it. Such a stream is replayed from position 0 once, up to 10,000 records.
+- **Only the last checksum of a page is compared**, so a replay encodes one state for each page. A difference that a later record overwrites is missed, and affects no later answer.
+- **The runtime check must not let one faulty application stop a cluster.** A history that no runtime can replay looks like one that only the new runtime fails on.
+  The reports separate the two: a release with a mismatch on record is no evidence. An unreported one can still refuse a runtime, so the message prints an override.
+- **The budget is a duty cycle** of one thread's elapsed time, which includes its waits for the store. It therefore bounds the store's work too.
