@@ -191,6 +191,12 @@ groups:
         annotations:
           summary: "Legacy writes bypassed the fence of import {{ $labels.import }}. Run pinlog import verify."
 
+      - alert: PinlogImportLostFences
+        expr: max by (import) (pinlog_import_lost_fences) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "The source of import {{ $labels.import }} had lost fences, and may have taken legacy writes. Run pinlog import resync."
+
       - alert: PinlogProjectionLagHigh
         expr: max by (projection) (pinlog_projection_lag_seconds) > 60
         for: 10m

@@ -332,7 +332,8 @@ public final class BackupRestorer {
   }
 
   static ImportProgress abandonUnfinishedImport(ImportProgress progress) {
-    ImportProgress.Builder restored = progress.toBuilder();
+    // The source belongs to the original cluster.
+    ImportProgress.Builder restored = progress.toBuilder().clearSourceWatched();
     if (!Imports.hasEnded(progress)) {
       restored.setPhase(ImportPhase.IMPORT_PHASE_ABANDONED);
     }

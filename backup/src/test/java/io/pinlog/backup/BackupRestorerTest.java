@@ -47,6 +47,16 @@ class BackupRestorerTest {
     assertThat(BackupRestorer.abandonUnfinishedImport(completed)).isEqualTo(completed);
   }
 
+  @Test
+  void restoredImportDoesNotWatchItsSource() {
+    ImportProgress completed =
+        ImportProgress.newBuilder()
+            .setPhase(ImportPhase.IMPORT_PHASE_COMPLETED)
+            .setSourceWatched(true)
+            .build();
+    assertThat(BackupRestorer.abandonUnfinishedImport(completed).getSourceWatched()).isFalse();
+  }
+
   private static void checkBucket(boolean importing, int partitionSlotCount) {
     ImportFence.Builder fence =
         ImportFence.newBuilder()

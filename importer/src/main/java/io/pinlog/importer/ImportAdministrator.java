@@ -318,6 +318,19 @@ public final class ImportAdministrator {
     }
   }
 
+  /** Ends the nodes' checks of a completed import's source. Changes nothing in the source. */
+  public void detachSource() {
+    registry.updateProgress(
+        name,
+        progress -> {
+          if (progress.getPhase() != ImportPhase.IMPORT_PHASE_COMPLETED) {
+            throw createConflict(
+                "is not completed: expected COMPLETED, found " + progress.getPhase());
+          }
+          recordAction(progress, "detach", environment).clearSourceWatched().clearSourceWarning();
+        });
+  }
+
   private static void requireReplication(ChangeSource source) {
     if (source.getFence() instanceof Fence.Automatic fence) {
       fence.requireReplication();

@@ -156,6 +156,8 @@ public final class ImportPlanner {
             progress
                 .clear()
                 .addAllActions(ended.getActionsList())
+                .setSourceWatched(
+                    ended.getSourceWatched() && source.getFence() instanceof Fence.Automatic)
                 .setImporterEpoch(ended.getImporterEpoch() + 1)
                 .setGeneration(namespace.getGeneration())
                 .setCheckpoint(next.getSource().getStartOffset());
@@ -321,8 +323,11 @@ public final class ImportPlanner {
       boolean isIdentifiedByFence =
           progress.getPhase() == ImportPhase.IMPORT_PHASE_COMPLETED
               && source.getFence() instanceof Fence.Automatic fence
-              && fence.isInstalled(
-                  new BucketClient(environment, executor, stored.getNamespace()).readSourceOwner());
+              && fence
+                  .readOpenFences(
+                      new BucketClient(environment, executor, stored.getNamespace())
+                          .readSourceOwner())
+                  .isPresent();
       if (!isIdentifiedByFence) {
         source.requireIntactSource(stored, progress);
       }

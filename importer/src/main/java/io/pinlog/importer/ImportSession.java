@@ -23,6 +23,7 @@ import io.pinlog.importer.environment.ParallelTasks;
 import io.pinlog.importer.feed.FeedSender;
 import io.pinlog.importer.feed.Spool;
 import io.pinlog.importer.source.ChangeSource;
+import io.pinlog.importer.source.Fence;
 import io.pinlog.importer.state.BucketClient;
 import java.io.IOException;
 import java.time.Duration;
@@ -119,10 +120,10 @@ final class ImportSession implements CutoverContext, AutoCloseable {
 
   /** Returns when every bucket is completed. */
   void runUntilCompleted() {
-    checkSource();
+    source.requireIntactSource(definition, initialProgress);
     source.resumeImport(definition, initialProgress, initialStates);
-    startPeriodicTask(this::checkSource, SOURCE_CHECK_INTERVAL);
     verifier.loadState(initialStates);
+    startPeriodicTask(this::checkSource, SOURCE_CHECK_INTERVAL);
 
     startTask(() -> source.readFeed(definition, initialProgress.getCheckpoint(), gate));
     startPeriodicTask(source::emitHeartbeat, HEARTBEAT_INTERVAL);
@@ -161,6 +162,7 @@ final class ImportSession implements CutoverContext, AutoCloseable {
   @Override
   public void checkSource() {
     source.requireIntactSource(definition, initialProgress);
+    verifier.requireNoRewrite();
   }
 
   private void startWriters() throws InterruptedException {
@@ -230,6 +232,7 @@ final class ImportSession implements CutoverContext, AutoCloseable {
                 .setLagMs(spool.getMaxLagMs())
                 .setSpooledChangeCount(spool.getRecordCount())
                 .setRetainedSourceBytes(retainedBytes)
+                .setSourceWatched(source.getFence() instanceof Fence.Automatic)
                 .setVerification(verifier.getProgress())
                 .setWaitingFor(
                     retractor

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * @param maxFenceMs the longest time for which any bucket was writable in neither system
  * @param cutoverId what the fence marker of the current cutover must contain; null outside a change
  *     log's cutover
+ * @param sourceWatched the nodes close the fences that the source loses
+ * @param lostFenceCount the fences that were found open since the rows last matched the source
+ * @param sourceWarning why the nodes cannot confirm the fences
  * @param failure why the last importer stopped
  * @param actions what operators have requested, oldest first
  */
@@ -54,6 +57,9 @@ public record ImportStatus(
     @Nullable FailureReport mappingFailure,
     @Nullable String waitingFor,
     @Nullable String cutoverId,
+    boolean sourceWatched,
+    int lostFenceCount,
+    @Nullable String sourceWarning,
     @Nullable FailureReport failure,
     List<Action> actions) {
   private static final long REPORT_TIMEOUT_MS = 5_000;
@@ -131,6 +137,7 @@ public record ImportStatus(
         measuring || Imports.hasEnded(progress)
             ? Optional.of(progress.getRetainedSourceBytes())
             : retainedBytesReader.get();
+    boolean watched = progress.getSourceWatched() && phase != Phase.ABANDONED;
     VerificationProgress verification = progress.getVerification();
     return new ImportStatus(
         namespace.getImportName(),
@@ -160,7 +167,8 @@ public record ImportStatus(
         verification.getPercent(),
         verification.getVerifiedBucketCount() == namespace.getBucketCount()
             && !progress.hasFailure()
-            && !omitsGeneratedColumns(definition)
+            && progress.getLostFenceCount() == 0
+            && !hasUncomparedColumns(definition)
             // Only its marker can show that a change log has all of the source's rows.
             && (namespace.getChunkCount() > 0 || progress.getMarkerVerified()),
         verification.hasMappingFailure()
@@ -168,6 +176,9 @@ public record ImportStatus(
             : null,
         !running || progress.getWaitingFor().isEmpty() ? null : progress.getWaitingFor(),
         findCutoverId(progress).orElse(null),
+        watched,
+        progress.getLostFenceCount(),
+        watched && !progress.getSourceWarning().isEmpty() ? progress.getSourceWarning() : null,
         progress.hasFailure() ? new FailureReport(progress.getFailure()) : null,
         progress.getActionsList().stream()
             .map(
@@ -176,9 +187,10 @@ public record ImportStatus(
             .toList());
   }
 
-  private static boolean omitsGeneratedColumns(ImportDefinition definition) {
-    return definition.getSource().getTablesList().stream()
-        .anyMatch(table -> table.getGeneratedColumnsCount() > 0);
+  private static boolean hasUncomparedColumns(ImportDefinition definition) {
+    return (definition.getInheritedBucketsCount() > 0 && definition.getExcludedColumnsCount() > 0)
+        || definition.getSource().getTablesList().stream()
+            .anyMatch(table -> table.getGeneratedColumnsCount() > 0);
   }
 
   /** Returns empty unless a cutover is in progress whose fence marker needs an ID. */
@@ -242,6 +254,15 @@ public record ImportStatus(
     }
     if (quarantinedChangeCount > 0) {
       text.append(", ").append(quarantinedChangeCount).append(" changes quarantined");
+    }
+    if (lostFenceCount > 0) {
+      text.append("; the source had lost ")
+          .append(lostFenceCount)
+          .append(" fences, and may have taken legacy writes (pinlog import resync)");
+    }
+    if (sourceWarning != null && phase == Phase.COMPLETED) {
+      text.append("; the fence is unconfirmed (pinlog import detach ends the checks): ")
+          .append(sourceWarning);
     }
     if (failure != null) {
       text.append("; stopped by ").append(failure.code()).append(": ").append(failure.message());

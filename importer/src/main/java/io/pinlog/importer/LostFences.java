@@ -3,16 +3,17 @@ package io.pinlog.importer;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.importer.config.ImportConfiguration;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.Fence;
 import io.pinlog.importer.source.SourceOwner;
 import io.pinlog.importer.state.BucketClient;
+import io.pinlog.importer.state.ImportRegistry;
 import io.pinlog.importer.verify.ImportVerifier;
 import io.pinlog.importer.verify.VerificationReport;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -28,6 +29,8 @@ final class LostFences {
   private final ChangeSource source;
   private final Fence.Automatic fence;
   private final SourceOwner owner;
+  private final ImportRegistry registry;
+  private final String importName;
   private final Set<Integer> openBuckets;
 
   private LostFences(
@@ -40,26 +43,32 @@ final class LostFences {
     this.source = source;
     this.fence = fence;
     this.owner = owner;
+    this.registry = new ImportRegistry(buckets.getExecutor());
+    this.importName = buckets.getNamespace().getImportName();
     this.openBuckets = openBuckets;
   }
 
   /**
-   * Returns empty if {@code source} has neither an open fence nor the feed of the completed import.
+   * Returns empty unless {@code source} has an open fence or the feed of the completed import, or
+   * had a fence that a node has closed since.
    */
   static Optional<LostFences> findFences(BucketClient buckets, ChangeSource source) {
     if (!(source.getFence() instanceof Fence.Automatic fence)) {
       return Optional.empty();
     }
     SourceOwner owner = buckets.readSourceOwner();
-    Set<Integer> openBuckets = fence.readOpenBuckets(owner);
-    return openBuckets.isEmpty() && !source.hasFeed(owner)
-        ? Optional.empty()
-        : Optional.of(new LostFences(buckets, source, fence, owner, openBuckets));
+    return fence
+        .readOpenFences(owner)
+        .map(attempts -> new LostFences(buckets, source, fence, owner, attempts.keySet()))
+        .filter(
+            lost ->
+                !lost.openBuckets.isEmpty() || lost.readLostCount() > 0 || source.hasFeed(owner));
   }
 
   /** Blocks until every fence is closed, and repeats the cleanup that the source has also lost. */
   void closeFences() throws InterruptedException {
     if (!openBuckets.isEmpty()) {
+      registry.recordLostFences(importName, openBuckets.size());
       LOG.warn(
           "The source has lost the fences of {} buckets. Closing them; pinlog import verify lists the streams that it has changed meanwhile",
           openBuckets.size());
@@ -69,14 +78,7 @@ final class LostFences {
             .filter(state -> openBuckets.contains(state.getBucket()))
             .toList();
     while (!pending.isEmpty()) {
-      // One bucket per call, so that a long legacy transaction keeps only its own buckets open.
-      List<BucketState> timedOut = new ArrayList<>();
-      for (BucketState state : pending) {
-        if (!fence.closeBuckets(owner, List.of(state))) {
-          timedOut.add(state);
-        }
-      }
-      pending = timedOut;
+      pending = fence.closeEachBucket(owner, pending);
       if (!pending.isEmpty()) {
         LOG.warn("Waiting for the legacy transactions that write {} buckets", pending.size());
         buckets.getEnvironment().sleepFor(RETRY_DELAY);
@@ -93,20 +95,24 @@ final class LostFences {
    */
   void requireEqualRows(ImportConfiguration configuration)
       throws IOException, InterruptedException {
-    if (openBuckets.isEmpty() || !configuration.verification().enabled()) {
+    int lostCount = readLostCount();
+    if (lostCount == 0 || !configuration.verification().enabled()) {
       return;
     }
-    String name = configuration.mapping().name();
-    VerificationReport report = ImportVerifier.verifyImport(buckets.getExecutor(), name, _ -> {});
+
+    VerificationReport report =
+        ImportVerifier.verifyImport(buckets.getExecutor(), importName, _ -> {});
     if (report.mismatchCount() > 0) {
       throw new PinlogException(
           ErrorCode.IMPORT_GAP,
           "Import %s: the source had lost the fences of %d buckets. They are closed again, but pinlog import verify finds %d mismatches, such as: %s"
               .formatted(
-                  name,
-                  openBuckets.size(),
-                  report.mismatchCount(),
-                  report.mismatches().getFirst()));
+                  importName, lostCount, report.mismatchCount(), report.mismatches().getFirst()));
     }
+    registry.updateProgress(importName, ImportProgress.Builder::clearLostFenceCount);
+  }
+
+  private int readLostCount() {
+    return registry.getProgress(importName).getLostFenceCount();
   }
 }

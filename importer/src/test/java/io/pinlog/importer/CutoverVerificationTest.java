@@ -224,6 +224,34 @@ class CutoverVerificationTest extends PostgresTestBase {
         .endsWith("3");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TYPE status RENAME VALUE 'open' TO 'new'",
+        "ALTER TABLE claims ALTER status TYPE status USING 'paid'"
+      })
+  void liveBucketsAreComparedWithoutARewrittenColumnOnceItIsNamed(String ddl) throws Exception {
+    executeSql(
+        "CREATE TYPE status AS ENUM ('open', 'paid'); ALTER TABLE claims ADD status status; UPDATE claims SET status = 'open'");
+    RunningImporter importer = startStreaming();
+    administrator.cutOverBuckets(16, _ -> {});
+    alterAndResynchronize(importer, ddl);
+    assertFails(ErrorCode.IMPORT_GAP, "verification.excludeColumns", startImporter()::awaitExit);
+
+    writeConfiguration("verification: {excludeColumns: {claims: Status}}");
+    resynchronizeImport();
+    startImporter();
+
+    assertThat(administrator.cutOverImport(_ -> {}).verified()).isFalse();
+    assertVerified();
+    executeSql(
+        "UPDATE pinlog_test.fence SET closed = false; UPDATE claims SET status = NULL WHERE id = %d; %s"
+            .formatted(
+                findClaim(bucket -> bucket >= 16),
+                formatUpdate(findClaim(bucket -> bucket < 16), "unfenced")));
+    assertThat(verifyImport().mismatches()).hasSize(2);
+  }
+
   private void alterAndResynchronize(RunningImporter importer, String ddl) throws Exception {
     importer.stopImporter();
     removeDdlGuard();

@@ -85,6 +85,8 @@ final class InMemoryCluster implements RequestExecutor, AutoCloseable {
             group ->
                 LedGroup.newBuilder()
                     .setGroupId(group.getKey())
+                    .setSlots(
+                        Imports.computeSlots(PARTITION_COUNT, Math.max(0, group.getKey() - 1)))
                     .setFeatureLevel(map.getFeatureLevel())
                     .setConfigurationIndex(group.getValue().getConfigurationIndex())
                     .build())

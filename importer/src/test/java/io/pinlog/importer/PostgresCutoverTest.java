@@ -18,6 +18,9 @@ import io.pinlog.importer.source.SourceOwner;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 
 /** No claim is ever writable in both systems, and none stays writable in neither. */
@@ -319,5 +322,34 @@ final class PostgresCutoverTest extends PostgresTestBase {
 
     importer.awaitExit();
     assertThat(readField("1", "/after/note")).endsWith("slow");
+  }
+
+  @Test
+  void bucketWithOverlappingTransactionsIsCutOverWithALongerWait() throws Exception {
+    editConfiguration("bucketsPerWave: 128", "bucketsPerWave: 1, maxFenceWaitMs: 30000");
+    RunningImporter importer = startStreaming();
+    int claimId = findClaim(bucket -> bucket < 4);
+    Connection writer = openSession("BEGIN; " + formatUpdate(claimId, "slow"));
+    try (FenceWatchdog _ =
+            FenceWatchdog.start(cluster, cluster::getClusterId, cluster::getLedGroups);
+        ExecutorService thread = Executors.newSingleThreadExecutor()) {
+      administrator.requestCutover(4);
+      awaitCondition(
+          "EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND clock_timestamp() - waitstart > '1.5 s')");
+      Future<?> queued =
+          thread.submit(
+              () ->
+                  assertSqlState(
+                      "PL001",
+                      () -> executeSql("INSERT INTO items VALUES (0, %d)".formatted(claimId))));
+      awaitCondition(
+          "(SELECT count(*) FROM pg_locks WHERE locktype = 'advisory' AND NOT granted) = 2");
+      executeSql(writer, "COMMIT");
+
+      queued.get();
+      administrator.awaitStatus(status -> status.liveBucketCount() == 4);
+    }
+    assertThat(importer.outcome()).isNotDone();
+    assertThat(readField("" + claimId, "/after/note")).endsWith("slow");
   }
 }

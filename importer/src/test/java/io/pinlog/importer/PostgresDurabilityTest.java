@@ -178,22 +178,6 @@ final class PostgresDurabilityTest extends PostgresTestBase {
   }
 
   @Test
-  void bucketIsNotLiveBeforeTheSynchronousStandbyHasItsFence() throws Exception {
-    RunningImporter importer = startStreaming();
-    try {
-      setSystemSetting("synchronous_standby_names", "absent");
-      executeSql("CHECKPOINT");
-      administrator.requestCutover(256);
-      awaitCondition(
-          "EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND clock_timestamp() - query_start > '1.5 s')");
-      assertThat(administrator.getStatus().liveBucketCount()).isZero();
-    } finally {
-      setSystemSetting("synchronous_standby_names", "");
-    }
-    importer.awaitExit();
-  }
-
-  @Test
   void rollbackSucceedsOnlyOnceTheStandbysHaveIt() throws Exception {
     startStreaming();
     administrator.requestCutover(4);
@@ -290,15 +274,13 @@ final class PostgresDurabilityTest extends PostgresTestBase {
   @Test
   void cancelledWaitForAStandbyIsRepeated() throws Exception {
     startStreaming();
-    try {
-      setSystemSetting("synchronous_standby_names", "absent");
-      executeSql("CHECKPOINT");
-      administrator.requestCutover(1);
-      awaitCondition(COMMIT_WAITS);
-      // No later marker starts another wait.
-      administrator.abortCutover();
-      long attemptCount = queryLong("SELECT sum(attempt) FROM pinlog_test.last_attempt");
-      for (int index = 0; index <= attemptCount; index++) {
+    administrator.cutOverBuckets(1, _ -> {});
+    try (ExecutorService thread = Executors.newSingleThreadExecutor()) {
+      try {
+        setSystemSetting("synchronous_standby_names", "absent");
+        executeSql("CHECKPOINT");
+        Future<?> rollback = thread.submit(administrator::rollBackCutover);
+        awaitCondition(COMMIT_WAITS);
         long startMicros =
             queryLong(
                 "SELECT "
@@ -309,36 +291,11 @@ final class PostgresDurabilityTest extends PostgresTestBase {
         awaitCondition(
             "EXISTS (SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND %s > %d)"
                 .formatted(QUERY_START_MICROS, startMicros));
+        assertThat(rollback).isNotDone();
+      } finally {
+        setSystemSetting("synchronous_standby_names", "");
       }
-    } finally {
-      setSystemSetting("synchronous_standby_names", "");
     }
-  }
-
-  @Test
-  void waitForAStandbyBlocksNoWriterAndLeaksNoBackend() throws Exception {
-    RunningImporter importer = startStreaming();
-    try {
-      setSystemSetting("synchronous_standby_names", "absent");
-      executeSql("CHECKPOINT");
-      administrator.requestCutover(256);
-      awaitCondition(COMMIT_WAITS);
-      importer.stopImporter();
-      assertThat(
-              queryLong(
-                  "SELECT count(*) FROM pg_locks JOIN pg_stat_activity USING (pid) WHERE wait_event = 'SyncRep' AND locktype IN ('advisory', 'relation')"))
-          .isZero();
-      administrator.abortCutover();
-      executeSql("UPDATE claims SET note = 'during the outage'");
-
-      long waitingPid = queryLong("SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep'");
-      startImporter();
-      awaitCondition("NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid = " + waitingPid + ")");
-    } finally {
-      setSystemSetting("synchronous_standby_names", "");
-    }
-    administrator.cutOverImport(_ -> {});
-    assertVerified();
   }
 
   @Test
@@ -499,17 +456,5 @@ final class PostgresDurabilityTest extends PostgresTestBase {
   private void awaitCheckpoint() throws SQLException {
     long lsn = readWalLsn();
     await().forever().until(() -> registry.getProgress("test").getCheckpoint() >= lsn);
-  }
-
-  private static void createSnapshot() throws IOException {
-    server.crashServer();
-    server.createSnapshot();
-    server.startServer();
-  }
-
-  private static void restoreSnapshot() throws IOException {
-    server.crashServer();
-    server.restoreSnapshot();
-    server.startServer();
   }
 }

@@ -153,7 +153,7 @@ final class PostgresFeedTest extends PostgresTestBase {
       DROP TABLE items; CREATE TABLE items (id int, claim_id int)             | was replaced
       ALTER PUBLICATION pinlog_test DROP TABLE items                          | publication
       ALTER TABLE items DISABLE TRIGGER pinlog_test_fence                     | fence trigger
-          ALTER TABLE claims ALTER amount TYPE int USING amount + 1               | altered and rewritten
+          ALTER TABLE claims ALTER amount TYPE int USING amount + 1               | failed its verification
           ALTER PUBLICATION pinlog_test DROP TABLE items; ALTER PUBLICATION pinlog_test ADD TABLE items | was altered
       """)
   void gapStopsTheImportUntilAResynchronization(String sql, String messagePart) throws Exception {
@@ -420,5 +420,33 @@ final class PostgresFeedTest extends PostgresTestBase {
     executeSql("VACUUM FULL claims");
     startImporter();
     assertThat(administrator.cutOverImport(_ -> {}).verified()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SET DEFAULT 4", "SET STATISTICS 500", "SET NOT NULL"})
+  void vacuumFullAfterAChangeOfAColumnIsNoGap(String alteration) throws Exception {
+    startImporter();
+    administrator.awaitStatus(ImportStatus::verified);
+    removeDdlGuard();
+    executeSql("ALTER TABLE claims ALTER amount " + alteration);
+    executeSql("VACUUM FULL claims");
+    assertThat(administrator.cutOverImport(_ -> {}).verified()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, failed its verification", "false, altered and rewritten"})
+  void rewriteOfValuesAfterTheVerificationIsAGap(boolean verifies, String messagePart)
+      throws Exception {
+    writeConfiguration("verification: {enabled: %s}".formatted(verifies));
+    startStreaming();
+    removeDdlGuard();
+    if (verifies) {
+      // An earlier rewrite that kept the values must not hide the next one.
+      executeSql("ALTER TABLE claims ALTER amount TYPE int USING amount + 0");
+      administrator.cutOverBuckets(1, _ -> {});
+    }
+    executeSql("ALTER TABLE claims ALTER amount TYPE int USING amount + 1");
+    assertFails(ErrorCode.IMPORT_GAP, messagePart, () -> administrator.cutOverImport(_ -> {}));
+    assertThat(administrator.getStatus().liveBucketCount()).isEqualTo(verifies ? 1 : 0);
   }
 }

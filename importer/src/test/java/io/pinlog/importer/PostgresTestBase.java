@@ -192,4 +192,16 @@ abstract class PostgresTestBase extends ImportTestBase {
       return parseJson(result.getString(1));
     }
   }
+
+  static void createSnapshot() throws IOException {
+    server.crashServer();
+    server.createSnapshot();
+    server.startServer();
+  }
+
+  static void restoreSnapshot() throws IOException {
+    server.crashServer();
+    server.restoreSnapshot();
+    server.startServer();
+  }
 }

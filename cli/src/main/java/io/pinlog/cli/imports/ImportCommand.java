@@ -18,6 +18,7 @@ import picocli.CommandLine.Command;
       AbortCommand.class,
       RollbackCommand.class,
       ResyncCommand.class,
+      DetachCommand.class,
       VerifyCommand.class
     })
 public final class ImportCommand implements TopLevelCommand {}

@@ -39,6 +39,8 @@ public final class RegistryImportMonitor implements ImportMonitor {
               status.fencedBucketCount(),
               "pinlog_import_quarantined_changes",
               status.quarantinedChangeCount(),
+              "pinlog_import_lost_fences",
+              status.sourceWatched() ? status.lostFenceCount() : 0,
               "pinlog_import_mapping_failed",
               !ended && status.mappingFailure() != null ? 1 : 0);
       Long retainedBytes = status.retainedSourceBytes();

@@ -76,13 +76,15 @@ public final class ConfigurationParser {
         root.getSection("feed")
             .allowSettings("maxChangesPerSecond", "spoolDirectory", "maxSpoolMiB");
     Section cutover =
-        root.getSection("cutover").allowSettings("bucketsPerWave", "maxLagMs", "allowUnverified");
+        root.getSection("cutover")
+            .allowSettings("bucketsPerWave", "maxLagMs", "maxFenceWaitMs", "allowUnverified");
     Section verification =
         root.getSection("verification")
             .allowSettings("enabled", "maxRowsPerSecond", "excludeColumns");
     int copyRate = copy.getInteger("maxRowsPerSecond", 100_000, 0, Integer.MAX_VALUE);
     int verificationRate = Math.clamp(VERIFICATION_RATE_FACTOR * copyRate, 0, Integer.MAX_VALUE);
     ImportMapping mapping = parseMapping(root, file);
+    Section source = root.getSection("source");
     return new ImportConfiguration(
         mapping,
         new ImportConfiguration.Copy(
@@ -96,14 +98,16 @@ public final class ConfigurationParser {
             (long) feed.getInteger("maxSpoolMiB", 4096, 1, 1 << 20) << 20),
         new ImportConfiguration.Cutover(
             cutover.getInteger("bucketsPerWave", 16, 1, 256),
-            cutover.getInteger("maxLagMs", 200, 100, 1000)),
+            cutover.getInteger("maxLagMs", 200, 100, 1000),
+            cutover.getInteger("maxFenceWaitMs", 700, 700, 600_000)),
         new ImportConfiguration.Verification(
             verification.getBoolean("enabled", true),
             verification.getInteger("maxRowsPerSecond", verificationRate, 0, Integer.MAX_VALUE)),
         new Exemptions(
             parseColumnsByTable(verification.getSection("excludeColumns"), mapping.tables()),
             cutover.getBoolean("allowUnverified", false),
-            root.getSection("source").findText("firstCutoverId").orElse("")));
+            source.findText("firstCutoverId").orElse(""),
+            source.hasSetting("ignoreStandbys") ? source.getTexts("ignoreStandbys") : List.of()));
   }
 
   private static ImportMapping.Source parseSource(
@@ -113,7 +117,12 @@ public final class ConfigurationParser {
       case "postgres", "postgresql" ->
           parsePostgres(
               source.allowSettings(
-                  "type", "url", "user", "passwordVariable", "allowAllTablesPublication"));
+                  "type",
+                  "url",
+                  "user",
+                  "passwordVariable",
+                  "allowAllTablesPublication",
+                  "ignoreStandbys"));
       case "changelog" -> {
         source.allowSettings(
             "type",

@@ -10,8 +10,11 @@ import java.util.Map;
  * @param firstCutoverId the ID of a marker that may precede the first start; empty for none
  */
 public record Exemptions(
-    Map<String, List<String>> excludedColumns, boolean allowUnverified, String firstCutoverId) {
-  public static final Exemptions NONE = new Exemptions(Map.of(), false, "");
+    Map<String, List<String>> excludedColumns,
+    boolean allowUnverified,
+    String firstCutoverId,
+    List<String> ignoredStandbys) {
+  public static final Exemptions NONE = new Exemptions(Map.of(), false, "", List.of());
 
   public List<String> listExcludedColumns(String table) {
     return excludedColumns.getOrDefault(table, List.of());

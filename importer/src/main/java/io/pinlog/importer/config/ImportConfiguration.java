@@ -18,7 +18,7 @@ public record ImportConfiguration(
   /** A {@code maxChangesPerSecond} of 0 means no limit. */
   public record Feed(int maxChangesPerSecond, Path spoolDirectory, long maxSpoolBytes) {}
 
-  public record Cutover(int bucketsPerWave, int maxLagMs) {}
+  public record Cutover(int bucketsPerWave, int maxLagMs, int maxFenceWaitMs) {}
 
   /** A {@code maxRowsPerSecond} of 0 means no limit. */
   public record Verification(boolean enabled, int maxRowsPerSecond) {}

@@ -21,4 +21,9 @@ public final class ChangeSources {
   public static ChangeSource createSource(ImportNamespace namespace) {
     return createSource(ConfigurationParser.parseMapping(namespace.getConfiguration()));
   }
+
+  public static boolean hasAutomaticFence(ImportNamespace namespace) {
+    return ConfigurationParser.parseMapping(namespace.getConfiguration()).source()
+        instanceof ImportMapping.Postgres;
+  }
 }

@@ -40,6 +40,9 @@ public final class CutoverCoordinator {
   /** Counts from the request to close the fence, and leaves time to reopen it within a second. */
   private static final Duration ACTIVATION_TIMEOUT = Duration.ofMillis(800);
 
+  /** After this many attempts, a bucket's transactions are presumed to overlap. */
+  private static final int SHORT_ATTEMPT_COUNT = 3;
+
   private final ImportEnvironment environment;
   private final ImportConfiguration.Cutover settings;
   private final BucketClient buckets;
@@ -179,6 +182,10 @@ public final class CutoverCoordinator {
   private void runWave(Fence.Automatic automaticFence, List<BucketState> wave)
       throws InterruptedException {
     Optional<String> blocker = watchdogGate.findBlocker();
+    if (blocker.isEmpty()) {
+      // A fence stays closed while the standbys flush it, so none closes while one is behind.
+      blocker = automaticFence.awaitStandbys(GATE_TIMEOUT);
+    }
     if (blocker.isPresent()) {
       sender.setPriorityBuckets(List.of());
       waitDescription = blocker.get();
@@ -188,9 +195,17 @@ public final class CutoverCoordinator {
     List<BucketState> caughtUp = catchUpBuckets(wave);
     verifier.checkRecentChanges(caughtUp);
     context.checkSource();
+    long startTimeMs = environment.getTimeMs();
+    if (!drainContendedBucket(automaticFence, caughtUp)) {
+      awaitRetry(caughtUp);
+      return;
+    }
     List<BucketState> armed =
         resolver
-            .collectResponses(caughtUp.stream().filter(this::isCaughtUp).map(this::armBucket))
+            .collectResponses(
+                caughtUp.stream()
+                    .filter(this::isCaughtUp)
+                    .map(state -> armBucket(state, startTimeMs)))
             .stream()
             .filter(state -> state.getPhase() == BucketPhase.BUCKET_ARMED)
             .toList();
@@ -214,13 +229,28 @@ public final class CutoverCoordinator {
             ? Math.min(2 * waveSize, settings.bucketsPerWave())
             : Math.max(1, armed.size() / 2);
     if (!activated) {
-      waitDescription =
-          "a retry of buckets "
-              + armed.stream().map(BucketState::getBucket).toList()
-              + ", whose fence or activation timed out; a long legacy transaction causes this";
-      // Legacy writers queued behind the fence's lock request, and get this interval to proceed.
-      environment.sleepFor(GATE_TIMEOUT);
+      awaitRetry(armed);
     }
+  }
+
+  /**
+   * Waits for the long transactions of a bucket whose attempts keep failing. That precedes the next
+   * attempt, because the nodes' watchdog aborts one after a second.
+   */
+  private boolean drainContendedBucket(Fence.Automatic automaticFence, List<BucketState> wave) {
+    return wave.size() != 1
+        || wave.getFirst().getAttempt() < SHORT_ATTEMPT_COUNT
+        || automaticFence.drainBucket(
+            wave.getFirst().getBucket(), Duration.ofMillis(settings.maxFenceWaitMs()));
+  }
+
+  private void awaitRetry(List<BucketState> wave) throws InterruptedException {
+    waitDescription =
+        "a retry of buckets %s, whose fence or activation timed out. If they always have a legacy transaction with more than %d ms to run, raise cutover.maxFenceWaitMs"
+            .formatted(
+                wave.stream().map(BucketState::getBucket).toList(), settings.maxFenceWaitMs());
+    // Legacy writers queued behind the fence's lock request, and get this interval to proceed.
+    environment.sleepFor(GATE_TIMEOUT);
   }
 
   /** Closes the fences, and returns whether every bucket became live in time. */
@@ -231,7 +261,8 @@ public final class CutoverCoordinator {
     MarkerGate.Wave markers = gate.expectMarkers(armed);
     boolean approved = false;
     try {
-      if (automaticFence.closeBuckets(owner, armed)) {
+      if (automaticFence.closeBuckets(owner, armed)
+          && automaticFence.awaitStandbys(timeout.get()).isEmpty()) {
         environment.awaitCompletion(markers.arrival(), timeout.get());
         approved =
             markers.arrival().isDone()
@@ -310,14 +341,12 @@ public final class CutoverCoordinator {
     return spool.getLagMs(state.getBucket()) <= settings.maxLagMs();
   }
 
-  private CompletableFuture<BucketState> armBucket(BucketState state) {
+  private CompletableFuture<BucketState> armBucket(BucketState state, long timeMs) {
     return buckets.updateBucket(
         state.getBucket(),
         ImportCommand.newBuilder()
             .setArm(
-                FenceAttempt.newBuilder()
-                    .setAttempt(state.getAttempt() + 1)
-                    .setTimeMs(environment.getTimeMs())));
+                FenceAttempt.newBuilder().setAttempt(state.getAttempt() + 1).setTimeMs(timeMs)));
   }
 
   /** The sender's state can predate a rollback, so only a newer attempt counts. */

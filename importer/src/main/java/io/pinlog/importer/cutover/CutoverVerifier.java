@@ -1,9 +1,12 @@
 package io.pinlog.importer.cutover;
 
 import io.pinlog.api.Imports;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.ImportDefinition;
+import io.pinlog.api.v1.SourceDescription;
 import io.pinlog.api.v1.VerificationProgress;
 import io.pinlog.importer.config.ImportConfiguration;
 import io.pinlog.importer.environment.ImportEnvironment;
@@ -41,6 +44,7 @@ public final class CutoverVerifier {
   private final int priorityBucketCount;
   private final int bucketCount;
   private final ChangeSource source;
+  private final SourceDescription description;
   private final FeedSender sender;
   private final MarkerGate gate;
   private final VerificationStore store;
@@ -48,6 +52,7 @@ public final class CutoverVerifier {
 
   private final MappingCheck mapping;
 
+  private volatile String rewriteVersion = "";
   private volatile BitSet liveBuckets = new BitSet();
   private volatile @Nullable Failure mappingFailure;
   private int deploymentBucket;
@@ -66,6 +71,7 @@ public final class CutoverVerifier {
     this.priorityBucketCount = configuration.cutover().bucketsPerWave();
     this.bucketCount = definition.getNamespace().getBucketCount();
     this.source = source;
+    this.description = definition.getSource();
     this.sender = sender;
     this.gate = gate;
     this.store = new VerificationStore(buckets);
@@ -81,12 +87,31 @@ public final class CutoverVerifier {
 
   /** A later restart of the source breaks its connections, and so ends this object's session. */
   public void loadState(List<BucketState> states) {
-    store.loadState(source.readIncarnation());
+    String version = source.readRewriteVersion(description);
+    if (!enabled && !version.isEmpty()) {
+      throw new PinlogException(
+          ErrorCode.IMPORT_GAP,
+          "The tables %s were altered and rewritten, and the feed does not carry new values. Enable the verification, which compares them, or run pinlog import resync"
+              .formatted(version));
+    }
+    rewriteVersion = version;
+    store.loadState(source.readIncarnation() + version);
     List<BucketState> importing =
         states.stream().filter(state -> !Imports.isLive(state.getPhase())).toList();
     setImportingBuckets(importing);
     if (!enabled) {
       discardVerification(importing);
+    }
+  }
+
+  /**
+   * Thread-safe. Ends the session after a rewrite, so that the next one compares the rows again.
+   */
+  public void requireNoRewrite() {
+    String version = source.readRewriteVersion(description);
+    if (!version.equals(rewriteVersion)) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE, "A rewrite of the tables " + version + " may have changed values");
     }
   }
 

@@ -12,11 +12,13 @@ import io.pinlog.importer.environment.SystemImportEnvironment;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.SourceOwner;
 import io.pinlog.importer.state.BucketClient;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -30,12 +32,15 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs on every node and ends the cutover attempts that an importer left unfinished in the
- * partitions that the node leads, so a dead importer cannot keep the legacy source fenced.
+ * partitions that the node leads, so a dead importer cannot keep the legacy source fenced. The
+ * leader of the first partition also runs each import's {@link SourceWatcher}.
  */
 public final class FenceWatchdog implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(FenceWatchdog.class);
   private static final long POLL_INTERVAL_MS = 200;
   private static final long ATTEMPT_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+
+  private static final Duration SOURCE_CHECK_INTERVAL = Duration.ofSeconds(2);
 
   private record AttemptId(String importName, int bucket, long attempt) {
     AttemptId(BucketState state) {
@@ -51,6 +56,9 @@ public final class FenceWatchdog implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("fence-watchdog").daemon().factory());
   private final ExecutorService checkers = Executors.newVirtualThreadPerTaskExecutor();
+
+  private final Map<String, Future<?>> watchersByImport = new ConcurrentHashMap<>();
+  private volatile boolean leadsFirstPartition;
 
   private FenceWatchdog(
       RequestExecutor executor, Supplier<String> clusterId, Supplier<List<LedGroup>> ledGroups) {
@@ -84,6 +92,7 @@ public final class FenceWatchdog implements AutoCloseable {
               .filter(group -> group.getGroupId() != Protocol.METADATA_GROUP_ID)
               .toList();
       monitors.keySet().retainAll(partitions.stream().map(LedGroup::getGroupId).toList());
+      leadsFirstPartition = partitions.stream().anyMatch(FenceWatchdog::isFirstPartition);
       partitions.forEach(
           partition ->
               monitors
@@ -92,6 +101,37 @@ public final class FenceWatchdog implements AutoCloseable {
     } catch (RuntimeException e) {
       // An exception would cancel the schedule.
       LOG.error("Cannot start the fence checks", e);
+    }
+  }
+
+  private static boolean isFirstPartition(LedGroup partition) {
+    return partition.getSlots().getStart() == 0;
+  }
+
+  /** A watcher idles while this node does not lead the first partition. */
+  private void startWatcher(ImportNamespace namespace) {
+    if (!namespace.getAbandoned() && ChangeSources.hasAutomaticFence(namespace)) {
+      String name = namespace.getImportName();
+      watchersByImport.compute(
+          name,
+          (_, watcher) ->
+              watcher == null || watcher.isDone()
+                  ? checkers.submit(() -> watchSource(name))
+                  : watcher);
+    }
+  }
+
+  private boolean watchSource(String importName) throws InterruptedException {
+    SourceWatcher watcher = new SourceWatcher(executor, importName);
+    while (true) {
+      try {
+        if (leadsFirstPartition && !watcher.checkSource()) {
+          return true;
+        }
+      } catch (RuntimeException e) {
+        LOG.debug("Cannot check the source of import {}", importName, e);
+      }
+      Thread.sleep(SOURCE_CHECK_INTERVAL);
     }
   }
 
@@ -119,6 +159,9 @@ public final class FenceWatchdog implements AutoCloseable {
               .orElse(null);
       if (response == null) {
         return; // The leadership has moved, or the partition has no quorum.
+      }
+      if (isFirstPartition(partition)) {
+        response.getNamespacesList().forEach(FenceWatchdog.this::startWatcher);
       }
       idlePartition = response.getBucketsCount() == 0 ? partition : null;
       firstSeenTimesNanos

@@ -146,12 +146,9 @@ public final class SourceProber implements AutoCloseable {
   }
 
   private static boolean needsProbes(ImportNamespace namespace) {
-    if (namespace.getCompleted() || namespace.getAbandoned()) {
-      return false;
-    }
-    try (ChangeSource source = ChangeSources.createSource(namespace)) {
-      return source.getFence() instanceof Fence.Automatic;
-    }
+    return !namespace.getCompleted()
+        && !namespace.getAbandoned()
+        && ChangeSources.hasAutomaticFence(namespace);
   }
 
   /** Makes the watchdog's own call, for no buckets. */

@@ -55,6 +55,14 @@ public interface ChangeSource extends AutoCloseable {
     return "";
   }
 
+  /**
+   * Returns an empty text unless DDL may have rewritten values without a trace in the feed. It then
+   * names the tables, and changes with each further rewrite.
+   */
+  default String readRewriteVersion(SourceDescription description) {
+    return "";
+  }
+
   /** Returns the size of the log that the source keeps only for this import. */
   long getRetainedBytes();
 

@@ -1,9 +1,10 @@
 package io.pinlog.importer.source;
 
 import io.pinlog.api.v1.BucketState;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /** Stops legacy writes. A marker in the feed then follows the last write of each fenced bucket. */
 public sealed interface Fence {
@@ -21,14 +22,36 @@ public sealed interface Fence {
     /** Reopens the fences of attempts whose abort or rollback is committed. Safe to repeat. */
     void reopenBuckets(SourceOwner owner, List<BucketState> buckets);
 
-    /** Returns false if the fence was removed, or belongs to another import. */
-    default boolean isInstalled(SourceOwner owner) {
-      return false;
+    /**
+     * Closes one bucket per call, so that a long legacy transaction keeps only its own buckets
+     * open. Returns those.
+     */
+    default List<BucketState> closeEachBucket(SourceOwner owner, List<BucketState> buckets) {
+      return buckets.stream().filter(state -> !closeBuckets(owner, List.of(state))).toList();
     }
 
-    /** Returns no bucket if the fence was removed, or belongs to another import. */
-    default Set<Integer> readOpenBuckets(SourceOwner owner) {
-      return Set.of();
+    /**
+     * Waits for the bucket's open transactions, and makes new ones wait until the next {@link
+     * #closeBuckets}, or for half a second. Returns false after {@code timeout}.
+     */
+    default boolean drainBucket(int bucket, Duration timeout) {
+      return true;
+    }
+
+    /**
+     * Waits until no failover can lose what the source has committed so far. After {@code timeout},
+     * returns the standby that it still waits for.
+     */
+    default Optional<String> awaitStandbys(Duration timeout) throws InterruptedException {
+      return Optional.empty();
+    }
+
+    /**
+     * Returns the last attempt of each bucket whose fence is open. Returns empty if the fence was
+     * removed, or belongs to another import.
+     */
+    default Optional<Map<Integer, Long>> readOpenFences(SourceOwner owner) {
+      return Optional.empty();
     }
 
     /** Throws {@code UNAVAILABLE} if a failover of the source could undo the fence's changes. */

@@ -139,6 +139,13 @@ public final class ImportRegistry {
     }
   }
 
+  /** Must precede the closing of those fences. */
+  public void recordLostFences(String name, int count) {
+    updateProgress(
+        name,
+        progress -> progress.setLostFenceCount(Math.max(count, progress.getLostFenceCount())));
+  }
+
   private boolean writeUnlessChanged(List<MetadataEntry> entries) {
     return Futures.await(metadata.writeUnlessChanged(entries));
   }

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Sets;
 import io.pinlog.api.Imports;
 import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.ColumnNames;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.SourceColumn;
@@ -52,6 +53,14 @@ public final class AlteredColumns {
                   Set.copyOf(previousTable.getColumnsList()), Set.copyOf(table.getColumnsList()))) {
             names.add(column.getName());
           }
+          // No catalog shows that DDL has rewritten a column's values, so the operator names it.
+          List<String> excluded =
+              next.getExcludedColumnsOrDefault(table.getName(), ColumnNames.getDefaultInstance())
+                  .getNamesList();
+          table.getColumnsList().stream()
+              .map(SourceColumn::getName)
+              .filter(name -> excluded.stream().anyMatch(name::equalsIgnoreCase))
+              .forEach(names::add);
           table.addAllAlteredColumns(names);
         }
       }

@@ -218,7 +218,7 @@ public final class ChecksumComparison {
   private PinlogException createMismatchError(BucketState state, String detail) {
     String remedy =
         Imports.isLive(state.getPhase())
-            ? "The bucket is live, so the source has lost changes, has taken writes without its fence, or has had values rewritten by DDL. To adopt the source's rows, run pinlog import rollback and pinlog import resync. To keep the streams, correct those that pinlog import verify lists, and complete the import with verification.enabled set to false"
+            ? "The bucket is live, so the source has lost changes, has taken writes without its fence, or has had values rewritten by DDL. To adopt the source's rows, run pinlog import rollback and pinlog import resync. If DDL has rewritten a column, name it in verification.excludeColumns and run pinlog import resync. Otherwise, to keep the streams, correct those that pinlog import verify lists, and complete the import with verification.enabled set to false"
             : "To copy the rows again, run pinlog import resync";
     return new PinlogException(
         ErrorCode.IMPORT_GAP,

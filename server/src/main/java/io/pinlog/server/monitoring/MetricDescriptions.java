@@ -33,6 +33,7 @@ final class MetricDescriptions {
           Map.entry("pinlog_import_fenced_buckets", "Buckets whose cutover is in progress"),
           Map.entry("pinlog_import_quarantined_changes", "Legacy changes that bypassed the fence"),
           Map.entry("pinlog_import_retained_source_bytes", "The log that the source retains"),
+          Map.entry("pinlog_import_lost_fences", "Fences of live buckets that the source had lost"),
           Map.entry("pinlog_import_mapping_failed", "1 if the workflow's mapping fails"),
           Map.entry(
               "pinlog_collector_success", "0 if the node could not read this group of metrics"));

@@ -1066,6 +1066,9 @@ components:
               verificationPercent: {type: integer}
               verified: {type: boolean}
               cutoverId: {type: [string, "null"], description: The ID that the fence marker of the current cutover must contain.}
+              sourceWatched: {type: boolean}
+              lostFenceCount: {type: integer}
+              sourceWarning: {type: [string, "null"], description: Why the nodes cannot confirm the source's fence.}
               mappingFailure: {type: [object, "null"], description: The code and message of the error that refuses a cutover.}
               lagMs: {type: integer, format: int64}
               maxFenceMs: {type: integer, format: int64}

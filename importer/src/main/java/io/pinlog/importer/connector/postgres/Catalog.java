@@ -8,6 +8,7 @@ import io.pinlog.api.v1.SourceTable;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.StringJoiner;
 
 /** Reads table definitions from PostgreSQL's catalog. */
 final class Catalog {
@@ -169,20 +170,26 @@ final class Catalog {
                 .formatted(table.getName(), table.getRelationOidsList(), leafOids));
       }
       requireSameColumns(table, listColumns(session, table.getSqlName()), "in the catalog");
-      // SET STATISTICS changes only the columns. VACUUM FULL changes the storage, and the columns
-      // from ADD COLUMN ... DEFAULT, but unlike ALTER COLUMN ... TYPE it does not store their
-      // defaults again.
+    }
+  }
+
+  /**
+   * Lists the tables that ALTER COLUMN ... TYPE may have rewritten, with their storage versions.
+   * SET STATISTICS changes only the columns, and VACUUM FULL only the storage, but together they
+   * look the same. Only the rows tell them apart.
+   */
+  static String readRewriteVersion(Database.Session session, SourceDescription description) {
+    StringJoiner version = new StringJoiner(", ");
+    for (SourceTable table : description.getTablesList()) {
+      // VACUUM FULL also changes the columns from ADD COLUMN ... DEFAULT, but not their defaults.
       SourceTable current = readTableVersions(session, table);
       if (!current.getStorageVersion().equals(table.getStorageVersion())
           && !current.getColumnVersion().equals(table.getColumnVersion())
           && !current.getDefaultVersion().equals(table.getDefaultVersion())) {
-        throw new PinlogException(
-            ErrorCode.IMPORT_GAP,
-            "Table "
-                + table.getName()
-                + " was altered and rewritten, and the feed does not carry the new values");
+        version.add("%s (storage %s)".formatted(table.getName(), current.getStorageVersion()));
       }
     }
+    return version.toString();
   }
 
   static void requirePublishedAndFenced(

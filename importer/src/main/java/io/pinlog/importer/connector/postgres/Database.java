@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.importer.config.ImportMapping;
+import java.net.SocketTimeoutException;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -52,6 +53,8 @@ final class Database implements AutoCloseable {
   private static final Pattern TRANSIENT_SQL_STATE =
       Pattern.compile("(08|40|53|57)...|55P03|55006|25P0[34]");
 
+  private static final int LOGIN_TIMEOUT_SECONDS = 10;
+  private static final String CONNECTION_FAILURE_SQL_STATE = "08006";
   private static final String CANNOT_CONNECT_NOW_SQL_STATE = "57P03";
 
   /** Raised by owner-check.sql. */
@@ -62,12 +65,23 @@ final class Database implements AutoCloseable {
     T mapRow(ResultSet row) throws SQLException;
   }
 
+  @FunctionalInterface
+  interface SqlSupplier<T extends @Nullable Object> {
+    T getResult() throws SQLException;
+  }
+
+  @FunctionalInterface
+  interface SqlFunction<T> {
+    T useConnection(Connection connection) throws SQLException;
+  }
+
   private final ImportMapping.Postgres settings;
 
   /** Also keeps each connection reachable: the driver closes one that is garbage collected. */
   private final Set<Session> sessions = ConcurrentHashMap.newKeySet();
 
   private volatile boolean closed;
+  private @Nullable Thread monitor;
 
   Database(ImportMapping.Postgres settings) {
     this.settings = settings;
@@ -82,7 +96,7 @@ final class Database implements AutoCloseable {
     return new Session(true, extraSettings);
   }
 
-  PinlogException translateError(SQLException error) {
+  private PinlogException translateError(SQLException error) {
     if (FOREIGN_OWNER_SQL_STATE.equals(error.getSQLState())) {
       return createError(ErrorCode.CONFLICT, error);
     }
@@ -119,8 +133,23 @@ final class Database implements AutoCloseable {
 
   @Override
   public void close() {
-    closed = true;
+    synchronized (this) {
+      closed = true;
+      if (monitor != null) {
+        monitor.interrupt();
+      }
+    }
     sessions.forEach(Session::abortConnection);
+  }
+
+  List<ResponseMonitor.Call> listCalls() {
+    return sessions.stream().flatMap(session -> Stream.ofNullable(session.call)).toList();
+  }
+
+  private synchronized void startMonitor() {
+    if (monitor == null && !closed) {
+      monitor = Thread.ofVirtual().name("source-monitor").start(new ResponseMonitor(this));
+    }
   }
 
   private Properties createProperties(boolean replication) {
@@ -128,7 +157,9 @@ final class Database implements AutoCloseable {
     PGProperty.USER.set(properties, settings.user());
     PGProperty.APPLICATION_NAME.set(properties, "pinlog-import");
     PGProperty.TCP_KEEP_ALIVE.set(properties, true);
-    PGProperty.LOGIN_TIMEOUT.set(properties, 10);
+    PGProperty.LOGIN_TIMEOUT.set(properties, LOGIN_TIMEOUT_SECONDS);
+    // Also ends the thread of a login that has timed out. Each session replaces it.
+    PGProperty.SOCKET_TIMEOUT.set(properties, LOGIN_TIMEOUT_SECONDS);
     // A script is then one message, so the server never waits for the rest of it under a lock.
     PGProperty.PREFER_QUERY_MODE.set(properties, "extendedForPrepared");
     String variable = settings.passwordVariable();
@@ -157,6 +188,9 @@ final class Database implements AutoCloseable {
     private final boolean replication;
     private final List<String> extraSettings;
     private volatile @Nullable Connection connection;
+    private volatile ResponseMonitor.@Nullable Call call;
+    private volatile @Nullable String abortCause;
+    private volatile long backendPid;
     private int networkTimeoutMs;
     private boolean acceptsStandby;
 
@@ -165,7 +199,7 @@ final class Database implements AutoCloseable {
       this.extraSettings = extraSettings;
     }
 
-    /** Makes a call fail if the server sends nothing for {@code timeout}. */
+    /** Makes a call fail if the server sends nothing for {@code timeout}, even while it works. */
     Session withNetworkTimeout(Duration timeout) {
       networkTimeoutMs = Math.toIntExact(timeout.toMillis());
       return this;
@@ -177,7 +211,7 @@ final class Database implements AutoCloseable {
       return this;
     }
 
-    synchronized Connection getConnection() throws SQLException {
+    private Connection getConnection() throws SQLException {
       Connection current = connection;
       if (current == null) {
         current = DriverManager.getConnection(settings.url(), createProperties(replication));
@@ -186,7 +220,7 @@ final class Database implements AutoCloseable {
         if (closed) {
           current.close();
         }
-        current.setNetworkTimeout(Runnable::run, networkTimeoutMs);
+
         if (!acceptsStandby
             && "on"
                 .equals(current.unwrap(PGConnection.class).getParameterStatus("in_hot_standby"))) {
@@ -197,10 +231,55 @@ final class Database implements AutoCloseable {
         try (Statement statement = current.createStatement()) {
           statement.execute(
               Stream.concat(SESSION_SETTINGS.stream(), extraSettings.stream())
-                  .collect(joining("; SET ", "SET ", "")));
+                  .collect(joining("; SET ", "SELECT pg_backend_pid(); SET ", "")));
+          ResultSet result = statement.getResultSet();
+          result.next();
+          // A connection pooler reports another process ID at the login.
+          backendPid = result.getLong(1);
         }
+        current.setNetworkTimeout(Runnable::run, networkTimeoutMs);
+        startMonitor();
       }
       return current;
+    }
+
+    /** Connects if necessary. Like {@link #awaitResponse}, it may time out. */
+    synchronized <T> T callConnection(SqlFunction<T> function) {
+      Connection current;
+      try {
+        current = getConnection();
+      } catch (SQLException e) {
+        abortConnection();
+        throw translateError(e);
+      }
+      return awaitResponse(() -> function.useConnection(current));
+    }
+
+    /** Runs a call that blocks on the open connection, and fails if the network loses its bytes. */
+    <T extends @Nullable Object> T awaitResponse(SqlSupplier<T> supplier) {
+      abortCause = null;
+      call = new ResponseMonitor.Call(this, backendPid, System.nanoTime());
+      try {
+        return supplier.getResult();
+      } catch (SQLException e) {
+        abortConnection();
+        String cause = abortCause;
+        if (cause == null && e.getCause() instanceof SocketTimeoutException) {
+          cause = "no response within " + networkTimeoutMs + " ms";
+        }
+        throw translateError(
+            cause == null ? e : new SQLException(cause, CONNECTION_FAILURE_SQL_STATE, e));
+      } finally {
+        call = null;
+      }
+    }
+
+    /** Makes {@code expected} fail with {@code cause}, unless it has ended. */
+    void abortCall(ResponseMonitor.Call expected, String cause) {
+      if (expected.equals(call)) {
+        abortCause = cause;
+        abortConnection();
+      }
     }
 
     void executeScript(String sql) {
@@ -208,36 +287,38 @@ final class Database implements AutoCloseable {
     }
 
     /** Returns whether the server cancelled the commit's wait for its synchronous standbys. */
-    synchronized boolean executeAndDetectCancellation(String sql) {
-      try (Statement statement = getConnection().createStatement()) {
-        statement.setEscapeProcessing(false);
-        statement.execute(sql);
-        return Stream.iterate(statement.getWarnings(), Objects::nonNull, SQLWarning::getNextWarning)
-            .anyMatch(
-                warning ->
-                    warning instanceof PSQLWarning server
-                        && "SyncRepWaitForLSN".equals(server.getServerErrorMessage().getRoutine()));
-      } catch (SQLException e) {
-        abortConnection();
-        throw translateError(e);
-      }
+    boolean executeAndDetectCancellation(String sql) {
+      return callConnection(
+          current -> {
+            try (Statement statement = current.createStatement()) {
+              statement.setEscapeProcessing(false);
+              statement.execute(sql);
+              return Stream.iterate(
+                      statement.getWarnings(), Objects::nonNull, SQLWarning::getNextWarning)
+                  .anyMatch(
+                      warning ->
+                          warning instanceof PSQLWarning server
+                              && "SyncRepWaitForLSN"
+                                  .equals(server.getServerErrorMessage().getRoutine()));
+            }
+          });
     }
 
-    synchronized <T> List<T> queryRows(String sql, RowMapper<T> mapper, Object... parameters) {
-      try (PreparedStatement statement = getConnection().prepareStatement(sql)) {
-        for (int index = 0; index < parameters.length; index++) {
-          statement.setObject(index + 1, parameters[index]);
-        }
-        List<T> rows = new ArrayList<>();
-        ResultSet result = statement.executeQuery();
-        while (result.next()) {
-          rows.add(mapper.mapRow(result));
-        }
-        return rows;
-      } catch (SQLException e) {
-        abortConnection();
-        throw translateError(e);
-      }
+    <T> List<T> queryRows(String sql, RowMapper<T> mapper, Object... parameters) {
+      return callConnection(
+          current -> {
+            try (PreparedStatement statement = current.prepareStatement(sql)) {
+              for (int index = 0; index < parameters.length; index++) {
+                statement.setObject(index + 1, parameters[index]);
+              }
+              List<T> rows = new ArrayList<>();
+              ResultSet result = statement.executeQuery();
+              while (result.next()) {
+                rows.add(mapper.mapRow(result));
+              }
+              return rows;
+            }
+          });
     }
 
     /** Returns the first column, which must not be NULL. */

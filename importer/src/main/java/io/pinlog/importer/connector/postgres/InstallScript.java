@@ -107,7 +107,7 @@ final class InstallScript {
             formatLockClass(name)));
   }
 
-  private static String formatLockClass(String name) {
+  static String formatLockClass(String name) {
     return Integer.toString(name.hashCode() & Integer.MAX_VALUE);
   }
 

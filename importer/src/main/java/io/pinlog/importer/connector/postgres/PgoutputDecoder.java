@@ -42,6 +42,7 @@ final class PgoutputDecoder {
   private final ChunkLayout layout;
   private final Map<Integer, Relation> relations = new HashMap<>();
   private long recentTransactionId;
+  private long committedLsn;
   private @Nullable FeedTransaction transaction;
 
   PgoutputDecoder(
@@ -62,6 +63,11 @@ final class PgoutputDecoder {
     return recentId + difference;
   }
 
+  /** Returns the end of the last decoded transaction, or 0. */
+  long getCommittedLsn() {
+    return committedLsn;
+  }
+
   boolean isInTransaction() {
     return transaction != null;
   }
@@ -80,7 +86,8 @@ final class PgoutputDecoder {
       case 'B' -> decodeBegin(message);
       case 'C' -> {
         // The flags and the commit LSN precede the end LSN.
-        listener.onCommit(message.getLong(message.position() + 1 + Long.BYTES));
+        committedLsn = message.getLong(message.position() + 1 + Long.BYTES);
+        listener.onCommit(committedLsn);
         transaction = null;
       }
       case 'R' -> decodeRelation(message);

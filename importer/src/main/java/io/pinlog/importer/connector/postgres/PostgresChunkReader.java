@@ -29,7 +29,6 @@ final class PostgresChunkReader implements ChunkReader {
       FROM pg_current_snapshot() s WHERE NOT pg_is_in_recovery()
       """;
 
-  private final Database database;
   private final Database.Session session;
   private final SourceDescription description;
   private final ChunkLayout layout;
@@ -37,7 +36,7 @@ final class PostgresChunkReader implements ChunkReader {
 
   PostgresChunkReader(
       Database database, SourceDescription description, HighWaterMark highWaterMark) {
-    this.database = database;
+
     this.session =
         database.createSession(
             ValueFormats.listSessionSettings(description).toArray(String[]::new));
@@ -113,15 +112,15 @@ final class PostgresChunkReader implements ChunkReader {
             .formatted(columns, table.getSqlName(), layout.formatCondition(table, chunk));
     RowEncoder encoder = new RowEncoder(table);
     byte[] @Nullable [] values = new byte[table.getColumnsCount()][];
-    try {
-      CopyOut copy = session.getConnection().unwrap(PGConnection.class).getCopyAPI().copyOut(sql);
-      for (byte[] line = copy.readFromCopy(); line != null; line = copy.readFromCopy()) {
-        parseLine(line, values);
-        RowChange.Image image = encoder.encodeRow(values);
-        rowConsumer.accept(image.key(), new Row(table.getName(), image.json()));
-      }
-    } catch (SQLException e) {
-      throw database.translateError(e);
+    CopyOut copy =
+        session.callConnection(
+            connection -> connection.unwrap(PGConnection.class).getCopyAPI().copyOut(sql));
+    for (byte[] line = session.awaitResponse(copy::readFromCopy);
+        line != null;
+        line = session.awaitResponse(copy::readFromCopy)) {
+      parseLine(line, values);
+      RowChange.Image image = encoder.encodeRow(values);
+      rowConsumer.accept(image.key(), new Row(table.getName(), image.json()));
     }
   }
 

@@ -1,54 +1,77 @@
 package io.pinlog.importer.connector.postgres;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.ImmutableMap;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.importer.source.FeedTarget;
 import io.pinlog.importer.source.Fence;
 import io.pinlog.importer.source.SourceOwner;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Closes and reopens rows of the fence table. Each change is a single statement that commits by
- * itself, so a paused process never holds a lock that blocks legacy writers.
+ * itself, so a paused process blocks legacy writers for no longer than a drained bucket's timeout.
  */
 final class PostgresFence implements Fence.Automatic {
 
-  /** After this many attempts, a bucket's transactions are presumed to overlap. */
-  private static final int SHORT_ATTEMPT_COUNT = 3;
-
   private static final Duration STANDBY_TIMEOUT = Duration.ofSeconds(10);
+
+  private static final Duration STANDBY_POLL_INTERVAL = Duration.ofMillis(5);
+
+  /** {@code session} holds the lock of {@code bucket}. */
+  private record Drain(int bucket, Database.Session session) {}
 
   private final Database database;
   private final Database.Session session;
-  private final Database.Session longTimeoutSession;
+
+  private final Database.Session standbySession;
   private final String schema;
   private final Function<SourceOwner, String> commentByOwner;
 
+  private final Set<String> knownStandbys = new ConcurrentSkipListSet<>();
+  private volatile @Nullable FeedTarget target;
+
+  private volatile @Nullable Drain drain;
+
   PostgresFence(Database database, String schema, Function<SourceOwner, String> commentByOwner) {
-    // The timeouts are below the default deadlock_timeout, so the fence fails and not a writer.
-    this.session = createSession(database, 250);
-    this.longTimeoutSession = createSession(database, 700);
+    // The timeout is below the default deadlock_timeout, so the fence fails and not a writer.
+    this.session =
+        database.createSession("statement_timeout = 250").withNetworkTimeout(Duration.ofSeconds(2));
+    this.standbySession = database.createSession();
     this.database = database;
     this.schema = schema;
     this.commentByOwner = commentByOwner;
   }
 
-  /** New writers queue behind the wait, so the long one delays only a single bucket. */
   @Override
   public boolean closeBuckets(SourceOwner owner, List<BucketState> buckets) {
-    boolean contended =
-        buckets.size() == 1 && buckets.getFirst().getAttempt() > SHORT_ATTEMPT_COUNT;
+
+    Drain current = drain;
+    boolean isDrained =
+        current != null
+            && buckets.size() == 1
+            && buckets.getFirst().getBucket() == current.bucket();
     try {
-      callFunction(contended ? longTimeoutSession : session, "close_fences", owner, buckets);
+      callFunction(
+          isDrained ? requireNonNull(current).session() : session, "close_fences", owner, buckets);
       return true;
     } catch (PinlogException e) {
       if (Database.isLockContention(e)) {
         return false;
       }
       throw e;
+    } finally {
+      releaseDrainedBucket();
     }
   }
 
@@ -58,25 +81,87 @@ final class PostgresFence implements Fence.Automatic {
   }
 
   @Override
-  public boolean isInstalled(SourceOwner owner) {
-    try (Database.Session reader = database.createSession()) {
-      return reader.queryLong(
-              "SELECT count(*) FROM pg_namespace WHERE nspname = ? AND obj_description(oid, 'pg_namespace') = ?",
-              schema,
-              commentByOwner.apply(owner))
-          > 0;
+  public boolean drainBucket(int bucket, Duration timeout) {
+    releaseDrainedBucket();
+    // The server ends the session, and so releases its lock, if this process stalls.
+    Database.Session holder =
+        database.createSession(
+            "statement_timeout = " + timeout.toMillis(), "idle_session_timeout = 500");
+    try {
+      holder.executeScript(
+          "SELECT pg_advisory_lock(%s, %d)"
+              .formatted(InstallScript.formatLockClass(schema), bucket));
+    } catch (PinlogException e) {
+      if (Database.isLockContention(e)) {
+        return false;
+      }
+      throw e;
+    }
+    drain = new Drain(bucket, holder);
+    return true;
+  }
+
+  private void releaseDrainedBucket() {
+    Drain current = drain;
+    drain = null;
+    if (current != null) {
+      current.session().close();
+    }
+  }
+
+  /** Precedes {@link #awaitStandbys} and {@link #recordStandbys}. */
+  void setFeedTarget(FeedTarget target) {
+    knownStandbys.addAll(target.readProgress().getStandbysList());
+    this.target = target;
+  }
+
+  /** Stores the standbys that have no slot, so that a cutover misses one that has disconnected. */
+  void recordStandbys() {
+    if (target != null) {
+      readStandbys();
     }
   }
 
   @Override
-  public Set<Integer> readOpenBuckets(SourceOwner owner) {
-    if (!isInstalled(owner)) {
-      return Set.of();
+  public Optional<String> awaitStandbys(Duration timeout) throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + timeout.toNanos();
+    long lsn = standbySession.queryLong("SELECT pg_current_wal_flush_lsn() - '0/0'");
+    List<String> ignoredNames = requireNonNull(target).exemptions().ignoredStandbys();
+    while (true) {
+      Optional<String> lagging =
+          readStandbys().findLaggingStandby(lsn, knownStandbys, ignoredNames);
+      if (lagging.isEmpty() || System.nanoTime() - deadlineNanos > 0) {
+        return lagging;
+      }
+      Thread.sleep(STANDBY_POLL_INTERVAL);
     }
+  }
+
+  private Standbys readStandbys() {
+    Standbys standbys = new Standbys(standbySession);
+    if (knownStandbys.addAll(standbys.listSlotlessStandbys())) {
+      requireNonNull(target)
+          .updateProgress(progress -> progress.clearStandbys().addAllStandbys(knownStandbys));
+    }
+    return standbys;
+  }
+
+  @Override
+  public Optional<Map<Integer, Long>> readOpenFences(SourceOwner owner) {
     try (Database.Session reader = database.createSession()) {
-      return Set.copyOf(
-          reader.queryRows(
-              "SELECT bucket FROM " + schema + ".fence WHERE NOT closed", row -> row.getInt(1)));
+      if (reader.queryLong(
+              "SELECT count(*) FROM pg_namespace WHERE nspname = ? AND obj_description(oid, 'pg_namespace') = ?",
+              schema,
+              commentByOwner.apply(owner))
+          == 0) {
+        return Optional.empty();
+      }
+      return Optional.of(
+          ImmutableMap.copyOf(
+              reader.queryRows(
+                  "SELECT bucket, attempt FROM %1$s.fence JOIN %1$s.last_attempt USING (bucket) WHERE NOT closed"
+                      .formatted(schema),
+                  row -> Map.entry(row.getInt(1), row.getLong(2)))));
     }
   }
 
@@ -92,12 +177,6 @@ final class PostgresFence implements Fence.Automatic {
               + e.getMessage(),
           e);
     }
-  }
-
-  private static Database.Session createSession(Database database, int statementTimeoutMs) {
-    return database
-        .createSession("statement_timeout = " + statementTimeoutMs)
-        .withNetworkTimeout(Duration.ofSeconds(2));
   }
 
   /** The statement resolves the function and reads the schema's comment in one transaction. */

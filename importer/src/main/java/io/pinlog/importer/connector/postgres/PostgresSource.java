@@ -17,6 +17,7 @@ import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.CheckReport;
 import io.pinlog.importer.source.ChunkReader;
 import io.pinlog.importer.source.FeedListener;
+import io.pinlog.importer.source.FeedTarget;
 import io.pinlog.importer.source.Fence;
 import io.pinlog.importer.source.SourceOwner;
 import io.pinlog.importer.source.SourceSetup;
@@ -117,6 +118,11 @@ public final class PostgresSource implements ChangeSource {
   }
 
   @Override
+  public void setFeedTarget(FeedTarget target) {
+    fence.setFeedTarget(target);
+  }
+
+  @Override
   public void acknowledgeCheckpoint(long checkpoint) {
     slot.acknowledgeLsn(checkpoint);
   }
@@ -143,6 +149,7 @@ public final class PostgresSource implements ChangeSource {
       if (Catalog.hasTrackingTables(session, objectName)) {
         Catalog.requireUnchangedDefinitions(session, objectName);
       }
+      fence.recordStandbys();
     }
   }
 
@@ -161,6 +168,11 @@ public final class PostgresSource implements ChangeSource {
         .queryTexts(
             "SELECT concat_ws(' ', pg_postmaster_start_time(), stats_reset) FROM pg_stat_archiver")
         .getFirst();
+  }
+
+  @Override
+  public String readRewriteVersion(SourceDescription description) {
+    return Catalog.readRewriteVersion(session, description);
   }
 
   @Override
@@ -190,7 +202,7 @@ public final class PostgresSource implements ChangeSource {
 
   @Override
   public boolean hasFeed(SourceOwner owner) {
-    return fence.isInstalled(owner) && hasPublication();
+    return fence.readOpenFences(owner).isPresent() && hasPublication();
   }
 
   @Override

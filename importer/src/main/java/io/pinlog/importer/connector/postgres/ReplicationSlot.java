@@ -5,6 +5,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.importer.source.FeedListener;
 import java.nio.ByteBuffer;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
@@ -86,14 +87,12 @@ final class ReplicationSlot {
 
   void readFeed(ImportDefinition definition, long checkpoint, FeedListener listener)
       throws InterruptedException {
-    ReplicatedFeed feed = new ReplicatedFeed(database, name, checkpoint, listener);
+    long startLsn = checkpoint;
     while (!listener.isFinished()) {
       try (Database.Session replication =
           database.createReplicationSession(
               ValueFormats.listSessionSettings(definition.getSource()))) {
-        streamTransactions(replication, definition, feed);
-      } catch (SQLException e) {
-        throw database.translateError(e);
+        startLsn = streamTransactions(replication, definition, startLsn, listener);
       }
     }
   }
@@ -108,11 +107,13 @@ final class ReplicationSlot {
     acknowledgedLsn = lsn;
   }
 
-  /** Returns when {@code feed} is finished, or when the slot must be released to advance it. */
-  private void streamTransactions(
-      Database.Session replication, ImportDefinition definition, ReplicatedFeed feed)
-      throws InterruptedException, SQLException {
-    long startLsn = feed.getCommittedLsn();
+  /**
+   * Returns the LSN at which to continue, when {@code feed} is finished, or when the slot must be
+   * released to advance it.
+   */
+  private long streamTransactions(
+      Database.Session replication, ImportDefinition definition, long startLsn, FeedListener feed)
+      throws InterruptedException {
     requireSameServer(definition, readServerIdentity(replication));
     requireRetained(startLsn);
     session.executeScript(formatTerminateSql());
@@ -122,7 +123,8 @@ final class ReplicationSlot {
       advanceSlot();
     }
     long nextAdvanceNanos = startNanos + ADVANCE_INTERVAL_FACTOR * (System.nanoTime() - startNanos);
-    PGReplicationStream stream = startStream(replication, startLsn);
+    PGReplicationStream stream =
+        replication.callConnection(connection -> startStream(connection, startLsn));
     // Only this check is conclusive: until now, another consumer could advance the slot.
     long confirmedLsn = requireRetained(startLsn);
     PgoutputDecoder decoder =
@@ -137,15 +139,16 @@ final class ReplicationSlot {
       } else if (!decoder.isInTransaction()
           && acknowledgedLsn - confirmedLsn >= MIN_ADVANCE_BYTES
           && System.nanoTime() - nextAdvanceNanos > 0) {
-        return;
+        break;
       }
-      ByteBuffer message = stream.read();
+      ByteBuffer message = replication.awaitResponse(stream::read);
       if (message == null) {
         throw new PinlogException(
             ErrorCode.UNAVAILABLE, "PostgreSQL ended the feed of replication slot " + name);
       }
       decoder.decodeMessage(message);
     }
+    return Math.max(startLsn, decoder.getCommittedLsn());
   }
 
   /** A match inside a longer standby name only selects the slower way to advance the slot. */
@@ -182,10 +185,9 @@ final class ReplicationSlot {
             .formatted(name);
   }
 
-  private PGReplicationStream startStream(Database.Session replication, long checkpoint)
+  private PGReplicationStream startStream(Connection connection, long checkpoint)
       throws SQLException {
-    return replication
-        .getConnection()
+    return connection
         .unwrap(PGConnection.class)
         .getReplicationAPI()
         .replicationStream()

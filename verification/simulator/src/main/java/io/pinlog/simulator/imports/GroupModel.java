@@ -143,6 +143,9 @@ final class GroupModel implements Workload {
             + bucket
             + (live ? " is live with an open fence" : " was rolled back after an append"));
     if (live && !Imports.isLive(previous.getPhase())) {
+      ImportInvariant.FENCE_SURVIVES_FAILOVER.checkCondition(
+          simulation.source.isFenceOnStandby(bucket),
+          "the standby lacks the fence of live bucket " + bucket);
       simulation.worker.checkActivation(state);
       simulation.scheduleTargetedSplit(groupId);
     }

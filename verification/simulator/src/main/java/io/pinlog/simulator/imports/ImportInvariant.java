@@ -8,6 +8,8 @@ enum ImportInvariant {
   EXACTLY_ONCE,
   /** No claim is writable in both systems, and none returns to the source after an append. */
   SINGLE_WRITER,
+  /** A bucket becomes live only with a fence that a failover of the source keeps. */
+  FENCE_SURVIVES_FAILOVER,
   /** A worker has folded every change of a bucket before the bucket becomes live. */
   FOLDED_BEFORE_CUTOVER,
   /** An importer stops only if it was killed or taken over, or its slot was dropped. */

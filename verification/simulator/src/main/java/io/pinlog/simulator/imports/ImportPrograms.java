@@ -212,7 +212,8 @@ final class ImportPrograms {
             scheduler.drawElement(List.of(0, 0, 8)),
             Path.of(System.getProperty("java.io.tmpdir")),
             1 << 20),
-        new ImportConfiguration.Cutover(scheduler.random.nextInt(1, 4), 1_000),
+        new ImportConfiguration.Cutover(
+            scheduler.random.nextInt(1, 4), 1_000, /* maxFenceWaitMs= */ 700),
         new ImportConfiguration.Verification(
             simulation.verificationEnabled, scheduler.drawElement(List.of(0, 0, 10))),
         Exemptions.NONE);

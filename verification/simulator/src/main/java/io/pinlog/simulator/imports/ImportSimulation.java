@@ -141,6 +141,7 @@ public final class ImportSimulation {
                 new ImportProcess(this, programs::runWriter)));
     source.runWriters();
     source.runRollbacks();
+    source.runStandby();
     double faultProbability = scheduler.drawElement(List.of(0.01, 0.03, 0.08));
     waitUntil(
         "the cutover completes",

@@ -17,6 +17,7 @@ import io.pinlog.importer.source.Fence;
 import io.pinlog.importer.source.RowChange;
 import io.pinlog.importer.source.SourceOwner;
 import io.pinlog.importer.source.SourceSetup;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -207,6 +208,19 @@ final class SourceConnection implements ChangeSource, ChunkReader, Fence.Automat
           source.reopenFences(buckets);
           return true;
         });
+  }
+
+  @Override
+  public Optional<String> awaitStandbys(Duration timeout) {
+    long deadlineMs = simulation.scheduler.getTimeMillis() + timeout.toMillis();
+    long offset = executeStatement(source.log::size);
+    while (executeStatement(() -> source.standbyOffset) < offset) {
+      if (simulation.scheduler.getTimeMillis() > deadlineMs) {
+        simulation.coverage.incrementCount(ImportPath.STANDBY_TIMED_OUT);
+        return Optional.of("the standby");
+      }
+    }
+    return Optional.empty();
   }
 
   @Override

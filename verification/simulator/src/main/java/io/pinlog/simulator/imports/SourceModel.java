@@ -40,6 +40,10 @@ final class SourceModel {
   final BitSet closedBuckets = new BitSet();
   long nextTransactionId = 1;
   long confirmedOffset;
+
+  /** The standby has flushed the entries below this offset. */
+  long standbyOffset;
+
   int slotId;
   int restartCount;
 
@@ -52,6 +56,7 @@ final class SourceModel {
   private final ImportSimulation simulation;
   private final Scheduler scheduler;
   private final long[] lastAttempts = new long[ImportSimulation.BUCKET_COUNT];
+  private final long[] fenceOffsets = new long[ImportSimulation.BUCKET_COUNT];
   private final SortedMap<Long, Set<Integer>> lockedClaimsByTransaction = new TreeMap<>();
 
   SourceModel(ImportSimulation simulation, Scheduler scheduler) {
@@ -84,6 +89,17 @@ final class SourceModel {
   void runRollbacks() {
     scheduler.scheduleTask(10 + scheduler.drawDuration(100), this::runRollbacks);
     nextTransactionId++;
+  }
+
+  /** Lets the standby catch up, and schedules the next flush. During the faults, it can stall. */
+  void runStandby() {
+    standbyOffset = log.size();
+    boolean stalls = simulation.isInFaultPhase() && scheduler.drawBoolean(0.01);
+    scheduler.scheduleTask(10 + scheduler.drawDuration(stalls ? 5_000 : 40), this::runStandby);
+  }
+
+  boolean isFenceOnStandby(int bucket) {
+    return fenceOffsets[bucket] < standbyOffset;
   }
 
   void stallLogAndCrash() {
@@ -124,6 +140,7 @@ final class SourceModel {
     for (BucketState state : closed) {
       lastAttempts[state.getBucket()] = state.getAttempt();
       closedBuckets.set(state.getBucket());
+      fenceOffsets[state.getBucket()] = log.size();
     }
     appendMessage(closed, 0);
     return true;

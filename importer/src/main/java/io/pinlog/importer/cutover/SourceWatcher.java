@@ -1,0 +1,104 @@
+package io.pinlog.importer.cutover;
+
+import io.pinlog.api.Imports;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.api.v1.ImportPhase;
+import io.pinlog.api.v1.ImportProgress;
+import io.pinlog.importer.connector.ChangeSources;
+import io.pinlog.importer.environment.SystemImportEnvironment;
+import io.pinlog.importer.source.ChangeSource;
+import io.pinlog.importer.source.Fence;
+import io.pinlog.importer.source.SourceOwner;
+import io.pinlog.importer.state.BucketClient;
+import io.pinlog.importer.state.ImportRegistry;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Closes the fences of live buckets that a failover or a restore of the source has opened, until
+ * the import's source is detached. Any number of processes may do this at once.
+ */
+final class SourceWatcher {
+  private static final Logger LOG = LoggerFactory.getLogger(SourceWatcher.class);
+
+  private final RequestExecutor executor;
+  private final ImportRegistry registry;
+  private final String importName;
+
+  SourceWatcher(RequestExecutor executor, String importName) {
+    this.executor = executor;
+    this.registry = new ImportRegistry(executor);
+    this.importName = importName;
+  }
+
+  /** Blocks. Returns false if the import has ended, and needs no further check. */
+  boolean checkSource() {
+    ImportProgress progress = registry.getProgress(importName);
+    if (progress.getPhase() == ImportPhase.IMPORT_PHASE_ABANDONED) {
+      return false;
+    }
+    if (!progress.getSourceWatched()) {
+      return !Imports.hasEnded(progress);
+    }
+    // Unlike a partition's copy, this one has the URL of the last import start or resync.
+    ImportNamespace namespace = registry.getDefinition(importName).getNamespace();
+    String warning;
+    try (ChangeSource source = ChangeSources.createSource(namespace)) {
+      warning =
+          closeLostFences(
+              new BucketClient(SystemImportEnvironment.INSTANCE, executor, namespace),
+              (Fence.Automatic) source.getFence());
+    } catch (PinlogException e) {
+      warning = e.getFailure().getMessage();
+    }
+    if (!warning.equals(progress.getSourceWarning())) {
+      String current = warning;
+      registry.updateProgress(importName, builder -> builder.setSourceWarning(current));
+    }
+    return true;
+  }
+
+  /** Returns why some fence may be open, or an empty text. */
+  private String closeLostFences(BucketClient buckets, Fence.Automatic fence) {
+    SourceOwner owner = buckets.readSourceOwner();
+    Optional<Map<Integer, Long>> openFences = fence.readOpenFences(owner);
+    if (openFences.isEmpty()) {
+      return "the source lacks the import's schema, so it accepts legacy writes";
+    }
+    if (openFences.get().isEmpty()) {
+      return "";
+    }
+    List<BucketState> live =
+        buckets.listBuckets().stream()
+            .filter(state -> Imports.isLive(state.getPhase()))
+            .filter(state -> openFences.get().containsKey(state.getBucket()))
+            .toList();
+    // The source stores an attempt before its bucket is live, and keeps it at a rollback. So only
+    // a loss leaves a lower one in a read that follows the buckets'.
+    Map<Integer, Long> attempts =
+        live.isEmpty() ? Map.of() : fence.readOpenFences(owner).orElse(Map.of());
+    List<BucketState> lost =
+        live.stream()
+            .filter(
+                state ->
+                    attempts.getOrDefault(state.getBucket(), Long.MAX_VALUE) < state.getAttempt())
+            .toList();
+    if (lost.isEmpty()) {
+      return "";
+    }
+    // Once they are closed, nothing else shows that they were open.
+    registry.recordLostFences(importName, lost.size());
+    LOG.error(
+        "Import {}: the source has lost the fences of {} live buckets. Closing them; run pinlog import resync",
+        importName,
+        lost.size());
+    int openCount = fence.closeEachBucket(owner, lost).size();
+    return openCount == 0 ? "" : "legacy transactions keep " + openCount + " lost fences open";
+  }
+}
