@@ -28,8 +28,6 @@ So one more total hashes the whole row. Both sides must hash the same columns, w
 A log does not show whether a number is a `real`, or what an array's elements are, so the totals count those encodings, and a different one is reported as unverifiable instead of as a gap.
 Debezium's real output from PostgreSQL 15, MySQL 8 and MariaDB 10.11 verifies, with 12 array types, and without the updates that exchange two rows' values it does not.
 
-@@COST@@
-
 **A late deploy.** 0.3.0 [abandoned its check at the marker](bugs/import-unchecked-release.md), so as not to prolong the fence. Now the marker waits for it, without a rate limit.
 Making the deploy wait instead would also delay a rollback, and would still need this check for one that races the request.
 

@@ -1,4 +1,4 @@
-# A bare marker leaves the legacy writers stopped (open)
+# A bare marker leaves the legacy writers stopped
 
 Found by [the audit](waits-in-takeovers-cutovers-and-cold-nodes.md#a-marker-without-an-id).
 
@@ -17,3 +17,5 @@ A log that ends with such a late marker, while the connector lags, has the same 
 A program whose output nobody reads still waits.
 
 **Test.** `DelayedMarkerTest#checkWarnsThatABareMarkerWillBeSkipped` and `#checkWarnsOfBareMarkersAfterTheImportsOwnAbort`. The case `markers/bare-marker-leaves-writers-stopped.py`.
+
+Resolved by [the rules of a cutover](../import-cutover-rules.md).

@@ -1,4 +1,4 @@
-# An import from PostgreSQL omits generated columns (open)
+# An import from PostgreSQL omits generated columns
 
 Found by a model tester of connectors.
 
@@ -15,3 +15,5 @@ After `CREATE OR REPLACE` of the function in the expression, it gave 30, while t
 **Why the omission stays.** Importing the column from version 18 only was not tried. A workflow can compute it from the imported columns, which are verified.
 
 **Test.** `PostgresSetupTest#importThatOmitsAGeneratedColumnIsUnverifiedFromLevel3`, and the case `connectors/generated-column-is-omitted.py`.
+
+Resolved by [the rules of a cutover](../import-cutover-rules.md).

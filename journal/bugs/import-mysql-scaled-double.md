@@ -23,3 +23,5 @@ Fingerprints are stored, so an import that began below level 3 needs `import res
 ## Test
 
 `FenceMarkerTest#beforeImageMayHaveTheStoredValueOfAScaledDouble` and `#floatingPointColumnIsComparedExactly`. The case `catalogs/scaled-double-gives-false-gap.py` shows what remains.
+
+Resolved by [the rules of a cutover](../import-cutover-rules.md).

@@ -1,4 +1,4 @@
-# Redelivered lines without a position are stored twice (open)
+# Redelivered lines without a position are stored twice
 
 Found by a model tester of connectors.
 
@@ -10,3 +10,5 @@ sources, and a refusal would stop the correct one. Other redeliveries fail at a 
 **Partial fix.** From feature level 3, the totals count such changes, and any leaves the cutover not verified.
 
 **Test.** `FenceMarkerTest#changeWithoutAPositionLeavesTheCutoverUnverified`. The case `connectors/redelivered-lines-without-position.py`.
+
+Resolved by [the rules of a cutover](../import-cutover-rules.md).

@@ -26,3 +26,5 @@ The case `connectors/child-rows-stop-cutover.py` shows the stop for a complete l
 
 The tests of `FenceMarkerTest` and `DebeziumLogTest` that call `assertCutoverNeedsOverride`, and `FenceMarkerTest#columnThatTheMarkerOmitsLeavesTheCutoverUnverified`.
 `DebeziumLogTest` expected "verified" for markers with deleted columns, and now removes those columns from the log too.
+
+Resolved by [the rules of a cutover](../import-cutover-rules.md).

@@ -1,4 +1,4 @@
-# `VACUUM FULL` after a harmless change of a column gives a false gap (open)
+# `VACUUM FULL` after a harmless change of a column gives a false gap
 
 Found by a model tester of projection rebuilds, clients and connectors. Release 0.2.0 has it too.
 
@@ -19,3 +19,5 @@ The first and the last look alike, so that rule misses a real gap.
 **Not tried.** The importer could store the new column versions whenever a check finds the storage unchanged. That is safe, but needs a durable baseline in place of the import's fixed description, and helps only if a check runs between the two statements.
 
 **Test.** `verification/known-issues/tables/vacuum-full-gives-false-gap.py` is expected to fail.
+
+Resolved by [the rules of a cutover](../import-cutover-rules.md).
