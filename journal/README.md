@@ -62,6 +62,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [One outcome for each request ID, and revocations](request-outcomes.md) | Holds |
 | [Isolation of applications](isolation.md) | Holds |
 | [Resetting workflows](reset.md) | Holds |
+| [One declaration and one state machine for tasks](task-kinds.md) | Holds |
 | [Deleting streams: commands, policies and archives](retention.md) | Holds |
 | [Where projection rows live](projections.md) | Amended by [projection-consistency](projection-consistency.md) |
 | [Keeping consumers consistent with the logic](projection-consistency.md) | Holds |

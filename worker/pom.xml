@@ -13,7 +13,6 @@
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-api</artifactId></dependency>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-client</artifactId></dependency>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-engine</artifactId></dependency>
-    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-sdk</artifactId></dependency>
     <dependency><groupId>com.github.ben-manes.caffeine</groupId><artifactId>caffeine</artifactId></dependency>
     <dependency><groupId>com.github.davidmoten</groupId><artifactId>aws-lightweight-client-java</artifactId></dependency>
     <dependency><groupId>com.google.guava</groupId><artifactId>guava</artifactId></dependency>

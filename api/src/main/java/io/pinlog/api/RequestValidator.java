@@ -279,7 +279,8 @@ public final class RequestValidator {
             "no release and no decisions in a record of kind " + kind, "some");
       }
     }
-    boolean finishesTask = kind == RecordKind.TIMER_FIRED || Tasks.isAllowedAfterClose(kind);
+    boolean finishesTask =
+        TaskKind.findByOutcome(kind) != null || kind == RecordKind.TASK_CANCELLED;
     if (finishesTask) {
       checker.checkText("task_id", record.getTaskId(), Protocol.MAX_KEY_LENGTH);
     } else if (!record.getTaskId().isEmpty()) {

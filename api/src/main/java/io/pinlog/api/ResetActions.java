@@ -3,7 +3,6 @@ package io.pinlog.api;
 import io.pinlog.api.v1.ResetAction;
 import io.pinlog.api.v1.ResetTask;
 import io.pinlog.api.v1.ResetWorkflowRequest;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,9 +17,7 @@ public final class ResetActions {
 
   private static final int MAX_SELECTOR_COUNT = 10_000;
   private static final String KIND_PATTERN =
-      Arrays.stream(TaskKind.values())
-          .map(TaskKind::getIdPrefix)
-          .collect(Collectors.joining("|", "(", ")"));
+      TaskKind.ALL.stream().map(TaskKind::getIdPrefix).collect(Collectors.joining("|", "(", ")"));
   private static final Pattern SELECTOR_PATTERN =
       Pattern.compile(KIND_PATTERN + "[A-Za-z0-9_.-]+(:([0-9]+|overdue|late))?");
   private static final Pattern POSITIONAL_PATTERN = Pattern.compile(KIND_PATTERN + "[0-9]+:[0-9]+");

@@ -4,6 +4,7 @@ import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.Task;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,9 +12,33 @@ import org.jspecify.annotations.Nullable;
  * default, so that the compiler lists what a new kind lacks.
  */
 public enum TaskKind {
-  TIMER("timer:", RecordKind.TIMER_FIRED, Order.DUE_TIME, OnReset.RESTART),
-  EFFECT("effect:", RecordKind.EFFECT_FINISHED, Order.NONE, OnReset.CANCEL),
-  SIGNAL("signal:", RecordKind.SIGNAL_SENT, Order.PER_RECEIVER, OnReset.CANCEL_AT_RECEIVER);
+  TIMER(
+      "timer",
+      RecordKind.TIMER_FIRED,
+      Order.DUE_TIME,
+      OnClose.DELETE,
+      OnReset.RESTART,
+      OnMigration.NEEDS_READABLE_EVENT,
+      OnDeletion.DELAYS_OWN_STREAM,
+      OnRestore.CONTINUE),
+  EFFECT(
+      "effect",
+      RecordKind.EFFECT_FINISHED,
+      Order.NONE,
+      OnClose.CONTINUE,
+      OnReset.CANCEL,
+      OnMigration.NEEDS_HANDLER,
+      OnDeletion.DELAYS_OWN_STREAM,
+      OnRestore.REPEAT_OUTSIDE),
+  SIGNAL(
+      "signal",
+      RecordKind.SIGNAL_SENT,
+      Order.PER_RECEIVER,
+      OnClose.CONTINUE,
+      OnReset.CANCEL_AT_RECEIVER,
+      OnMigration.CONTINUE,
+      OnDeletion.DELAYS_RECEIVER_TOO,
+      OnRestore.MATCH_RECEIVER);
 
   /** The order in which one stream's tasks of a kind run. */
   public enum Order {
@@ -22,6 +47,13 @@ public enum TaskKind {
     /** By decision, among those whose name is the same stream ID. */
     PER_RECEIVER,
     NONE
+  }
+
+  /** What happens to a pending task when its workflow completes or is cancelled. */
+  public enum OnClose {
+    DELETE,
+    /** It still runs, and its outcome is appended without reaching the logic. */
+    CONTINUE
   }
 
   /** What a {@code RESET} record does with the pending tasks of a kind. */
@@ -36,16 +68,65 @@ public enum TaskKind {
     REFUSE
   }
 
+  /** What the target of a migration needs, so that a pending task cannot park the stream. */
+  public enum OnMigration {
+    /** Its logic reads the decision's payload. */
+    NEEDS_READABLE_EVENT,
+    /** Its release has a handler that reads the request, and whose results its logic reads. */
+    NEEDS_HANDLER,
+    CONTINUE
+  }
+
+  /** Which streams cannot be deleted while a task is pending. */
+  public enum OnDeletion {
+    DELAYS_OWN_STREAM,
+    /** Also the receiver that has applied it, until the sender has recorded that. */
+    DELAYS_RECEIVER_TOO
+  }
+
+  /** What a restored cluster does with a task that is pending in the backup. */
+  public enum OnRestore {
+    /** It has no consequence outside its stream. */
+    CONTINUE,
+    /** It may repeat an outside action, so its key must never denote another request. */
+    REPEAT_OUTSIDE,
+    /**
+     * The backup's cut includes the decision of each delivery, and the delivery of each outcome.
+     */
+    MATCH_RECEIVER
+  }
+
+  /** The kinds in the order of their declarations. Unlike {@link #values}, this is not copied. */
+  public static final List<TaskKind> ALL = List.of(values());
+
+  private final String label;
   private final String idPrefix;
   private final RecordKind outcomeKind;
   private final Order order;
+  private final OnClose onClose;
   private final OnReset onReset;
+  private final OnMigration onMigration;
+  private final OnDeletion onDeletion;
+  private final OnRestore onRestore;
 
-  TaskKind(String idPrefix, RecordKind outcomeKind, Order order, OnReset onReset) {
-    this.idPrefix = idPrefix;
+  TaskKind(
+      String label,
+      RecordKind outcomeKind,
+      Order order,
+      OnClose onClose,
+      OnReset onReset,
+      OnMigration onMigration,
+      OnDeletion onDeletion,
+      OnRestore onRestore) {
+    this.label = label;
+    idPrefix = label + ":";
     this.outcomeKind = outcomeKind;
     this.order = order;
+    this.onClose = onClose;
     this.onReset = onReset;
+    this.onMigration = onMigration;
+    this.onDeletion = onDeletion;
+    this.onRestore = onRestore;
   }
 
   /** Returns the kind of the task that a decision creates, if it creates one. */
@@ -64,16 +145,48 @@ public enum TaskKind {
     };
   }
 
-  /** Throws {@code UNKNOWN_VERSION} if this build does not know the kind of {@code task}. */
   public static TaskKind getKind(Task task) {
-    TaskKind kind = findKind(task.getDecision().getKind());
+    return getKind(task.getDecision().getKind());
+  }
+
+  /** Throws {@code UNKNOWN_VERSION} unless this build knows a task of {@code decision}. */
+  public static TaskKind getKind(DecisionKind decision) {
+    TaskKind kind = findKind(decision);
     if (kind == null) {
       throw new PinlogException(
-          ErrorCode.UNKNOWN_VERSION,
-          "Stream %s: expected a known kind of task for %s, found decision kind %d"
-              .formatted(task.getStreamId(), task.getTaskId(), task.getDecision().getKindValue()));
+          ErrorCode.UNKNOWN_VERSION, "expected the decision kind of a task, found " + decision);
     }
     return kind;
+  }
+
+  public static @Nullable TaskKind findById(String taskId) {
+    return ALL.stream().filter(kind -> taskId.startsWith(kind.idPrefix)).findAny().orElse(null);
+  }
+
+  /** Returns the kind whose tasks a record of {@code kind} finishes, if there is one. */
+  public static @Nullable TaskKind findByOutcome(RecordKind kind) {
+    for (TaskKind taskKind : ALL) {
+      if (taskKind.outcomeKind == kind) {
+        return taskKind;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns the ID of the task of the decision at {@code index} in the record at {@code position}.
+   */
+  public String createTaskId(long position, int index, String decisionName) {
+    return idPrefix
+        + switch (order) {
+          case DUE_TIME -> decisionName;
+          case PER_RECEIVER, NONE -> position + ":" + index;
+        };
+  }
+
+  /** Returns the name of this kind in metrics and task IDs. */
+  public String getLabel() {
+    return label;
   }
 
   /** Returns the start of each task ID, which ends with a colon. */
@@ -92,5 +205,21 @@ public enum TaskKind {
 
   public OnReset getOnReset() {
     return onReset;
+  }
+
+  public OnClose getOnClose() {
+    return onClose;
+  }
+
+  public OnMigration getOnMigration() {
+    return onMigration;
+  }
+
+  public OnDeletion getOnDeletion() {
+    return onDeletion;
+  }
+
+  public OnRestore getOnRestore() {
+    return onRestore;
   }
 }

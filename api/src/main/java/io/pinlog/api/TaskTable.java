@@ -1,6 +1,5 @@
 package io.pinlog.api;
 
-import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
 import java.util.LinkedHashMap;
@@ -26,7 +25,7 @@ public final class TaskTable implements Tasks.Listener {
   }
 
   public static boolean isTimer(Task task) {
-    return task.getDecision().getKind() == DecisionKind.START_TIMER;
+    return TaskKind.findKind(task.getDecision().getKind()) == TaskKind.TIMER;
   }
 
   public @Nullable Task findTask(String taskId) {
@@ -49,7 +48,7 @@ public final class TaskTable implements Tasks.Listener {
   }
 
   @Override
-  public void deleteTimers() {
-    tasksById.values().removeIf(TaskTable::isTimer);
+  public void deleteTasks(TaskKind kind) {
+    tasksById.values().removeIf(task -> TaskKind.getKind(task) == kind);
   }
 }

@@ -11,25 +11,20 @@ import io.pinlog.api.v1.StreamRecordOrBuilder;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
 import io.pinlog.api.v1.TaskAttempts;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
+import java.util.function.Predicate;
 
 /**
- * Derives a stream's pending tasks and status from its records. Closing a stream deletes its
- * timers. Its effects and outgoing signals still run, and their outcomes are still appended.
+ * Derives a stream's pending tasks and status from its records, as each {@link TaskKind} declares.
  */
 public final class Tasks {
   /** Starts the request IDs that Pinlog generates. A client's request ID must not. */
   public static final String RESERVED_REQUEST_ID_PREFIX = "pinlog:";
 
-  public static final String TIMER_ID_PREFIX = "timer:";
-  public static final String SIGNAL_ID_PREFIX = "signal:";
+  public static final String TIMER_ID_PREFIX = TaskKind.TIMER.getIdPrefix();
+  public static final String SIGNAL_ID_PREFIX = TaskKind.SIGNAL.getIdPrefix();
 
   private static final int MAX_DESCRIBED_RESULT_BYTES = 1024;
-
-  private static final Set<DecisionKind> TASK_KINDS =
-      EnumSet.of(DecisionKind.START_TIMER, DecisionKind.SCHEDULE_EFFECT, DecisionKind.SEND_SIGNAL);
 
   /** Receives the changes to one stream's pending tasks, in the order in which they apply. */
   public interface Listener {
@@ -44,8 +39,8 @@ public final class Tasks {
     /** Deletes a task, if it exists. */
     void deleteTask(String taskId);
 
-    /** Deletes every task whose ID starts with {@link #TIMER_ID_PREFIX}. */
-    void deleteTimers();
+    /** Deletes every task of {@code kind}. */
+    void deleteTasks(TaskKind kind);
   }
 
   private Tasks() {}
@@ -60,13 +55,13 @@ public final class Tasks {
       String streamId, long position, StreamRecordOrBuilder record, Listener listener) {
     boolean isReset = record.getKind() == RecordKind.RESET;
     if (isReset) {
-      listener.deleteTimers();
+      deleteTasks(listener, kind -> kind.getOnReset() == TaskKind.OnReset.RESTART);
     } else if (!record.getTaskId().isEmpty()) {
       listener.deleteTask(record.getTaskId());
     }
     for (int index = 0; index < record.getDecisionsCount(); index++) {
       Decision decision = record.getDecisions(index);
-      if (TASK_KINDS.contains(decision.getKind())) {
+      if (TaskKind.findKind(decision.getKind()) != null) {
         listener.putTask(createTask(streamId, position, index, decision), index);
       } else if (decision.getKind() == DecisionKind.CANCEL_TIMER) {
         listener.deleteTask(TIMER_ID_PREFIX + decision.getName());
@@ -75,7 +70,15 @@ public final class Tasks {
       }
     }
     if (deriveStatus(StreamStatus.STREAM_OPEN, record) != StreamStatus.STREAM_OPEN) {
-      listener.deleteTimers();
+      deleteTasks(listener, kind -> kind.getOnClose() == TaskKind.OnClose.DELETE);
+    }
+  }
+
+  private static void deleteTasks(Listener listener, Predicate<TaskKind> isDeleted) {
+    for (TaskKind kind : TaskKind.ALL) {
+      if (isDeleted.test(kind)) {
+        listener.deleteTasks(kind);
+      }
     }
   }
 
@@ -83,7 +86,7 @@ public final class Tasks {
   public static boolean createsTasks(List<StreamRecord> records) {
     for (StreamRecord record : records) {
       for (int index = 0; index < record.getDecisionsCount(); index++) {
-        if (TASK_KINDS.contains(record.getDecisions(index).getKind())) {
+        if (TaskKind.findKind(record.getDecisions(index).getKind()) != null) {
           return true;
         }
       }
@@ -111,9 +114,9 @@ public final class Tasks {
 
   /** Returns whether a stream accepts a record of this kind and stays closed. */
   public static boolean isAllowedAfterClose(RecordKind kind) {
-    return kind == RecordKind.EFFECT_FINISHED
-        || kind == RecordKind.SIGNAL_SENT
-        || kind == RecordKind.TASK_CANCELLED;
+    TaskKind finished = TaskKind.findByOutcome(kind);
+    return kind == RecordKind.TASK_CANCELLED
+        || (finished != null && finished.getOnClose() == TaskKind.OnClose.CONTINUE);
   }
 
   /** Returns whether a record of this kind starts a segment, with a pin and the whole state. */
@@ -128,7 +131,11 @@ public final class Tasks {
 
   /** Returns whether {@code task} is a finished effect whose outcome its stream could not apply. */
   public static boolean hasKeptResult(Task task) {
-    return !task.getAttempts().getHandlerFingerprint().isEmpty();
+    return hasKeptResult(task.getAttempts());
+  }
+
+  public static boolean hasKeptResult(TaskAttempts attempts) {
+    return !attempts.getHandlerFingerprint().isEmpty();
   }
 
   /** Saturates, because a handler's backoff may be {@link Long#MAX_VALUE}. */
@@ -158,7 +165,7 @@ public final class Tasks {
     if (!decision.getBusinessKey().isEmpty()) {
       // No request ID of a task starts like this.
       identity = String.join("\n", "business-key", decision.getName(), decision.getBusinessKey());
-    } else if (decision.getKind() == DecisionKind.SCHEDULE_EFFECT) {
+    } else if (TaskKind.getKind(task).getOnRestore() == TaskKind.OnRestore.REPEAT_OUTSIDE) {
       // After a restore, another effect can be decided at a position whose key a receiver has seen.
       Payload request = decision.getPayload();
       identity =
@@ -186,11 +193,7 @@ public final class Tasks {
   /** Returns the task of the decision at {@code index} in the record at {@code position}. */
   public static Task createTask(String streamId, long position, int index, Decision decision) {
     String taskId =
-        switch (decision.getKind()) {
-          case START_TIMER -> TIMER_ID_PREFIX + decision.getName();
-          case SCHEDULE_EFFECT -> "effect:" + position + ":" + index;
-          default -> SIGNAL_ID_PREFIX + position + ":" + index;
-        };
+        TaskKind.getKind(decision.getKind()).createTaskId(position, index, decision.getName());
     return Task.newBuilder()
         .setStreamId(streamId)
         .setTaskId(taskId)

@@ -1,14 +1,15 @@
 package io.pinlog.backup;
 
 import io.pinlog.api.Deliveries;
+import io.pinlog.api.TaskKind;
 import io.pinlog.api.Tasks;
-import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a cut, one log index for each partition, that is consistent for signals between workflows.
@@ -32,7 +33,7 @@ final class SignalDependencies {
     Location location = new Location(groupId, record.getLogIndex());
     if (record.getKind() == RecordKind.SIGNAL) {
       deliveries.put(record.getRequestId(), location);
-    } else if (record.getKind() == RecordKind.SIGNAL_SENT) {
+    } else if (isMatchedWithReceiver(TaskKind.findByOutcome(record.getKind()))) {
       confirmations.put(
           Tasks.createIdempotencyKey(change.getStreamId(), record.getRequestId()), location);
     } else if (record.getKind() == RecordKind.RESET) {
@@ -45,7 +46,7 @@ final class SignalDependencies {
         new Tasks.Listener() {
           @Override
           public void putTask(Task task) {
-            if (task.getDecision().getKind() == DecisionKind.SEND_SIGNAL) {
+            if (isMatchedWithReceiver(TaskKind.getKind(task))) {
               decisions.put(Tasks.createIdempotencyKey(task), location);
             }
           }
@@ -54,7 +55,7 @@ final class SignalDependencies {
           public void deleteTask(String taskId) {}
 
           @Override
-          public void deleteTimers() {}
+          public void deleteTasks(TaskKind kind) {}
         });
   }
 
@@ -84,5 +85,9 @@ final class SignalDependencies {
             cut.put(dependent.groupId(), dependent.logIndex() - 1);
           }
         });
+  }
+
+  private static boolean isMatchedWithReceiver(@Nullable TaskKind kind) {
+    return kind != null && kind.getOnRestore() == TaskKind.OnRestore.MATCH_RECEIVER;
   }
 }

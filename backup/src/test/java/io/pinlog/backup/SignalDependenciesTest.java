@@ -76,6 +76,7 @@ class SignalDependenciesTest {
       long confirmationIndex) {
     Task task =
         Task.newBuilder()
+            .setDecision(Decision.newBuilder().setKind(DecisionKind.SEND_SIGNAL))
             .setStreamId("account/" + senderId)
             .setPosition(7)
             .setTaskId("signal:7:0")

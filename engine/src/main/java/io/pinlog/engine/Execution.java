@@ -5,10 +5,10 @@ import io.pinlog.api.Digests;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.TaskKind;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.Completion;
 import io.pinlog.api.v1.Decision;
-import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.PendingTask;
@@ -21,6 +21,7 @@ import io.pinlog.api.v1.Task;
 import io.pinlog.engine.json.Codec;
 import io.pinlog.engine.json.JsonException;
 import io.pinlog.engine.json.PayloadCodec;
+import io.pinlog.engine.task.TaskSet;
 import io.pinlog.sdk.ImportLogic;
 import io.pinlog.sdk.Logic;
 import java.util.ArrayList;
@@ -394,7 +395,7 @@ final class Execution implements Tasks.Listener {
 
   @Override
   public void putTask(Task task, int decisionIndex) {
-    if (task.getDecision().getKind() == DecisionKind.START_TIMER) {
+    if (TaskKind.getKind(task).getOrder() == TaskKind.Order.DUE_TIME) {
       tasks =
           tasks.putTask(
               describeTask(task)
@@ -423,7 +424,7 @@ final class Execution implements Tasks.Listener {
   }
 
   @Override
-  public void deleteTimers() {
-    tasks = tasks.removeTimers();
+  public void deleteTasks(TaskKind kind) {
+    tasks = tasks.removeTasks(kind);
   }
 }

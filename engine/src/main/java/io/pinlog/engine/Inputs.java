@@ -1,22 +1,17 @@
 package io.pinlog.engine;
 
-import io.pinlog.api.Deliveries;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.DeliveryId;
-import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
-import io.pinlog.api.v1.RefusedSignal;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.StreamRecord;
-import io.pinlog.api.v1.Task;
 import io.pinlog.engine.json.JsonValueCodec;
 import io.pinlog.sdk.JsonValue;
 import io.pinlog.sdk.RowChange;
 import java.util.Map;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** Creates the inputs of {@link WorkflowInstance#executeInput}: records without decisions. */
 public final class Inputs {
@@ -49,46 +44,16 @@ public final class Inputs {
         : input;
   }
 
-  public static StreamRecord createTimerFired(Task task, long timeMs) {
-    return createOutcome(RecordKind.TIMER_FIRED, task, task.getDecision().getPayload(), timeMs);
-  }
-
-  /** Without a {@code result}, the record finishes the task and does not reach the logic. */
-  public static StreamRecord createEffectFinished(
-      Task task, @Nullable Payload result, long timeMs) {
-    return createOutcome(RecordKind.EFFECT_FINISHED, task, result, timeMs);
-  }
-
-  /** Records that the receiver accepted the signal or, with {@code failure}, refused it. */
-  public static StreamRecord createSignalSent(Task task, @Nullable Failure failure, long timeMs) {
-    Payload outcome =
-        failure == null
-            ? createPayload(Deliveries.DELIVERED_TYPE, Map.of())
-            : createPayload(
-                "SignalFailed",
-                Map.of(
-                    "code",
-                    JsonValue.of(failure.getCode().name()),
-                    "message",
-                    JsonValue.of(failure.getMessage())));
-    StreamRecord input = createOutcome(RecordKind.SIGNAL_SENT, task, outcome, timeMs);
-    return failure == null
-        ? input
-        : input.toBuilder()
-            .setRefusedSignal(
-                RefusedSignal.newBuilder().setDecision(task.getDecision()).setFailure(failure))
-            .build();
-  }
-
   public static StreamRecord createImportCompleted(long timeMs) {
     return createInput(RecordKind.IMPORT_COMPLETED, IMPORT_COMPLETED_REQUEST_ID, timeMs)
-        .setPayload(createPayload("ImportCompleted", Map.of()))
+        .setPayload(JsonValueCodec.createPayload("ImportCompleted", Map.of()))
         .build();
   }
 
   public static StreamRecord createCancellation(String requestId, String reason, long timeMs) {
     return createInput(RecordKind.CANCELLED, requestId, timeMs)
-        .setPayload(createPayload("Cancelled", Map.of("reason", JsonValue.of(reason))))
+        .setPayload(
+            JsonValueCodec.createPayload("Cancelled", Map.of("reason", JsonValue.of(reason))))
         .build();
   }
 
@@ -97,7 +62,8 @@ public final class Inputs {
     return createInput(RecordKind.TASK_CANCELLED, request.getRequestId(), timeMs)
         .setTaskId(request.getTaskId())
         .setPayload(
-            createPayload("TaskCancelled", Map.of("reason", JsonValue.of(request.getReason()))))
+            JsonValueCodec.createPayload(
+                "TaskCancelled", Map.of("reason", JsonValue.of(request.getReason()))))
         .build();
   }
 
@@ -116,22 +82,7 @@ public final class Inputs {
     };
   }
 
-  private static StreamRecord createOutcome(
-      RecordKind kind, Task task, @Nullable Payload payload, long timeMs) {
-    StreamRecord.Builder input =
-        createInput(kind, Tasks.createRequestId(task), timeMs).setTaskId(task.getTaskId());
-    return (payload == null ? input : input.setPayload(payload)).build();
-  }
-
   private static StreamRecord.Builder createInput(RecordKind kind, String requestId, long timeMs) {
     return StreamRecord.newBuilder().setKind(kind).setRequestId(requestId).setTimeMs(timeMs);
-  }
-
-  static Payload createPayload(String type, Map<String, JsonValue> fields) {
-    return Payload.newBuilder()
-        .setType(type)
-        .setSchemaVersion(1)
-        .setData(JsonValueCodec.INSTANCE.encodeJson(JsonValue.of(fields)))
-        .build();
   }
 }

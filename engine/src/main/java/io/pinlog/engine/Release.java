@@ -11,6 +11,7 @@ import io.pinlog.engine.json.Codecs;
 import io.pinlog.engine.loading.ReleaseArchive;
 import io.pinlog.engine.loading.ReleaseClassLoader;
 import io.pinlog.engine.loading.UserCode;
+import io.pinlog.engine.task.EffectDefinition;
 import io.pinlog.sdk.Effect;
 import io.pinlog.sdk.Projection;
 import io.pinlog.sdk.Workflow;

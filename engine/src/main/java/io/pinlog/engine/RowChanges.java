@@ -79,7 +79,7 @@ final class RowChanges {
   }
 
   static Payload createPayload(RowChange change) {
-    return Inputs.createPayload(
+    return JsonValueCodec.createPayload(
         Imports.CHANGE_TYPE,
         Map.of(
             "table",

@@ -12,6 +12,7 @@ import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.WorkflowSnapshot;
 import io.pinlog.engine.json.Codec;
 import io.pinlog.engine.loading.UserCode;
+import io.pinlog.engine.task.TaskSet;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes and restores snapshots. */

@@ -3,6 +3,7 @@ package io.pinlog.engine;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.engine.task.TaskSet;
 
 /**
  * What follows from a stream's records without running logic.

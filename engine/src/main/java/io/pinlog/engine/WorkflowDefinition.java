@@ -8,6 +8,7 @@ import io.pinlog.api.Deliveries;
 import io.pinlog.api.Digests;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
+import io.pinlog.api.TaskKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.LogicManifest;
@@ -290,9 +291,9 @@ public final class WorkflowDefinition {
             .setSchemaVersion(task.getSchemaVersion())
             .build();
     boolean isSupported =
-        switch (task.getKind()) {
-          case START_TIMER -> canReadPayload(payload);
-          case SCHEDULE_EFFECT ->
+        switch (TaskKind.getKind(task.getKind()).getOnMigration()) {
+          case NEEDS_READABLE_EVENT -> canReadPayload(payload);
+          case NEEDS_HANDLER ->
               release
                   .findEffect(task.getName())
                   .filter(
@@ -300,7 +301,7 @@ public final class WorkflowDefinition {
                           effect.canReadRequest(payload)
                               && effect.hasResultsReadableBy(eventReader))
                   .isPresent();
-          default -> true;
+          case CONTINUE -> true;
         };
     if (!isSupported) {
       throw new PinlogException(

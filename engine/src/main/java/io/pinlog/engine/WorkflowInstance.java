@@ -12,6 +12,7 @@ import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
 import io.pinlog.engine.json.JsonException;
 import io.pinlog.engine.loading.UserCode;
+import io.pinlog.engine.task.TaskSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

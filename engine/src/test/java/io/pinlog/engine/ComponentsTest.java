@@ -11,6 +11,7 @@ import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
 import io.pinlog.engine.json.Codecs;
+import io.pinlog.engine.task.EffectDefinition;
 import io.pinlog.sdk.Context;
 import io.pinlog.sdk.Effect;
 import io.pinlog.sdk.EffectContext;
@@ -110,15 +111,21 @@ class ComponentsTest {
       };
 
   @Test
-  void handlerReopensAfterAFailedOpenAndClosesOnce() throws Exception {
+  void handlerReopensAfterAFailedOpenAndClosesOnce() {
     EffectDefinition effect = release.findEffect("echo").orElseThrow();
     Task task =
         Task.newBuilder().setDecision(Decision.newBuilder().setPayload(encodePing("a"))).build();
-    assertThatThrownBy(() -> effect.runEffect(task, 1, name -> Optional.empty()))
-        .hasMessageContaining("Secret NAME is not set");
+    assertThat(
+            effect
+                .runEffect(task, 1, name -> Optional.empty(), text -> text.replace("NAME", "***"))
+                .getThrown()
+                .getMessage())
+        .contains("Secret *** is not set");
     assertThat(effect.createFailureEvent(task, "failed")).isEqualTo(encodePing("failed"));
-    assertThat(effect.runEffect(task, 2, Optional::of)).isEqualTo(encodePing("a"));
-    assertThat(effect.runEffect(task, 3, Optional::of)).isEqualTo(encodePing("a"));
+    assertThat(effect.runEffect(task, 2, Optional::of, text -> text).getEvent())
+        .isEqualTo(encodePing("a"));
+    assertThat(effect.runEffect(task, 3, Optional::of, text -> text).getEvent())
+        .isEqualTo(encodePing("a"));
     release.close();
     release.close();
     assertThat(CALLS).containsExactly("open NAME", "run 2", "run 3", "close");

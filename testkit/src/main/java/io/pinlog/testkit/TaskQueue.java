@@ -13,24 +13,24 @@ import org.jspecify.annotations.Nullable;
  * replaces stays queued; the caller skips it with {@code isTaskPending}.
  */
 final class TaskQueue {
-  record Attempt(Task task, int number, long dueTimeMs, long sequence) {}
+  record Entry(Task task, long dueTimeMs, long sequence) {}
 
-  private final PriorityQueue<Attempt> attempts =
+  private final PriorityQueue<Entry> entries =
       new PriorityQueue<>(
-          Comparator.comparingLong(Attempt::dueTimeMs).thenComparingLong(Attempt::sequence));
+          Comparator.comparingLong(Entry::dueTimeMs).thenComparingLong(Entry::sequence));
   private long nextSequence;
 
   void addTasks(String streamId, StreamRecord record) {
     TaskTable.listCreatedTasks(streamId, List.of(record))
-        .forEach(task -> scheduleAttempt(task, 1, task.getDueTimeMs()));
+        .forEach(task -> scheduleTask(task, task.getDueTimeMs()));
   }
 
-  void scheduleAttempt(Task task, int number, long dueTimeMs) {
-    attempts.add(new Attempt(task, number, dueTimeMs, nextSequence++));
+  void scheduleTask(Task task, long dueTimeMs) {
+    entries.add(new Entry(task, dueTimeMs, nextSequence++));
   }
 
-  @Nullable Attempt pollDue(long maxDueTimeMs) {
-    Attempt next = attempts.peek();
-    return next != null && next.dueTimeMs() <= maxDueTimeMs ? attempts.poll() : null;
+  @Nullable Entry pollDue(long maxDueTimeMs) {
+    Entry next = entries.peek();
+    return next != null && next.dueTimeMs() <= maxDueTimeMs ? entries.poll() : null;
   }
 }

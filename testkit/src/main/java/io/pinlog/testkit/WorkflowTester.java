@@ -14,7 +14,6 @@ import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.Payload;
@@ -23,9 +22,7 @@ import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
-import io.pinlog.api.v1.TaskAttempts;
 import io.pinlog.api.v1.WorkflowRequest;
-import io.pinlog.engine.EffectDefinition;
 import io.pinlog.engine.EventConverter;
 import io.pinlog.engine.Inputs;
 import io.pinlog.engine.LogMessage;
@@ -42,7 +39,7 @@ import io.pinlog.engine.check.ReleaseChecks;
 import io.pinlog.engine.json.Codecs;
 import io.pinlog.engine.reset.ResetPlanner;
 import io.pinlog.engine.reset.ResetTarget;
-import io.pinlog.sdk.NonRetryableException;
+import io.pinlog.engine.task.EffectDefinition;
 import io.pinlog.sdk.RowChange;
 import java.time.Duration;
 import java.time.Instant;
@@ -50,10 +47,8 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -78,9 +73,6 @@ import org.jspecify.annotations.Nullable;
 public final class WorkflowTester implements AutoCloseable {
   public static final Instant START_TIME = Instant.parse("2030-01-01T00:00:00Z");
 
-  /** Stops workflows that keep scheduling tasks without letting time pass. */
-  private static final int MAX_TASKS_PER_INSTANT = 100_000;
-
   private final Codecs codecs = new Codecs();
 
   /** The current release is first. */
@@ -88,22 +80,9 @@ public final class WorkflowTester implements AutoCloseable {
 
   private final Map<String, WorkflowInstance> instances = new HashMap<>();
   private final Map<String, List<StreamRecord>> histories = new HashMap<>();
-  private final Map<String, Function<Payload, @Nullable Object>> effectStubs = new HashMap<>();
   private final Map<String, List<LogMessage>> logMessages = new HashMap<>();
-  private final Map<String, String> secrets = new HashMap<>();
-  private final TaskQueue tasks = new TaskQueue();
-  private final Map<Task, Delivery> pendingSignals = new LinkedHashMap<>();
+  private final MemoryTasks tasks = new MemoryTasks(new TesterStreams(), START_TIME);
 
-  /** By sender and task ID. */
-  private final Map<Map.Entry<String, String>, Failure> refusals = new HashMap<>();
-
-  /** The effect results whose step has failed. */
-  private final Map<Task, KeptResult> keptResults = new HashMap<>();
-
-  /** By stream, the attempt that parked it and those that became due since. */
-  private final Map<String, List<TaskQueue.Attempt>> parkedAttempts = new LinkedHashMap<>();
-
-  private long timeMs = START_TIME.toEpochMilli();
   private long requestCount;
 
   private WorkflowTester(Release release) {
@@ -124,7 +103,7 @@ public final class WorkflowTester implements AutoCloseable {
   /** Makes {@code release} current. Existing workflows stay on the release that they run on. */
   public void deployRelease(Release release) {
     releases.addFirst(release);
-    List.copyOf(parkedAttempts.keySet()).forEach(this::unparkStream);
+    tasks.unparkAllStreams();
   }
 
   /**
@@ -134,24 +113,22 @@ public final class WorkflowTester implements AutoCloseable {
    */
   public <Q> void stubEffect(
       String name, Class<Q> requestType, Function<Q, @Nullable Object> stub) {
-    effectStubs.put(name, payload -> stub.apply(decodeEvent(payload, requestType)));
-    for (List<TaskQueue.Attempt> attempts : List.copyOf(parkedAttempts.values())) {
-      Task cause = attempts.get(0).task();
-      if (cause.getDecision().getKind() == DecisionKind.SCHEDULE_EFFECT
-          && cause.getDecision().getName().equals(name)) {
-        unparkStream(cause.getStreamId());
-      }
-    }
+    tasks.stubEffect(
+        name,
+        request -> {
+          Object event = stub.apply(decodeEvent(request, requestType));
+          return event == null ? null : codecs.encodeEvent(event);
+        });
   }
 
   public void setSecret(String name, String value) {
-    secrets.put(name, value);
+    tasks.setSecret(name, value);
   }
 
   /** Sends an event object or a {@link Payload}, and returns the stored record. */
   public StreamRecord sendSignal(String streamId, Object event) {
     Payload payload = event instanceof Payload encoded ? encoded : codecs.encodeEvent(event);
-    return commitStep(executeSignal(streamId, createRequestId(), payload));
+    return commitStep(tasks.executeSignal(streamId, createRequestId(), payload));
   }
 
   public StreamRecord sendSignal(String streamId, String type, int schemaVersion, String json) {
@@ -167,9 +144,9 @@ public final class WorkflowTester implements AutoCloseable {
   /** Creates a workflow from legacy row changes, and completes its import. */
   public void importRows(String streamId, RowChange... changes) {
     for (RowChange change : changes) {
-      commitStep(executeInput(streamId, Inputs.createImported(change, timeMs)));
+      commitStep(executeInput(streamId, Inputs.createImported(change, tasks.getTimeMs())));
     }
-    commitStep(executeInput(streamId, Inputs.createImportCompleted(timeMs)));
+    commitStep(executeInput(streamId, Inputs.createImportCompleted(tasks.getTimeMs())));
   }
 
   /** Migrates a workflow to a logic version of the current release. It may only add fields. */
@@ -193,7 +170,7 @@ public final class WorkflowTester implements AutoCloseable {
         releases.getFirst().getWorkflow(StreamIds.getType(streamId), logicVersion);
     WorkflowInstance source = getInstance(streamId);
     StepResult.Accepted migration =
-        source.migrateTo(target, createRequestId(), timeMs).requireAccepted();
+        source.migrateTo(target, createRequestId(), tasks.getTimeMs()).requireAccepted();
     List<FieldChange> unnamed =
         FieldChanges.listUnnamed(
             new MigrationDiff(source, migration.instance())
@@ -209,7 +186,7 @@ public final class WorkflowTester implements AutoCloseable {
 
   public void cancelWorkflow(String streamId, String reason) {
     StreamRecord.Builder input =
-        Inputs.createCancellation(createRequestId(), reason, timeMs).toBuilder()
+        Inputs.createCancellation(createRequestId(), reason, tasks.getTimeMs()).toBuilder()
             .setPreviousState(StateChanges.encodePreviousState(getInstance(streamId)));
     commitStep(executeInput(streamId, input.build()));
   }
@@ -266,27 +243,24 @@ public final class WorkflowTester implements AutoCloseable {
 
               @Override
               public StreamRecord resolveRefusal(WorkflowInstance instance, StreamRecord input) {
+                DeliveryId id =
+                    Deliveries.parseId(
+                        streamId, input.getTaskId().substring(Tasks.SIGNAL_ID_PREFIX.length()));
                 StreamRecord.Builder completed = input.toBuilder();
-                completed
-                    .getRefusedSignalBuilder()
-                    .setFailure(
-                        Objects.requireNonNull(
-                            refusals.get(Map.entry(streamId, input.getTaskId()))));
+                completed.getRefusedSignalBuilder().setFailure(tasks.getRefusal(id));
                 return instance.resolveRefusal(completed.build());
               }
             });
     history.forEach(planner::addRecord);
-    StreamRecord.Builder planned = planner.createRecord(current, timeMs).toBuilder();
+    StreamRecord.Builder planned = planner.createRecord(current, tasks.getTimeMs()).toBuilder();
     planner.listDiscardedTasks().stream()
-        .filter(task -> task.getDecision().getKind() == DecisionKind.SCHEDULE_EFFECT)
-        .filter(task -> keptResults.containsKey(task))
+        .filter(tasks::hasKeptResult)
         .forEach(task -> planned.getResetBuilder().addIrreversibleTaskIds(task.getTaskId()));
     StreamRecord record = planned.build();
     if (!request.getDryRun()) {
       commitStep(
           new StepResult.Accepted(
               record, current.replayRecords(List.of(record), pin -> definition), List.of()));
-      planner.listDiscardedTasks().forEach(pendingSignals::remove);
     }
     return record;
   }
@@ -297,7 +271,7 @@ public final class WorkflowTester implements AutoCloseable {
   }
 
   public Instant getTime() {
-    return Instant.ofEpochMilli(timeMs);
+    return Instant.ofEpochMilli(tasks.getTimeMs());
   }
 
   /** Runs the tasks that are due now, and those that they cause. */
@@ -312,48 +286,28 @@ public final class WorkflowTester implements AutoCloseable {
     if (duration.isNegative()) {
       throw new IllegalArgumentException("Expected a non-negative duration, found " + duration);
     }
-    long endMs = Math.addExact(timeMs, duration.toMillis());
-    pendingSignals.keySet().forEach(task -> tasks.scheduleAttempt(task, 1, timeMs));
-    int taskCount = 0;
-    for (TaskQueue.Attempt next = tasks.pollDue(endMs); next != null; next = tasks.pollDue(endMs)) {
-      taskCount = next.dueTimeMs() > timeMs ? 1 : taskCount + 1;
-      if (taskCount > MAX_TASKS_PER_INSTANT) {
-        throw new IllegalStateException(
-            "More than %s tasks are due at %s; the last is %s of %s"
-                .formatted(
-                    MAX_TASKS_PER_INSTANT,
-                    getTime(),
-                    next.task().getTaskId(),
-                    next.task().getStreamId()));
-      }
-      timeMs = Math.max(timeMs, next.dueTimeMs());
-      runOrParkAttempt(next);
-    }
-    timeMs = endMs;
+    tasks.advanceTime(duration.toMillis());
   }
 
   /**
    * Returns the signals between workflows that were attempted, and are neither applied nor refused.
    */
   public List<Delivery> listPendingDeliveries() {
-    return List.copyOf(pendingSignals.values());
+    return tasks.listPendingDeliveries();
   }
 
   /**
    * Refuses one of {@link #listPendingDeliveries}, as {@code pinlog workflow fail-delivery} does.
    */
   public void failDelivery(DeliveryId id, String reason) {
-    Task task =
-        pendingSignals.keySet().stream()
-            .filter(candidate -> Deliveries.fromTask(candidate).getId().equals(id))
-            .findFirst()
-            .orElseThrow(
-                () ->
-                    new IllegalArgumentException(
-                        "Stream %s has no pending delivery %s"
-                            .formatted(id.getSenderId(), Deliveries.formatId(id))));
-    storeRefusal(task, Deliveries.createOperatorRefusal(reason));
-    runOrParkAttempt(new TaskQueue.Attempt(task, 1, timeMs, /* sequence= */ 0));
+    tasks.failDelivery(id, reason);
+  }
+
+  /**
+   * Discards the effect results that a workflow could not apply, so that those effects run again.
+   */
+  public void discardKeptResults(String streamId) {
+    tasks.discardKeptResults(streamId);
   }
 
   /** Returns what a query shows, decoded as {@code type}. */
@@ -426,186 +380,6 @@ public final class WorkflowTester implements AutoCloseable {
     releases.forEach(Release::close);
   }
 
-  private void runOrParkAttempt(TaskQueue.Attempt attempt) {
-    String streamId = attempt.task().getStreamId();
-    List<TaskQueue.Attempt> parked = parkedAttempts.get(streamId);
-    if (parked != null) {
-      parked.add(attempt);
-      return;
-    }
-    try {
-      runAttempt(attempt);
-    } catch (AssertionError e) {
-      // A stub's assertion belongs to the test, and has no counterpart on a cluster.
-      throw e;
-    } catch (RuntimeException | Error e) {
-      parkedAttempts.put(streamId, new ArrayList<>(List.of(attempt)));
-      throw e;
-    }
-  }
-
-  private void runAttempt(TaskQueue.Attempt attempt) {
-    Task task = attempt.task();
-    if (getInstance(task.getStreamId()).isTaskPending(task)) {
-      switch (task.getDecision().getKind()) {
-        case SCHEDULE_EFFECT -> runEffect(task, attempt.number());
-        case SEND_SIGNAL -> deliverSignal(task);
-        default ->
-            commitStep(executeInput(task.getStreamId(), Inputs.createTimerFired(task, timeMs)));
-      }
-    }
-  }
-
-  /**
-   * Discards the effect results that a workflow could not apply, so that those effects run again.
-   */
-  public void discardKeptResults(String streamId) {
-    keptResults.values().removeIf(kept -> kept.streamId().equals(streamId));
-  }
-
-  private void runEffect(Task task, int attempt) {
-    KeptResult kept = keptResults.get(task);
-    if (kept != null) {
-      finishEffect(task, kept.event());
-      return;
-    }
-    Function<Payload, @Nullable Object> stub = effectStubs.get(task.getDecision().getName());
-    Payload result;
-    try {
-      result =
-          stub == null
-              ? findEffect(task)
-                  .runEffect(task, attempt, name -> Optional.ofNullable(secrets.get(name)))
-              : Optional.ofNullable(stub.apply(task.getDecision().getPayload()))
-                  .map(codecs::encodeEvent)
-                  .orElse(null);
-    } catch (Exception | Error e) {
-      if (stub != null && e instanceof AssertionError failedAssertion) {
-        throw failedAssertion;
-      }
-      EffectDefinition effect = stub == null ? findEffect(task) : findStubbedEffect(task, e);
-      if (!(e instanceof NonRetryableException) && attempt < effect.getMaxAttempts()) {
-        TaskAttempts attempts =
-            TaskAttempts.newBuilder()
-                .setFailureTimeMs(timeMs)
-                .setBackoffMs(effect.computeBackoff(attempt).toMillis())
-                .build();
-        tasks.scheduleAttempt(task, attempt + 1, Tasks.computeNextAttemptTimeMs(attempts));
-        return;
-      }
-      result =
-          effect.createFailureEvent(
-              task, Objects.requireNonNullElseGet(e.getMessage(), e::toString));
-    }
-    finishEffect(task, result);
-  }
-
-  private void finishEffect(Task task, @Nullable Payload event) {
-    try {
-      commitStep(
-          executeInput(task.getStreamId(), Inputs.createEffectFinished(task, event, timeMs)));
-    } catch (PinlogException e) {
-      keptResults.put(task, new KeptResult(task.getStreamId(), event));
-      throw e;
-    }
-  }
-
-  private EffectDefinition findStubbedEffect(Task task, Throwable stubFailure) {
-    try {
-      return findEffect(task);
-    } catch (IllegalStateException e) {
-      stubFailure.addSuppressed(e);
-      throw new IllegalStateException(
-          "The stub of effect %s has thrown: expected its handler class in the tester, for the retry policy and the failure event, found none"
-              .formatted(task.getDecision().getName()),
-          stubFailure);
-    }
-  }
-
-  private Optional<Release> findHandlerRelease(Task task) {
-    String name = task.getDecision().getName();
-    return Stream.of(
-            releases.getFirst(), getInstance(task.getStreamId()).getDefinition().getRelease())
-        .filter(
-            release ->
-                release
-                    .findEffect(name)
-                    .filter(effect -> effect.canReadRequest(task.getDecision().getPayload()))
-                    .isPresent())
-        .findFirst();
-  }
-
-  private EffectDefinition findEffect(Task task) {
-    String name = task.getDecision().getName();
-    return findHandlerRelease(task)
-        .flatMap(release -> release.findEffect(name))
-        .orElseThrow(
-            () ->
-                new IllegalStateException(
-                    "Stream %s: expected a handler or stub for effect %s that reads %s, found none"
-                        .formatted(
-                            task.getStreamId(), name, task.getDecision().getPayload().getType())));
-  }
-
-  private void deliverSignal(Task task) {
-    Failure refusal = refusals.get(Map.entry(task.getStreamId(), task.getTaskId()));
-    if (refusal != null) {
-      finishDelivery(task, refusal);
-      return;
-    }
-    if (getInstance(task.getStreamId()).hasEarlierSignal(task)) {
-      pendingSignals.put(task, Deliveries.fromTask(task));
-      return;
-    }
-    StepResult.Accepted step;
-    try {
-      step =
-          executeSignal(
-              task.getDecision().getName(),
-              Tasks.createIdempotencyKey(task),
-              task.getDecision().getPayload());
-    } catch (PinlogException e) {
-      if (Deliveries.isFinalRefusal(e.getFailure())) {
-        storeRefusal(task, e.getFailure());
-        finishDelivery(task, e.getFailure());
-      } else {
-        pendingSignals.put(
-            task, Deliveries.fromTask(task).toBuilder().setFailure(e.getFailure()).build());
-      }
-      return;
-    }
-    commitStep(step);
-    finishDelivery(task, null);
-  }
-
-  /** The refusal is final, even if the sender's step then fails. */
-  private void storeRefusal(Task task, Failure refusal) {
-    refusals.put(Map.entry(task.getStreamId(), task.getTaskId()), refusal);
-    pendingSignals.remove(task);
-  }
-
-  private void finishDelivery(Task task, @Nullable Failure refusal) {
-    commitStep(executeInput(task.getStreamId(), Inputs.createSignalSent(task, refusal, timeMs)));
-    pendingSignals.remove(task);
-  }
-
-  private StepResult.Accepted executeSignal(String streamId, String requestId, Payload payload) {
-    if (parkedAttempts.containsKey(streamId)) {
-      throw new PinlogException(
-          ErrorCode.STREAM_PARKED,
-          "Stream " + streamId + " is parked, because the step of a task failed");
-    }
-    return executeInput(
-        streamId, Inputs.inferDelivery(Inputs.createSignal(requestId, payload, timeMs)));
-  }
-
-  private void unparkStream(String streamId) {
-    for (TaskQueue.Attempt attempt : parkedAttempts.getOrDefault(streamId, List.of())) {
-      tasks.scheduleAttempt(attempt.task(), attempt.number(), attempt.dueTimeMs());
-    }
-    parkedAttempts.remove(streamId);
-  }
-
   private StepResult.Accepted executeInput(String streamId, StreamRecord input) {
     WorkflowInstance instance =
         instances.containsKey(streamId) ? getInstance(streamId) : createInstance(streamId);
@@ -667,8 +441,7 @@ public final class WorkflowTester implements AutoCloseable {
     instances.put(streamId, step.instance());
     histories.computeIfAbsent(streamId, unused -> new ArrayList<>()).add(step.record());
     logMessages.computeIfAbsent(streamId, unused -> new ArrayList<>()).addAll(step.logMessages());
-    unparkStream(streamId);
-    tasks.addTasks(streamId, step.record());
+    tasks.addRecord(streamId, step.record());
     return step.record();
   }
 
@@ -693,8 +466,32 @@ public final class WorkflowTester implements AutoCloseable {
     return "request-" + requestCount++;
   }
 
-  /** As on a cluster, the effect runs again only after {@link #discardKeptResults}. */
-  private record KeptResult(String streamId, @Nullable Payload event) {}
+  private final class TesterStreams implements MemoryTasks.Streams {
+    @Override
+    public WorkflowInstance getInstance(String streamId) {
+      return WorkflowTester.this.getInstance(streamId);
+    }
+
+    @Override
+    public StepResult.Accepted executeInput(String streamId, StreamRecord input) {
+      return WorkflowTester.this.executeInput(streamId, input);
+    }
+
+    @Override
+    public void commitStep(StepResult.Accepted step) {
+      WorkflowTester.this.commitStep(step);
+    }
+
+    /** The current release supplies the handler, or else the stream's own. */
+    @Override
+    public Optional<EffectDefinition> findEffect(Task task) {
+      return Stream.of(
+              releases.getFirst(), getInstance(task.getStreamId()).getDefinition().getRelease())
+          .flatMap(release -> release.findEffect(task.getDecision().getName()).stream())
+          .filter(effect -> effect.canReadRequest(task.getDecision().getPayload()))
+          .findFirst();
+    }
+  }
 
   private record MemoryRowStore(Map<String, ByteString> rows) implements RowStore {
     @Override

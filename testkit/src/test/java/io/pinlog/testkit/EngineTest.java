@@ -22,6 +22,7 @@ import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.engine.WorkflowResolver;
 import io.pinlog.engine.json.JsonValueCodec;
+import io.pinlog.engine.task.TaskRecords;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -147,7 +148,7 @@ class EngineTest {
     commitSignal(createPayload("Schedule", 1, "{'timer':'t','delayMs':1}"));
     commitSignal(createPayload("Schedule", 1, "{'timer':'t','delayMs':2}"));
     assertThat(instance.isTaskPending(pollTask())).isFalse();
-    StreamRecord fired = Inputs.createTimerFired(pollTask(), 9);
+    StreamRecord fired = TaskRecords.createTimerFired(pollTask(), 9);
     commitInput(fired);
     assertFailure(() -> commitInput(fired), ErrorCode.CONFLICT, "timer:t");
   }
@@ -161,12 +162,12 @@ class EngineTest {
     commitInput(Inputs.createCancellation("c", "test", 0));
     ByteString state = instance.getStateJson();
 
-    commitInput(Inputs.createEffectFinished(pollTask(), PUT, 1));
+    commitInput(TaskRecords.createEffectFinished(pollTask(), PUT, 1));
     Task first = pollTask();
     Task second = pollTask();
     assertThat(instance.hasEarlierSignal(first)).isFalse();
     assertThat(instance.hasEarlierSignal(second)).isTrue();
-    commitInput(Inputs.createSignalSent(first, null, 1));
+    commitInput(TaskRecords.createSignalSent(first, null, 1));
     assertThat(instance.hasEarlierSignal(second)).isFalse();
     assertThat(instance.isTaskPending(pollTask())).isFalse();
     assertFailure(() -> commitSignal(PUT), ErrorCode.REJECTED, "STREAM_CANCELLED");
@@ -241,7 +242,7 @@ class EngineTest {
         () -> instance.migrateTo(target, "m", 0).requireAccepted(),
         ErrorCode.UNKNOWN_VERSION,
         "pending SCHEDULE_EFFECT double");
-    commitInput(Inputs.createEffectFinished(pollTask(), null, 0));
+    commitInput(TaskRecords.createEffectFinished(pollTask(), null, 0));
     assertThat(instance.migrateTo(target, "m", 0).requireAccepted().instance().getPin())
         .isEqualTo(target.getPin());
   }

@@ -22,6 +22,7 @@ import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.engine.json.Codecs;
 import io.pinlog.engine.reset.ResetPlanner;
 import io.pinlog.engine.reset.ResetTarget;
+import io.pinlog.engine.task.TaskRecords;
 import io.pinlog.sdk.Context;
 import io.pinlog.sdk.Logic;
 import io.pinlog.sdk.Workflow;
@@ -240,10 +241,11 @@ class ResetExhaustiveTest {
     for (Task task : listTasks(history.records())) {
       if (!TaskTable.isTimer(task)) {
         StreamRecord result =
-            Inputs.createEffectFinished(task, task.getDecision().getPayload(), timeMs);
+            TaskRecords.createEffectFinished(task, task.getDecision().getPayload(), timeMs);
         successors.add(appendStep(history, instance, result));
       } else if (!instance.hasEarlierTimer(task)) {
-        StreamRecord firing = Inputs.createTimerFired(task, Math.max(timeMs, task.getDueTimeMs()));
+        StreamRecord firing =
+            TaskRecords.createTimerFired(task, Math.max(timeMs, task.getDueTimeMs()));
         successors.add(appendStep(history, instance, firing));
       }
       if (task.getDecision().getName().equals("expiry")

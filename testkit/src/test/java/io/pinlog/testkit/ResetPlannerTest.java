@@ -17,6 +17,7 @@ import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.engine.reset.ResetPlanner;
 import io.pinlog.engine.reset.ResetTarget;
+import io.pinlog.engine.task.TaskRecords;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -316,17 +317,17 @@ class ResetPlannerTest {
     for (String type : inputs.split(" ", -1)) {
       StreamRecord input =
           switch (type) {
-            case "delivered" -> Inputs.createSignalSent(getLastTask(steps), null, 0);
+            case "delivered" -> TaskRecords.createSignalSent(getLastTask(steps), null, 0);
             case "refused" ->
-                Inputs.createSignalSent(
+                TaskRecords.createSignalSent(
                     getLastTask(steps), Deliveries.createOperatorRefusal(""), 0);
             case "fired" ->
-                Inputs.createTimerFired(getLastTask(steps), getLastTask(steps).getDueTimeMs());
+                TaskRecords.createTimerFired(getLastTask(steps), getLastTask(steps).getDueTimeMs());
             case "closed" ->
-                Inputs.createTimerFired(
+                TaskRecords.createTimerFired(
                     Tasks.createTask(STREAM, 0, 1, steps.get(0).record().getDecisions(1)), 15_000);
             case "finished" ->
-                Inputs.createEffectFinished(
+                TaskRecords.createEffectFinished(
                     getLastTask(steps), Ledgers.createPayload("Sent", 1, "{}"), 0);
             default -> {
               String[] parts = (type + "@0").split("@", -1);

@@ -24,7 +24,7 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
-import io.pinlog.engine.Inputs;
+import io.pinlog.engine.task.TaskRecords;
 import io.pinlog.worker.extension.WorkerExtension;
 import io.pinlog.worker.outcome.OutcomeCommitter;
 import io.pinlog.worker.outcome.RequestIdentity;
@@ -193,7 +193,7 @@ final class DeliveryExtension implements WorkerExtension {
               task,
               requestId,
               timeMs ->
-                  Inputs.createSignalSent(task, failure, timeMs).toBuilder()
+                  TaskRecords.createSignalSent(task, failure, timeMs).toBuilder()
                       .setRequestId(requestId)
                       .build()));
     } catch (PinlogException e) {

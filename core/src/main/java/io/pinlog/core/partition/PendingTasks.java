@@ -3,6 +3,7 @@ package io.pinlog.core.partition;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.StreamIds;
+import io.pinlog.api.TaskKind;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ListDueTasksRequest;
@@ -155,8 +156,8 @@ final class PendingTasks implements Tasks.Listener {
   }
 
   @Override
-  public void deleteTimers() {
-    visitTasks(Tasks.TIMER_ID_PREFIX, this::removeTask);
+  public void deleteTasks(TaskKind kind) {
+    visitTasks(kind.getIdPrefix(), this::removeTask);
   }
 
   void deleteAllTasks() {

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Slots;
+import io.pinlog.api.TaskKind;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.ApplicationOwnership;
 import io.pinlog.api.v1.DecisionKind;
@@ -237,8 +238,8 @@ class RandomCommandTest extends PartitionFixture {
           }
 
           @Override
-          public void deleteTimers() {
-            taskIds.removeIf(taskId -> taskId.startsWith(Tasks.TIMER_ID_PREFIX));
+          public void deleteTasks(TaskKind kind) {
+            taskIds.removeIf(taskId -> taskId.startsWith(kind.getIdPrefix()));
           }
         };
     records.forEach(record -> Tasks.deriveChanges(CLAIM, record, listener));

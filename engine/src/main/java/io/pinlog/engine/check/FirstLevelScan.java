@@ -1,8 +1,8 @@
 package io.pinlog.engine.check;
 
 import io.pinlog.api.v1.EffectManifest;
-import io.pinlog.engine.EffectDefinition;
 import io.pinlog.engine.Release;
+import io.pinlog.engine.task.EffectDefinition;
 import io.pinlog.sdk.Projection;
 import io.pinlog.sdk.Workflow;
 import java.util.Collection;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.Payload;
 import io.pinlog.sdk.JsonValue;
 import java.math.BigDecimal;
 import java.util.List;
@@ -23,6 +24,15 @@ public final class JsonValueCodec extends Codec {
 
   public static JsonValue parseJson(ByteString json) {
     return (JsonValue) requireValue(INSTANCE.decodeJson(json));
+  }
+
+  /** Returns a payload that Pinlog itself defines. */
+  public static Payload createPayload(String type, Map<String, JsonValue> fields) {
+    return Payload.newBuilder()
+        .setType(type)
+        .setSchemaVersion(1)
+        .setData(INSTANCE.encodeJson(JsonValue.of(fields)))
+        .build();
   }
 
   @Override

@@ -25,6 +25,7 @@ import io.pinlog.engine.Inputs;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.engine.json.JsonValueCodec;
+import io.pinlog.engine.task.TaskRecords;
 import io.pinlog.sdk.JsonValue;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -253,7 +254,7 @@ public final class ResetPlanner {
             json.getField("message").asString());
     StreamRecord input =
         executor.resolveRefusal(
-            instance, Inputs.createSignalSent(task, failure, signalFailed.getTimeMs()));
+            instance, TaskRecords.createSignalSent(task, failure, signalFailed.getTimeMs()));
     if (Inputs.hasEvent(input)) {
       reapplyRecord(input.toBuilder().setPosition(signalFailed.getPosition()).build());
     }

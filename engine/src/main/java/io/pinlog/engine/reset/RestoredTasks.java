@@ -113,8 +113,11 @@ final class RestoredTasks {
           }
 
           @Override
-          public void deleteTimers() {
-            timersByName.values().forEach(timer -> deleteTask(timer.getName()));
+          public void deleteTasks(TaskKind kind) {
+            tasksByStoredId.keySet().stream()
+                .filter(taskId -> taskId.startsWith(kind.getIdPrefix()))
+                .toList()
+                .forEach(this::deleteTask);
           }
         });
   }
@@ -163,7 +166,7 @@ final class RestoredTasks {
       TaskKind kind = TaskKind.findKind(decision.getKind());
       if (decision.getKind() == DecisionKind.COMPLETE_WORKFLOW) {
         for (RestoredTask task : List.copyOf(tasks.values())) {
-          if (task.kind.getOrder() == TaskKind.Order.DUE_TIME) {
+          if (task.kind.getOnClose() == TaskKind.OnClose.DELETE) {
             cancelTimer(task, input);
           }
         }

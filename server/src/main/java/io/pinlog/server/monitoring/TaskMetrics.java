@@ -1,6 +1,6 @@
 package io.pinlog.server.monitoring;
 
-import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.TaskKind;
 import io.pinlog.api.v1.ListDueTasksRequest;
 import io.pinlog.api.v1.ListDueTasksResponse;
 import io.pinlog.api.v1.Task;
@@ -15,36 +15,28 @@ final class TaskMetrics {
   /** Bounds the cost of a backlog. The oldest tasks come first, and failing ones are among them. */
   private static final int MAX_PAGES_PER_PARTITION = 2;
 
-  private static final Map<DecisionKind, String> LABELS_BY_KIND =
-      Map.of(
-          DecisionKind.START_TIMER,
-          "timer",
-          DecisionKind.SCHEDULE_EFFECT,
-          "effect",
-          DecisionKind.SEND_SIGNAL,
-          "signal");
-
   private TaskMetrics() {}
 
   static void collectSamples(StoreClient store, List<Integer> groupIds, GaugeSamples samples) {
     long nowMs = System.currentTimeMillis();
-    Map<DecisionKind, Integer> failingCounts = new EnumMap<>(DecisionKind.class);
-    Map<DecisionKind, Long> overdueTimesMs = new EnumMap<>(DecisionKind.class);
+    Map<TaskKind, Integer> failingCounts = new EnumMap<>(TaskKind.class);
+    Map<TaskKind, Long> overdueTimesMs = new EnumMap<>(TaskKind.class);
     for (int groupId : groupIds) {
       var request = ListDueTasksRequest.newBuilder().setMaxDueTimeMs(nowMs);
       int pageCount = 0;
       do {
         ListDueTasksResponse page = Futures.await(store.listDueTasks(groupId, request.build()));
         for (Task task : page.getTasksList()) {
-          DecisionKind kind = task.getDecision().getKind();
+          TaskKind kind = TaskKind.getKind(task);
           failingCounts.merge(kind, task.hasAttempts() ? 1 : 0, Integer::sum);
           overdueTimesMs.merge(kind, nowMs - task.getDueTimeMs(), Math::max);
         }
         request.setCursor(page.getCursor());
       } while (!request.getCursor().isEmpty() && ++pageCount < MAX_PAGES_PER_PARTITION);
     }
-    LABELS_BY_KIND.forEach(
-        (kind, label) -> {
+    TaskKind.ALL.forEach(
+        kind -> {
+          String label = kind.getLabel();
           samples.addSample(
               "pinlog_tasks_failing", "kind", label, failingCounts.getOrDefault(kind, 0));
           samples.addSample(

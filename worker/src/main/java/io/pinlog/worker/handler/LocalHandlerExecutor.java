@@ -7,18 +7,16 @@ import io.pinlog.api.v1.HandlerRequest;
 import io.pinlog.api.v1.HandlerResponse;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Task;
-import io.pinlog.engine.EffectDefinition;
 import io.pinlog.engine.ProjectionStep;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.SqlStatement;
-import io.pinlog.sdk.NonRetryableException;
+import io.pinlog.engine.task.EffectDefinition;
 import io.pinlog.worker.environment.NodeSecrets;
 import io.pinlog.worker.logic.LogicRunner;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ReleaseCache;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -33,15 +31,7 @@ public final class LocalHandlerExecutor implements HandlerExecutor {
   }
 
   public static HandlerResponse.Thrown describeError(Throwable error) {
-    return HandlerResponse.Thrown.newBuilder()
-        .setDescription("%.2000s".formatted(NodeSecrets.redactText(error.toString())))
-        .setMessage(
-            "%.2000s"
-                .formatted(
-                    NodeSecrets.redactText(
-                        Objects.requireNonNullElseGet(error.getMessage(), error::toString))))
-        .setNonRetryable(error instanceof NonRetryableException)
-        .build();
+    return EffectDefinition.describeError(error, NodeSecrets::redactText);
   }
 
   static HandlerResponse createFailureResponse(Throwable error) {
@@ -96,13 +86,12 @@ public final class LocalHandlerExecutor implements HandlerExecutor {
   }
 
   private static HandlerResponse runEffect(Release release, HandlerRequest.Attempt attempt) {
-    EffectDefinition effect = getEffect(release, attempt.getTask());
-    try {
-      return wrapEvent(
-          effect.runEffect(attempt.getTask(), attempt.getNumber(), NodeSecrets::findSecret));
-    } catch (Throwable e) {
-      return HandlerResponse.newBuilder().setThrown(describeError(e)).build();
-    }
+    return getEffect(release, attempt.getTask())
+        .runEffect(
+            attempt.getTask(),
+            attempt.getNumber(),
+            NodeSecrets::findSecret,
+            NodeSecrets::redactText);
   }
 
   private List<SqlStatement> projectPage(HandlerRequest.ProjectedPage page, LogicRunner runner) {

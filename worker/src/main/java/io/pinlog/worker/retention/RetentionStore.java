@@ -6,7 +6,7 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
-import io.pinlog.api.Tasks;
+import io.pinlog.api.TaskKind;
 import io.pinlog.api.v1.DeleteStreamsCommand;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.Empty;
@@ -103,7 +103,11 @@ record RetentionStore(RequestExecutor executor, SlotRange slots) {
   }
 
   private Optional<DeliveryId> findFirstPending(List<DeliveryId> ids) {
-    return ids.stream().map(this::findIfPending).toList().stream()
+    return TaskKind.ALL.stream()
+        .filter(kind -> kind.getOnDeletion() == TaskKind.OnDeletion.DELAYS_RECEIVER_TOO)
+        .flatMap(kind -> ids.stream().map(id -> findIfPending(kind, id)))
+        .toList()
+        .stream()
         .flatMap(lookup -> await(lookup).stream())
         .findFirst();
   }
@@ -165,8 +169,8 @@ record RetentionStore(RequestExecutor executor, SlotRange slots) {
         Request.newBuilder().setStoreCommand(StoreCommand.newBuilder().setRetention(command)));
   }
 
-  private CompletableFuture<Optional<DeliveryId>> findIfPending(DeliveryId id) {
-    String taskId = Tasks.SIGNAL_ID_PREFIX + Deliveries.formatId(id);
+  private CompletableFuture<Optional<DeliveryId>> findIfPending(TaskKind kind, DeliveryId id) {
+    String taskId = kind.getIdPrefix() + Deliveries.formatId(id);
     return new StoreClient(executor)
         .listTasks(id.getSenderId(), taskId, 1)
         .thenApply(

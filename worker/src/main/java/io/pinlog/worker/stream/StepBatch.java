@@ -7,7 +7,7 @@ import io.pinlog.api.Outcomes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.Retries;
-import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.TaskKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.FindRequestsResponse;
@@ -353,7 +353,7 @@ final class StepBatch {
       }
       return false;
     }
-    if (task.getDecision().getKind() == DecisionKind.START_TIMER
+    if (TaskKind.getKind(task).getOrder() == TaskKind.Order.DUE_TIME
         && execution.getInstanceWithTimerOrder().hasEarlierTimer(task)) {
       if (isCommitted) {
         String message =

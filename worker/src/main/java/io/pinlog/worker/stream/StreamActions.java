@@ -8,7 +8,6 @@ import io.pinlog.api.Retries;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.CancelWorkflowRequest;
-import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.FindRequestsResponse;
@@ -185,8 +184,7 @@ final class StreamActions {
     if (execution == null || !execution.getInstance().isTaskPending(task)) {
       return Optional.empty();
     }
-    if (task.getDecision().getKind() == DecisionKind.SEND_SIGNAL
-        && execution.getInstance().hasEarlierSignal(task)) {
+    if (execution.getInstance().hasEarlierSignal(task)) {
       return Optional.empty();
     }
     VersionAssignment assignment =

@@ -7,10 +7,10 @@ import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestValidator;
 import io.pinlog.api.ResetActions;
+import io.pinlog.api.TaskKind;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.WorkflowRequests;
 import io.pinlog.api.v1.Decision;
-import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.DeliveryStatus;
@@ -247,7 +247,7 @@ final class StreamReset implements ResetPlanner.InputExecutor {
   private StreamRecord addFinishedEffects(StreamRecord planned, List<Task> discardedTasks) {
     NavigableSet<String> effectIds = new TreeSet<>();
     discardedTasks.stream()
-        .filter(task -> task.getDecision().getKind() == DecisionKind.SCHEDULE_EFFECT)
+        .filter(task -> TaskKind.getKind(task).getOnReset() == TaskKind.OnReset.CANCEL)
         .forEach(task -> effectIds.add(task.getTaskId()));
     StreamRecord.Builder record = planned.toBuilder();
     for (String taskId = effectIds.ceiling(""); taskId != null; ) {
@@ -269,7 +269,8 @@ final class StreamReset implements ResetPlanner.InputExecutor {
       record.getResetBuilder().clearTasks().clearOmittedTaskCount();
     }
     for (Task task : discardedTasks) {
-      if (task.getDecision().getKind() == DecisionKind.SEND_SIGNAL && !tryRefuseDelivery(task)) {
+      if (TaskKind.getKind(task).getOnReset() == TaskKind.OnReset.CANCEL_AT_RECEIVER
+          && !tryRefuseDelivery(task)) {
         record.getResetBuilder().addIrreversibleTaskIds(task.getTaskId());
       }
     }

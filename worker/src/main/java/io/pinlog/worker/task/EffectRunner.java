@@ -4,7 +4,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.ByteString;
-import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.Decision;
@@ -13,12 +12,12 @@ import io.pinlog.api.v1.HandlerRequest;
 import io.pinlog.api.v1.HandlerResponse;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Task;
-import io.pinlog.engine.EffectDefinition;
-import io.pinlog.engine.Inputs;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.check.Bindings;
 import io.pinlog.engine.check.ReleaseChecks;
 import io.pinlog.engine.check.SchemaKey;
+import io.pinlog.engine.task.EffectDefinition;
+import io.pinlog.engine.task.TaskHost;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.handler.HandlerExecutor;
 import io.pinlog.worker.handler.HandlerExecutors;
@@ -43,7 +42,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs effect handlers under their timeouts, retry policies and concurrency limits. Thread-safe.
+ * Runs effect handlers under their timeouts and concurrency limits. Thread-safe.
  *
  * <p>The effects that were running when their process ended are quarantined: they continue one at a
  * time in a second process. Only an effect that ends a process while it runs alone loses an
@@ -53,9 +52,6 @@ public final class EffectRunner {
   private static final Logger LOG = LoggerFactory.getLogger(EffectRunner.class);
   private static final long KEEP_ALIVE_INTERVAL_NANOS = ReleaseCache.IDLE_TIMEOUT.toNanos() / 4;
   private static final int MAX_QUARANTINED_COUNT = 100_000;
-
-  /** An effect handler and the release that contains it. */
-  record Handler(ByteString release, EffectDefinition definition) {}
 
   private record TaskKey(String streamId, String taskId) {}
 
@@ -88,17 +84,9 @@ public final class EffectRunner {
     this.environment = environment;
   }
 
-  /**
-   * Marks a kept result. A worker of release 0.3.0 runs the effect again if it computes another.
-   */
-  ByteString getFingerprint(Handler handler) {
-    Release release = releases.getRelease(handler.release());
-    return fingerprints.get(
-        handler.definition(),
-        effect -> ReleaseChecks.computeHandlerFingerprint(release, effect.getName()));
-  }
-
-  Optional<Handler> findHandler(TaskContext context, Task task) {
+  /** {@code isRunnable} checks again, after a wait for a permit, that {@code task} may run. */
+  Optional<TaskHost.Handler> findHandler(
+      TaskContext context, Task task, BooleanSupplier isRunnable) {
     Decision decision = task.getDecision();
     return new Bindings(context.deployment(), id -> releases.getRelease(id).getManifest())
         .findHandler(
@@ -107,104 +95,103 @@ public final class EffectRunner {
             decision.getName(),
             new SchemaKey(
                 decision.getPayload().getType(), decision.getPayload().getSchemaVersion()))
-        .map(
-            id ->
-                new Handler(
-                    id, releases.getRelease(id).findEffect(decision.getName()).orElseThrow()));
+        .map(release -> new Handler(release, task, isRunnable));
   }
 
-  /**
-   * Blocks for a permit and then for one attempt.
-   *
-   * @param isRunnable checks again, after a wait for the permit, that the task may run
-   */
-  TaskOutcome runAttempt(Handler handler, Task task, int attempt, BooleanSupplier isRunnable)
-      throws InterruptedException {
-    HandlerRequest request =
-        HandlerRequest.newBuilder()
-            .setRelease(handler.release())
-            .setRunEffect(HandlerRequest.Attempt.newBuilder().setTask(task).setNumber(attempt))
-            .build();
-    HandlerResponse.Thrown error;
-    try (Invocation invocation = new Invocation(handler, task)) {
-      invocation.acquirePermit(permits.get(handler.definition()));
-      invocation.selectProcess();
-      if (invocation.hasWaited && !isRunnable.getAsBoolean()) {
-        return new TaskOutcome.Skipped();
+  /** The handler of one task. Its calls block for a permit, and then for the handler's process. */
+  private final class Handler implements TaskHost.Handler {
+    private final ByteString release;
+    private final EffectDefinition definition;
+    private final Task task;
+    private final BooleanSupplier isRunnable;
+
+    Handler(ByteString release, Task task, BooleanSupplier isRunnable) {
+      this.release = release;
+      this.task = task;
+      this.isRunnable = isRunnable;
+      definition =
+          releases.getRelease(release).findEffect(task.getDecision().getName()).orElseThrow();
+    }
+
+    @Override
+    public EffectDefinition getDefinition() {
+      return definition;
+    }
+
+    /** A worker of release 0.3.0 runs the effect again if it computes another. */
+    @Override
+    public ByteString getFingerprint() {
+      Release loaded = releases.getRelease(release);
+      return fingerprints.get(
+          definition, effect -> ReleaseChecks.computeHandlerFingerprint(loaded, effect.getName()));
+    }
+
+    @Override
+    public Optional<HandlerResponse> runEffect(int attempt) throws InterruptedException {
+      HandlerRequest request =
+          HandlerRequest.newBuilder()
+              .setRelease(release)
+              .setRunEffect(HandlerRequest.Attempt.newBuilder().setTask(task).setNumber(attempt))
+              .build();
+      HandlerResponse response;
+      try (Invocation invocation = new Invocation(release, task)) {
+        invocation.acquirePermit(permits.get(definition));
+        invocation.selectProcess();
+        if (invocation.hasWaited && !isRunnable.getAsBoolean()) {
+          return Optional.empty();
+        }
+        response = invocation.runCall(request, definition.getTimeout());
+      } catch (ProcessExitException | TimeoutException e) {
+        response =
+            HandlerResponse.newBuilder().setThrown(LocalHandlerExecutor.describeError(e)).build();
       }
-      HandlerResponse response = invocation.runCall(request, handler.definition().getTimeout());
-      if (!response.hasThrown()) {
-        return finishEffect(task, findEvent(response));
+      if (response.hasThrown()) {
+        LOG.warn(
+            "Stream {}: attempt {} of {} of effect {} failed: {}",
+            task.getStreamId(),
+            attempt,
+            definition.getMaxAttempts(),
+            definition.getName(),
+            response.getThrown().getDescription());
       }
-      error = response.getThrown();
-    } catch (ProcessExitException | TimeoutException e) {
-      error = LocalHandlerExecutor.describeError(e);
+      return Optional.of(response);
     }
-    return handleFailure(handler, task, attempt, error);
-  }
 
-  private TaskOutcome handleFailure(
-      Handler handler, Task task, int attempt, HandlerResponse.Thrown error)
-      throws InterruptedException {
-    EffectDefinition effect = handler.definition();
-    LOG.warn(
-        "Stream {}: attempt {} of {} of effect {} failed: {}",
-        task.getStreamId(),
-        attempt,
-        effect.getMaxAttempts(),
-        effect.getName(),
-        error.getDescription());
-    if (attempt < effect.getMaxAttempts() && !error.getNonRetryable()) {
-      return new TaskOutcome.Failed(
-          Failures.createFailure(ErrorCode.LOGIC_FAILED, error.getDescription()),
-          effect.computeBackoff(attempt));
+    @Override
+    public Optional<Payload> createFailureEvent(String message) throws InterruptedException {
+      HandlerRequest request =
+          HandlerRequest.newBuilder()
+              .setRelease(release)
+              .setCreateFailureEvent(
+                  HandlerRequest.FailedEffect.newBuilder().setTask(task).setMessage(message))
+              .build();
+      try (Invocation invocation = new Invocation(release, task)) {
+        invocation.selectProcess();
+        HandlerResponse response = invocation.runCall(request, HandlerExecutor.CALL_TIMEOUT);
+        return response.hasEvent() ? Optional.of(response.getEvent()) : Optional.empty();
+      } catch (ProcessExitException | TimeoutException e) {
+        throw new PinlogException(
+            ErrorCode.LOGIC_FAILED,
+            "Stream %s: createFailureEvent of effect %s failed: %s"
+                .formatted(task.getStreamId(), definition.getName(), e.getMessage()),
+            e);
+      }
     }
-    return finishEffect(task, createFailureEvent(handler, task, error.getMessage()));
-  }
-
-  /** Blocks. The result is empty if the handler has no failure event. */
-  Optional<Payload> createFailureEvent(Handler handler, Task task, String message)
-      throws InterruptedException {
-    HandlerRequest request =
-        HandlerRequest.newBuilder()
-            .setRelease(handler.release())
-            .setCreateFailureEvent(
-                HandlerRequest.FailedEffect.newBuilder().setTask(task).setMessage(message))
-            .build();
-    try (Invocation invocation = new Invocation(handler, task)) {
-      invocation.selectProcess();
-      return findEvent(invocation.runCall(request, HandlerExecutor.CALL_TIMEOUT));
-    } catch (ProcessExitException | TimeoutException e) {
-      throw new PinlogException(
-          ErrorCode.LOGIC_FAILED,
-          "Stream %s: createFailureEvent of effect %s failed: %s"
-              .formatted(task.getStreamId(), handler.definition().getName(), e.getMessage()),
-          e);
-    }
-  }
-
-  private static Optional<Payload> findEvent(HandlerResponse response) {
-    return response.hasEvent() ? Optional.of(response.getEvent()) : Optional.empty();
-  }
-
-  static TaskOutcome finishEffect(Task task, Optional<Payload> event) {
-    return new TaskOutcome.Finished(
-        timeMs -> Inputs.createEffectFinished(task, event.orElse(null), timeMs));
   }
 
   /** One call of a handler, and the permits that it holds. */
   private final class Invocation implements AutoCloseable {
-    private final Handler handler;
+    private final ByteString release;
     private final TaskKey key;
     private final List<Semaphore> heldPermits = new ArrayList<>(2);
     private String processName;
     private HandlerExecutor.@Nullable Call call;
     private boolean hasWaited;
 
-    Invocation(Handler handler, Task task) {
-      this.handler = handler;
+    Invocation(ByteString release, Task task) {
+      this.release = release;
       key = new TaskKey(task.getStreamId(), task.getTaskId());
-      processName = releases.getRelease(handler.release()).getManifest().getApplication();
+      processName = releases.getRelease(release).getManifest().getApplication();
     }
 
     void acquirePermit(Semaphore semaphore) throws InterruptedException {
@@ -229,7 +216,7 @@ public final class EffectRunner {
         throws InterruptedException, ProcessExitException, TimeoutException {
       HandlerExecutor executor = executors.getExecutor(processName);
       // The timeout excludes the start of the process.
-      executor.loadRelease(handler.release());
+      executor.loadRelease(release);
       HandlerExecutor.Call started = executor.startCall(request);
       call = started;
       for (long remainingNanos = TimeUnit.NANOSECONDS.convert(timeout);
@@ -242,8 +229,8 @@ public final class EffectRunner {
         }
         if (remainingNanos > KEEP_ALIVE_INTERVAL_NANOS) {
           // Keeps the release from being closed as idle while its handler runs.
-          releases.getRelease(handler.release());
-          executor.loadRelease(handler.release());
+          releases.getRelease(release);
+          executor.loadRelease(release);
         }
       }
       throw new TimeoutException(

@@ -4,11 +4,13 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
+import io.pinlog.api.TaskKind;
+import io.pinlog.api.TaskTable;
 import io.pinlog.api.Tasks;
-import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Task;
 import io.pinlog.api.v1.TaskAttempts;
+import io.pinlog.engine.task.AttemptResult;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.ownership.OwnedPartition;
 import java.time.Duration;
@@ -51,7 +53,7 @@ final class TaskDispatcher {
 
   private record TaskKey(String streamId, String taskId, long position) {}
 
-  private record QuotaKey(String streamType, DecisionKind kind, String effectName) {}
+  private record QuotaKey(String streamType, TaskKind kind, String effectName) {}
 
   private record SignalRoute(String sourceId, String targetId) {}
 
@@ -99,7 +101,7 @@ final class TaskDispatcher {
     RetryState retry = findRetryState(key, task);
     if (runningTasks.contains(key)
         || (retry != null && retry.dueNanos() - environment.getNanoTime() > 0)
-        || (task.getDecision().getKind() == DecisionKind.START_TIMER && timers.offerTimer(task))) {
+        || (TaskTable.isTimer(task) && timers.offerTimer(task))) {
       return true;
     }
     NavigableSet<Task> queue = isSignal(task) ? successors.get(createRoute(task)) : null;
@@ -169,10 +171,11 @@ final class TaskDispatcher {
     boolean finished = false;
     RetryState retry = null;
     try {
-      TaskOutcome outcome = runner.runAttempt(task, failureCount + 1);
-      finished = outcome instanceof TaskOutcome.Finished || outcome instanceof TaskOutcome.Fired;
-      if (outcome instanceof TaskOutcome.Failed(_, Duration backoff)) {
-        retry = createRetryState(failureCount + 1, backoff);
+      switch (runner.runAttempt(task, failureCount + 1)) {
+        case AttemptResult.Finished _ -> finished = true;
+        case AttemptResult.Failed(TaskAttempts attempts) ->
+            retry = createRetryState(failureCount + 1, Duration.ofMillis(attempts.getBackoffMs()));
+        case AttemptResult.Skipped _ -> {}
       }
     } catch (PinlogException e) {
       // A stream is deleted only after its last task has finished.
@@ -246,7 +249,7 @@ final class TaskDispatcher {
   }
 
   private static boolean isSignal(Task task) {
-    return task.getDecision().getKind() == DecisionKind.SEND_SIGNAL;
+    return TaskKind.getKind(task).getOrder() == TaskKind.Order.PER_RECEIVER;
   }
 
   private static TaskKey createKey(Task task) {
@@ -258,11 +261,14 @@ final class TaskDispatcher {
   }
 
   private static QuotaKey createQuotaKey(Task task) {
-    DecisionKind kind = task.getDecision().getKind();
+    TaskKind kind = TaskKind.getKind(task);
     return new QuotaKey(
         StreamIds.getType(task.getStreamId()),
         kind,
-        kind == DecisionKind.SCHEDULE_EFFECT ? task.getDecision().getName() : "");
+        switch (kind) {
+          case EFFECT -> task.getDecision().getName();
+          case TIMER, SIGNAL -> "";
+        });
   }
 
   private static long computeWeight(Task task) {

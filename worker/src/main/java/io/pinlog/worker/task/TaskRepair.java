@@ -1,11 +1,11 @@
 package io.pinlog.worker.task;
 
 import io.pinlog.api.Deliveries;
-import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.TaskKind;
+import io.pinlog.api.TaskTable;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.CancelTaskRequest;
-import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FailDeliveryRequest;
@@ -17,10 +17,11 @@ import io.pinlog.api.v1.RecordAttemptsRequest;
 import io.pinlog.api.v1.RetryTaskRequest;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
-import io.pinlog.api.v1.TaskAttempts;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
-import io.pinlog.engine.Inputs;
+import io.pinlog.engine.task.TaskHost;
+import io.pinlog.engine.task.TaskMachine;
+import io.pinlog.engine.task.TaskRecords;
 import io.pinlog.worker.deploy.job.Waits;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
@@ -82,7 +83,7 @@ public final class TaskRepair {
     // Unlike a list of tasks, this reports a deletion.
     Futures.await(store.loadHead(request.getStreamId()));
     Task task = Futures.await(store.getTask(request.getStreamId(), request.getTaskId()));
-    if (task.getDecision().getKind() == DecisionKind.START_TIMER) {
+    if (TaskTable.isTimer(task)) {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT,
           "Stream %s: expected an effect or a signal to retry, found %s"
@@ -120,13 +121,7 @@ public final class TaskRepair {
                 .setStreamId(task.getStreamId())
                 .setTaskId(task.getTaskId())
                 .setAttempts(
-                    TaskAttempts.newBuilder()
-                        .setFailedCount(attempt + 1)
-                        .setFailureTimeMs(partition.getEnvironment().getTimeMs())
-                        .setLastFailure(
-                            Failures.createFailure(
-                                ErrorCode.CONFLICT,
-                                "An operator discarded the result of attempt " + attempt)))
+                    TaskMachine.discardResult(attempt, partition.getEnvironment().getTimeMs()))
                 .build()));
   }
 
@@ -146,14 +141,28 @@ public final class TaskRepair {
 
   private void storeCancellation(OwnedPartition partition, CancelTaskRequest request) {
     String taskId = request.getTaskId();
-    if (taskId.startsWith(Tasks.SIGNAL_ID_PREFIX)) {
-      DeliveryId id =
-          Deliveries.parseId(
-              request.getStreamId(), taskId.substring(Tasks.SIGNAL_ID_PREFIX.length()));
-      deliveryCanceller.accept(
-          FailDeliveryRequest.newBuilder().setId(id).setReason(request.getReason()).build(),
-          request.getRequestId());
-    } else if (taskId.startsWith(Tasks.TIMER_ID_PREFIX) || !tryFailEffect(partition, request)) {
+    TaskKind kind = TaskKind.findById(taskId);
+    if (kind == null) {
+      throw new PinlogException(
+          ErrorCode.NOT_FOUND,
+          "Stream %s: expected the ID of a pending task, found %s"
+              .formatted(request.getStreamId(), taskId));
+    }
+    boolean hasOutcome =
+        switch (kind) {
+          case TIMER -> false;
+          case EFFECT -> tryFailEffect(partition, request);
+          case SIGNAL -> {
+            DeliveryId id =
+                Deliveries.parseId(
+                    request.getStreamId(), taskId.substring(kind.getIdPrefix().length()));
+            deliveryCanceller.accept(
+                FailDeliveryRequest.newBuilder().setId(id).setReason(request.getReason()).build(),
+                request.getRequestId());
+            yield true;
+          }
+        };
+    if (!hasOutcome) {
       deleteTask(partition, request);
     }
   }
@@ -197,9 +206,9 @@ public final class TaskRepair {
   /** Returns false if the stream is parked, or no handler can create the failure event. */
   private boolean tryFailEffect(OwnedPartition partition, CancelTaskRequest request) {
     Task task = Futures.await(store.getTask(request.getStreamId(), request.getTaskId()));
-    EffectRunner.Handler handler =
+    TaskHost.Handler handler =
         Futures.await(streams.prepareTask(partition, task))
-            .flatMap(context -> effects.findHandler(context, task))
+            .flatMap(context -> effects.findHandler(context, task, () -> true))
             .orElse(null);
     if (handler == null) {
       return false;
@@ -216,7 +225,7 @@ public final class TaskRepair {
             + (request.getReason().isEmpty() ? "" : ": " + request.getReason());
     Optional<Payload> event;
     try {
-      event = effects.createFailureEvent(handler, task, message);
+      event = handler.createFailureEvent(message);
     } catch (InterruptedException e) {
       throw Waits.translateInterrupt(e);
     }
@@ -228,7 +237,7 @@ public final class TaskRepair {
             task,
             requestId,
             timeMs ->
-                Inputs.createEffectFinished(task, event.orElse(null), timeMs).toBuilder()
+                TaskRecords.createEffectFinished(task, event.orElse(null), timeMs).toBuilder()
                     .setRequestId(requestId)
                     .build()));
     StreamRecord outcome = findRecord(task.getStreamId(), requestId).getRecord();

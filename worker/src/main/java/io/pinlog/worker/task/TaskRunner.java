@@ -1,19 +1,20 @@
 package io.pinlog.worker.task;
 
+import static java.util.Objects.requireNonNull;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.pinlog.api.Backoff;
 import io.pinlog.api.ClockLimits;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.Deployments;
-import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
+import io.pinlog.api.TaskTable;
 import io.pinlog.api.Tasks;
-import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.DeliveryStatus;
+import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.Payload;
@@ -25,7 +26,9 @@ import io.pinlog.api.v1.TaskAttempts;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
-import io.pinlog.engine.Inputs;
+import io.pinlog.engine.task.AttemptResult;
+import io.pinlog.engine.task.TaskHost;
+import io.pinlog.engine.task.TaskMachine;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.ownership.OwnedPartition;
@@ -36,15 +39,16 @@ import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes single attempts at the tasks of one partition. Thread-safe. */
+/** Connects {@link TaskMachine} to the cluster, for the tasks of one partition. Thread-safe. */
 final class TaskRunner {
   private static final Logger LOG = LoggerFactory.getLogger(TaskRunner.class);
-
-  private static final Backoff SIGNAL_BACKOFF = new Backoff(100, 30_000);
 
   // About 6 s after the first attempt, so an ordinary rollout logs nothing.
   private static final int LOGGED_SIGNAL_ATTEMPT = 7;
@@ -102,89 +106,12 @@ final class TaskRunner {
   }
 
   /** Blocks for {@code attempt}, which counts from 1, and appends the outcome if it is final. */
-  TaskOutcome runAttempt(Task task, int attempt) throws InterruptedException {
+  AttemptResult runAttempt(Task task, int attempt) throws InterruptedException {
     // A timer must not wait for a backlog that may be another application's.
-    if (task.getDecision().getKind() != DecisionKind.START_TIMER
-        || partition.getApplications().size() == 1) {
+    if (!TaskTable.isTimer(task) || partition.getApplications().size() == 1) {
       streams.yieldToFailoverBacklog(partition);
     }
-    TaskOutcome outcome =
-        switch (task.getDecision().getKind()) {
-          case START_TIMER -> {
-            // The clock that made the timer due may have been corrected since.
-            if (partition.getEnvironment().isTimeContradicted()
-                || task.getDueTimeMs()
-                    > partition.getEnvironment().getTimeMs() + ClockLimits.MAX_STEP_SKEW_MS) {
-              yield new TaskOutcome.Skipped();
-            }
-            timers.fireTimers(task);
-            yield new TaskOutcome.Fired();
-          }
-          case SEND_SIGNAL -> deliverSignal(task, attempt);
-          default -> runEffect(task, attempt);
-        };
-    if (outcome instanceof TaskOutcome.Finished finished) {
-      recordOutcome(task, finished);
-    } else if (outcome instanceof TaskOutcome.Failed failed) {
-      recordAttempts(
-          createAttempts(
-              task,
-              attempt,
-              failed.failure(),
-              TaskAttempts.newBuilder().setBackoffMs(failed.backoff().toMillis())));
-    }
-    return outcome;
-  }
-
-  private Optional<TaskContext> prepareTask(Task task) {
-    return Futures.await(streams.prepareTask(partition, task));
-  }
-
-  private TaskOutcome runEffect(Task task, int attempt) throws InterruptedException {
-    TaskContext context = prepareTask(task).orElse(null);
-    if (context == null) {
-      return new TaskOutcome.Skipped();
-    }
-    try {
-      EffectRunner.Handler handler =
-          effects.findHandler(context, task).orElseThrow(() -> createMissingHandlerException(task));
-      TaskAttempts kept = getKeptAttempts(task);
-      // A deploy during the wait may have replaced the handler.
-      TaskOutcome outcome =
-          !kept.getHandlerFingerprint().isEmpty()
-              ? EffectRunner.finishEffect(
-                  task, Optional.of(kept.getResult()).filter(_ -> kept.hasResult()))
-              : effects.runAttempt(
-                  handler,
-                  task,
-                  attempt,
-                  () -> prepareTask(task).filter(context::equals).isPresent());
-      return outcome instanceof TaskOutcome.Finished finished
-          ? new TaskOutcome.Finished(
-              new EffectInputFactory(
-                  context.assignment().getLogicVersion(),
-                  context.deployment().getGeneration(),
-                  failure ->
-                      createKeptResult(
-                          task, attempt, kept, handler, finished.inputFactory().apply(0), failure),
-                  finished.inputFactory()))
-          : outcome;
-    } catch (PinlogException e) {
-      if (!HistoryReplayer.isReplayFailure(e)) {
-        throw e;
-      }
-      return parkStream(task, context, e);
-    }
-  }
-
-  private TaskOutcome parkStream(Task task, TaskContext context, PinlogException cause) {
-    Futures.await(
-        streams.parkStream(
-            partition,
-            task.getStreamId(),
-            context.deployment().getGeneration(),
-            cause.getFailure()));
-    return new TaskOutcome.Skipped();
+    return TaskMachine.runAttempt(task, attempt, new Attempt(task, attempt));
   }
 
   private static PinlogException createMissingHandlerException(Task task) {
@@ -199,181 +126,6 @@ final class TaskRunner {
                 request.getSchemaVersion()));
   }
 
-  private TaskOutcome deliverSignal(Task task, int attempt) {
-    TaskContext context = prepareTask(task).orElse(null);
-    if (context == null) {
-      return new TaskOutcome.Skipped();
-    }
-    String receiverId = task.getDecision().getName();
-    DeliveryId id = Deliveries.fromTask(task).getId();
-    SignalRequest.Builder signal =
-        SignalRequest.newBuilder()
-            .setStreamId(receiverId)
-            .setRequestId(Tasks.createIdempotencyKey(task))
-            .setPayload(task.getDecision().getPayload())
-            .setDeliveryId(id);
-    if (Deployments.findStreamType(context.deployment(), StreamIds.getType(receiverId)) != null) {
-      signal.setMinGeneration(context.deployment().getGeneration());
-    }
-    try {
-      Futures.await(workflows.sendSignal(signal.build()));
-      lastFailures.invalidate(id);
-      return new TaskOutcome.Finished(timeMs -> Inputs.createSignalSent(task, null, timeMs));
-    } catch (PinlogException e) {
-      if (Deliveries.isOperatorRefusal(e.getFailure()) && !confirmRefusal(task)) {
-        lastFailures.invalidate(id);
-        return new TaskOutcome.Failed(
-            Failures.createFailure(
-                ErrorCode.UNAVAILABLE, "A reset of the sender has interrupted the delivery"),
-            Duration.ofMillis(SIGNAL_BACKOFF.initialMs()));
-      }
-      if (Deliveries.isFinalRefusal(e.getFailure())) {
-        lastFailures.invalidate(id);
-        logFailure(id, receiverId, "was refused", e);
-        return new TaskOutcome.Finished(
-            timeMs -> Inputs.createSignalSent(task, e.getFailure(), timeMs));
-      }
-      lastFailures.put(id, e.getFailure());
-      if (attempt == LOGGED_SIGNAL_ATTEMPT) {
-        logFailure(id, receiverId, "is still pending", e);
-      }
-      if (e.getCode() == ErrorCode.LOGIC_FAILED
-          && e.getFailure().getReason().equals(LogicWatchdog.ABANDONED_REASON)) {
-        return parkStream(task, context, e);
-      }
-      return new TaskOutcome.Failed(
-          e.getFailure(), Duration.ofMillis(computeSignalBackoffMs(attempt)));
-    }
-  }
-
-  /**
-   * Returns whether the signal's refusal is final, and withdraws that of an interrupted reset. The
-   * task must be checked after the refusal is read: the check waits for a running reset, and an
-   * earlier one that has not cancelled the task is fenced.
-   */
-  private boolean confirmRefusal(Task task) {
-
-    Delivery outcome = Futures.await(store.getDelivery(Deliveries.fromTask(task)));
-    if (!Deliveries.canWithdrawRefusal(outcome)) {
-      return outcome.getStatus() == DeliveryStatus.DELIVERY_REFUSED;
-    }
-    if (prepareTask(task).isPresent()) {
-      Futures.await(store.withdrawRefusal(outcome));
-    }
-    return false;
-  }
-
-  /**
-   * Soon after a handoff the backoff is short again, because the receiver's may be about to follow.
-   */
-  private long computeSignalBackoffMs(int attempt) {
-    long handoffAgeMs = (partition.getEnvironment().getNanoTime() - handoffNanos) / 1_000_000;
-    return Math.min(
-        SIGNAL_BACKOFF.computeDelayMs(attempt - 1),
-        Math.clamp(handoffAgeMs, SIGNAL_BACKOFF.initialMs(), SIGNAL_BACKOFF.maxMs()));
-  }
-
-  private static void logFailure(
-      DeliveryId id, String receiverId, String status, PinlogException error) {
-    LOG.warn(
-        "Stream {}: delivery {} to {} {}: {}: {}",
-        id.getSenderId(),
-        Deliveries.formatId(id),
-        receiverId,
-        status,
-        error.getCode(),
-        error.getMessage());
-  }
-
-  private void recordOutcome(Task task, TaskOutcome.Finished outcome) throws InterruptedException {
-    try {
-      retryWrite(() -> streams.finishTask(partition, task, outcome.inputFactory()));
-    } catch (PinlogException e) {
-      // A step that a rollout or a migration has overtaken is refused without parking its stream.
-      boolean isRefused =
-          e.getCode() == ErrorCode.STREAM_PARKED
-              || (!partition.isRevoked() && e.getCode() != ErrorCode.STREAM_DELETED);
-      if (isRefused && outcome.inputFactory() instanceof EffectInputFactory effect) {
-        // The store ignores this if the parking has stored the result.
-        RecordAttemptsRequest request = effect.keptResultFactory().apply(e.getFailure());
-        keptResults.put(createResultKey(task), request.getAttempts());
-        recordAttempts(request);
-      }
-      throw e;
-    }
-  }
-
-  /** Another attempt could end differently, so the task keeps the outcome that was refused. */
-  private RecordAttemptsRequest createKeptResult(
-      Task task,
-      int attempt,
-      TaskAttempts earlier,
-      EffectRunner.Handler handler,
-      StreamRecord input,
-      Failure failure) {
-    // The refusal of a kept outcome is no attempt: its handler has not run again.
-    if (!earlier.getHandlerFingerprint().isEmpty()) {
-      return createAttempts(task, earlier.getFailedCount(), failure, earlier.toBuilder());
-    }
-    TaskAttempts.Builder attempts =
-        TaskAttempts.newBuilder().setHandlerFingerprint(effects.getFingerprint(handler));
-    if (Inputs.hasEvent(input)) {
-      attempts.setResult(input.getPayload());
-    }
-    return createAttempts(task, Math.max(attempt, earlier.getFailedCount() + 1), failure, attempts);
-  }
-
-  private static String createResultKey(Task task) {
-    return task.getStreamId() + "\n" + task.getTaskId();
-  }
-
-  /** Only an operator discards a kept result, which raises the stored count of attempts. */
-  private TaskAttempts getKeptAttempts(Task task) {
-    TaskAttempts known =
-        Objects.requireNonNullElse(
-            keptResults.getIfPresent(createResultKey(task)), task.getAttempts());
-    if (known.getHandlerFingerprint().isEmpty()) {
-      return known;
-    }
-    return Futures.await(store.listTasks(task.getStreamId(), task.getTaskId(), 1))
-        .getTasksList()
-        .stream()
-        .filter(stored -> stored.getTaskId().equals(task.getTaskId()))
-        .map(Task::getAttempts)
-        .filter(stored -> stored.getFailedCount() > known.getFailedCount())
-        .findAny()
-        .orElse(known);
-  }
-
-  private RecordAttemptsRequest createAttempts(
-      Task task, int attempt, Failure failure, TaskAttempts.Builder attempts) {
-    return RecordAttemptsRequest.newBuilder()
-        .setStreamId(task.getStreamId())
-        .setTaskId(task.getTaskId())
-        .setAttempts(
-            attempts
-                .setFailedCount(attempt)
-                .setLastFailure(
-                    Failures.createFailure(
-                        failure.getCode(), "%.2000s".formatted(failure.getMessage())))
-                .setFailureTimeMs(partition.getEnvironment().getTimeMs()))
-        .build();
-  }
-
-  private void recordAttempts(RecordAttemptsRequest request) throws InterruptedException {
-    try {
-      retryWrite(() -> store.recordAttempts(request));
-    } catch (PinlogException e) {
-      // This owner still counts the attempt, and its next write includes it.
-      LOG.debug(
-          "Stream {}: cannot store attempt {} of {}",
-          request.getStreamId(),
-          request.getAttempts().getFailedCount(),
-          request.getTaskId(),
-          e);
-    }
-  }
-
   /** Retries {@code write}, so that a transient failure does not run an effect again. */
   private void retryWrite(Supplier<CompletableFuture<?>> write) throws InterruptedException {
     while (true) {
@@ -386,6 +138,203 @@ final class TaskRunner {
         }
         partition.getEnvironment().sleepFor(RECORD_RETRY_DELAY);
       }
+    }
+  }
+
+  /** The host of one attempt. */
+  private final class Attempt implements TaskHost {
+    private final Task task;
+    private final int number;
+    private @Nullable TaskContext context;
+
+    Attempt(Task task, int number) {
+      this.task = task;
+      this.number = number;
+    }
+
+    @Override
+    public long getTimeMs() {
+      return partition.getEnvironment().getTimeMs();
+    }
+
+    @Override
+    public boolean fireTimer() {
+      // The clock that made the timer due may have been corrected since.
+      if (partition.getEnvironment().isTimeContradicted()
+          || task.getDueTimeMs() > getTimeMs() + ClockLimits.MAX_STEP_SKEW_MS) {
+        return false;
+      }
+      timers.fireTimers(task);
+      return true;
+    }
+
+    @Override
+    public boolean prepareTask() {
+      context = findContext().orElse(null);
+      return context != null;
+    }
+
+    private Optional<TaskContext> findContext() {
+      return Futures.await(streams.prepareTask(partition, task));
+    }
+
+    private Deployment getDeployment() {
+      return requireNonNull(context).deployment();
+    }
+
+    /** Only an operator discards a kept result, which raises the stored count of attempts. */
+    @Override
+    public TaskAttempts loadAttempts() {
+      TaskAttempts known =
+          Objects.requireNonNullElse(keptResults.getIfPresent(getResultKey()), task.getAttempts());
+      if (!Tasks.hasKeptResult(known)) {
+        return known;
+      }
+      return Futures.await(store.listTasks(task.getStreamId(), task.getTaskId(), 1))
+          .getTasksList()
+          .stream()
+          .filter(stored -> stored.getTaskId().equals(task.getTaskId()))
+          .map(Task::getAttempts)
+          .filter(stored -> stored.getFailedCount() > known.getFailedCount())
+          .findAny()
+          .orElse(known);
+    }
+
+    private String getResultKey() {
+      return task.getStreamId() + "\n" + task.getTaskId();
+    }
+
+    @Override
+    public void storeAttempts(TaskAttempts attempts) throws InterruptedException {
+      try {
+        retryWrite(() -> store.recordAttempts(createRequest(attempts)));
+      } catch (PinlogException e) {
+        // This owner still counts the attempt, and its next write includes it.
+        LOG.debug(
+            "Stream {}: cannot store attempt {} of {}",
+            task.getStreamId(),
+            attempts.getFailedCount(),
+            task.getTaskId(),
+            e);
+      }
+    }
+
+    private RecordAttemptsRequest createRequest(TaskAttempts attempts) {
+      return RecordAttemptsRequest.newBuilder()
+          .setStreamId(task.getStreamId())
+          .setTaskId(task.getTaskId())
+          .setAttempts(attempts)
+          .build();
+    }
+
+    @Override
+    public Handler findHandler() {
+      TaskContext prepared = requireNonNull(context);
+      // A deploy during the wait for a permit may have replaced the handler.
+      return effects
+          .findHandler(prepared, task, () -> findContext().filter(prepared::equals).isPresent())
+          .orElseThrow(() -> createMissingHandlerException(task));
+    }
+
+    @Override
+    public Optional<Failure> sendSignal(SignalRequest signal) {
+      SignalRequest.Builder request = signal.toBuilder();
+      String receiverType = StreamIds.getType(signal.getStreamId());
+      if (Deployments.findStreamType(getDeployment(), receiverType) != null) {
+        request.setMinGeneration(getDeployment().getGeneration());
+      }
+      try {
+        Futures.await(workflows.sendSignal(request.build()));
+        lastFailures.invalidate(signal.getDeliveryId());
+        return Optional.empty();
+      } catch (PinlogException e) {
+        recordFailure(signal, e.getFailure());
+        if (e.getCode() == ErrorCode.LOGIC_FAILED
+            && e.getFailure().getReason().equals(LogicWatchdog.ABANDONED_REASON)) {
+          // Each further attempt would cost the receiver's worker another thread.
+          parkStream(e);
+        }
+        return Optional.of(e.getFailure());
+      }
+    }
+
+    private void recordFailure(SignalRequest signal, Failure failure) {
+      boolean isRefusal = Deliveries.isFinalRefusal(failure);
+      if (isRefusal) {
+        lastFailures.invalidate(signal.getDeliveryId());
+      } else {
+        lastFailures.put(signal.getDeliveryId(), failure);
+      }
+      if (isRefusal || number == LOGGED_SIGNAL_ATTEMPT) {
+        LOG.warn(
+            "Stream {}: delivery {} to {} {}: {}: {}",
+            task.getStreamId(),
+            Deliveries.formatId(signal.getDeliveryId()),
+            signal.getStreamId(),
+            isRefusal ? "was refused" : "is still pending",
+            failure.getCode(),
+            failure.getMessage());
+      }
+    }
+
+    /**
+     * The task must be checked after the refusal is read: the check waits for a running reset, and
+     * an earlier one that has not cancelled the task is fenced.
+     */
+    @Override
+    public boolean confirmRefusal() {
+      Delivery outcome = Futures.await(store.getDelivery(Deliveries.fromTask(task)));
+      if (!Deliveries.canWithdrawRefusal(outcome)) {
+        return outcome.getStatus() == DeliveryStatus.DELIVERY_REFUSED;
+      }
+      if (findContext().isPresent()) {
+        Futures.await(store.withdrawRefusal(outcome));
+      }
+      return false;
+    }
+
+    @Override
+    public long getHandoffAgeMs() {
+      return (partition.getEnvironment().getNanoTime() - handoffNanos) / 1_000_000;
+    }
+
+    @Override
+    public void appendOutcome(LongFunction<StreamRecord> inputFactory) throws InterruptedException {
+      retryWrite(() -> streams.finishTask(partition, task, inputFactory));
+    }
+
+    @Override
+    public void appendResult(
+        LongFunction<StreamRecord> inputFactory, Function<Failure, TaskAttempts> keptResultFactory)
+        throws InterruptedException {
+      try {
+        appendOutcome(
+            new EffectInputFactory(
+                requireNonNull(context).assignment().getLogicVersion(),
+                getDeployment().getGeneration(),
+                keptResultFactory.andThen(this::createRequest),
+                inputFactory));
+      } catch (PinlogException e) {
+        // A step that a rollout or a migration has overtaken is refused without parking its stream.
+        // The store ignores the attempts if a parking has stored them.
+        if (e.getCode() == ErrorCode.STREAM_PARKED
+            || (!partition.isRevoked() && e.getCode() != ErrorCode.STREAM_DELETED)) {
+          TaskAttempts kept = keptResultFactory.apply(e.getFailure());
+          keptResults.put(getResultKey(), kept);
+          storeAttempts(kept);
+        }
+        throw e;
+      }
+    }
+
+    @Override
+    public void parkStream(PinlogException cause) {
+      if (!HistoryReplayer.isReplayFailure(cause)) {
+        throw cause;
+      }
+      Futures.await(
+          streams.parkStream(
+              partition, task.getStreamId(), getDeployment().getGeneration(), cause.getFailure()));
     }
   }
 }

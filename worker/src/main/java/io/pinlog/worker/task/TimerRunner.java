@@ -8,7 +8,7 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
-import io.pinlog.engine.Inputs;
+import io.pinlog.engine.task.TaskRecords;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
 import java.util.ArrayList;
@@ -116,7 +116,7 @@ final class TimerRunner {
     return streams.finishTask(
         partition,
         timer,
-        timeMs -> Inputs.createTimerFired(timer, Math.max(timeMs, timer.getDueTimeMs())));
+        timeMs -> TaskRecords.createTimerFired(timer, Math.max(timeMs, timer.getDueTimeMs())));
   }
 
   /** Returns false if another timer must fire first. */

@@ -2,6 +2,7 @@ package io.pinlog.simulator.workflow;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.TaskKind;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.GetWorkflowResponse;
@@ -205,8 +206,8 @@ final class StreamModel implements Tasks.Listener {
   }
 
   @Override
-  public void deleteTimers() {
-    pendingTasks.keySet().removeIf(taskId -> taskId.startsWith(Tasks.TIMER_ID_PREFIX));
+  public void deleteTasks(TaskKind kind) {
+    pendingTasks.keySet().removeIf(taskId -> taskId.startsWith(kind.getIdPrefix()));
   }
 
   private Stream<WorkflowInstance> listInstances(long recordCount) {

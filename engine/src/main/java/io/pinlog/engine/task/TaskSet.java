@@ -1,5 +1,6 @@
-package io.pinlog.engine;
+package io.pinlog.engine.task;
 
+import io.pinlog.api.TaskKind;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
@@ -15,7 +16,7 @@ import org.pcollections.TreePSet;
 /**
  * One stream's pending tasks. Immutable: a change takes O(log n), and shares the rest of the trees.
  */
-final class TaskSet {
+public final class TaskSet {
   /** The firing order. Timers whose snapshot has omitted their due times come first. */
   private static final Comparator<PendingTask> TIMER_ORDER =
       Comparator.comparing(PendingTask::hasDueTimeMs)
@@ -31,7 +32,7 @@ final class TaskSet {
           .thenComparingInt(task -> task.getTaskId().length())
           .thenComparing(PendingTask::getTaskId);
 
-  static final TaskSet EMPTY =
+  public static final TaskSet EMPTY =
       new TaskSet(TreePMap.empty(), TreePSet.empty(TIMER_ORDER), TreePSet.empty(SIGNAL_ORDER));
 
   private final TreePMap<String, PendingTask> tasksById;
@@ -47,29 +48,29 @@ final class TaskSet {
     this.signals = signals;
   }
 
-  @Nullable PendingTask findTask(String taskId) {
+  public @Nullable PendingTask findTask(String taskId) {
     return tasksById.get(taskId);
   }
 
-  int getTaskCount() {
+  public int getTaskCount() {
     return tasksById.size();
   }
 
   /** Returns the tasks in the order of their IDs. */
-  Collection<PendingTask> listTasks() {
+  public Collection<PendingTask> listTasks() {
     return tasksById.values();
   }
 
   /** Adds {@code task}, or replaces the one with its ID. */
-  TaskSet putTask(PendingTask task) {
+  public TaskSet putTask(PendingTask task) {
     TaskSet others = removeTask(task.getTaskId());
     return new TaskSet(
         others.tasksById.plus(task.getTaskId(), task),
-        task.getKind() == DecisionKind.START_TIMER ? others.timers.plus(task) : others.timers,
-        task.getKind() == DecisionKind.SEND_SIGNAL ? others.signals.plus(task) : others.signals);
+        hasOrder(task, TaskKind.Order.DUE_TIME) ? others.timers.plus(task) : others.timers,
+        hasOrder(task, TaskKind.Order.PER_RECEIVER) ? others.signals.plus(task) : others.signals);
   }
 
-  TaskSet removeTask(String taskId) {
+  public TaskSet removeTask(String taskId) {
     PendingTask task = findTask(taskId);
     if (task == null) {
       return this;
@@ -78,32 +79,39 @@ final class TaskSet {
         ? EMPTY
         : new TaskSet(
             tasksById.minus(taskId),
-            task.getKind() == DecisionKind.START_TIMER ? timers.minus(task) : timers,
-            task.getKind() == DecisionKind.SEND_SIGNAL ? signals.minus(task) : signals);
+            hasOrder(task, TaskKind.Order.DUE_TIME) ? timers.minus(task) : timers,
+            hasOrder(task, TaskKind.Order.PER_RECEIVER) ? signals.minus(task) : signals);
   }
 
-  TaskSet removeTimers() {
+  public TaskSet removeTasks(TaskKind kind) {
     TaskSet remaining = this;
-    for (PendingTask timer : timers) {
-      remaining = remaining.removeTask(timer.getTaskId());
+    for (String taskId : tasksById.tailMap(kind.getIdPrefix()).keySet()) {
+      if (!taskId.startsWith(kind.getIdPrefix())) {
+        break;
+      }
+      remaining = remaining.removeTask(taskId);
     }
     return remaining;
   }
 
-  boolean hasEarlierSignal(String taskId) {
+  private static boolean hasOrder(PendingTask task, TaskKind.Order order) {
+    return TaskKind.getKind(task.getKind()).getOrder() == order;
+  }
+
+  public boolean hasEarlierSignal(String taskId) {
     PendingTask signal = findTask(taskId);
-    if (signal == null) {
+    if (signal == null || !hasOrder(signal, TaskKind.Order.PER_RECEIVER)) {
       return false;
     }
     PendingTask previous = signals.lower(signal);
     return previous != null && previous.getName().equals(signal.getName());
   }
 
-  boolean hasEarlierTimer(String taskId) {
+  public boolean hasEarlierTimer(String taskId) {
     return !timers.isEmpty() && !timers.first().getTaskId().equals(taskId);
   }
 
-  List<PendingTask> listDueTimers(long maxDueTimeMs, int maxCount) {
+  public List<PendingTask> listDueTimers(long maxDueTimeMs, int maxCount) {
     return timers.stream()
         .takeWhile(timer -> timer.getDueTimeMs() <= maxDueTimeMs)
         .limit(maxCount)
@@ -111,7 +119,7 @@ final class TaskSet {
   }
 
   /** Returns the positions of the timers whose snapshot has omitted their due times. */
-  List<Long> listUnorderedPositions() {
+  public List<Long> listUnorderedPositions() {
     return timers.stream()
         .takeWhile(timer -> !timer.hasDueTimeMs())
         .map(PendingTask::getPosition)
@@ -120,7 +128,7 @@ final class TaskSet {
   }
 
   /** Completes the timers that {@code record} has started. */
-  TaskSet restoreTimerOrder(StreamRecord record) {
+  public TaskSet restoreTimerOrder(StreamRecord record) {
     TaskSet restored = this;
     for (int index = 0; index < record.getDecisionsCount(); index++) {
       Decision decision = record.getDecisions(index);

@@ -1,4 +1,4 @@
-package io.pinlog.engine;
+package io.pinlog.engine.task;
 
 import io.pinlog.api.Backoff;
 import io.pinlog.api.PinlogException;
@@ -6,6 +6,7 @@ import io.pinlog.api.StreamIds;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.EffectManifest;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.HandlerResponse;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Task;
 import io.pinlog.engine.json.Codecs;
@@ -24,10 +25,12 @@ import java.lang.reflect.Constructor;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** An effect handler and its policy, which the caller enforces. Thread-safe. */
@@ -43,7 +46,7 @@ public final class EffectDefinition {
 
   private @Nullable EffectHandler<Object, Object> handler;
 
-  EffectDefinition(Codecs codecs, Class<?> type, Effect policy) {
+  public EffectDefinition(Codecs codecs, Class<?> type, Effect policy) {
     this.codecs = codecs;
     this.policy = policy;
     StreamIds.validateName("effect name", policy.name());
@@ -114,13 +117,40 @@ public final class EffectDefinition {
     return requestReader.canReadPayload(request);
   }
 
-  boolean hasResultsReadableBy(PayloadReader reader) {
+  public boolean hasResultsReadableBy(PayloadReader reader) {
     return resultCodecs.stream()
         .allMatch(result -> reader.findCodec(result.name(), result.version()) != null);
   }
 
-  /** Runs one attempt, opening the handler first if needed. It blocks while the handler does. */
-  public @Nullable Payload runEffect(
+  /**
+   * Runs one attempt, opening the handler first if needed. It blocks while the handler does. The
+   * response has the event, if any, or what the handler threw, after {@code redactor}.
+   */
+  public HandlerResponse runEffect(
+      Task task,
+      int attempt,
+      Function<String, Optional<String>> secrets,
+      UnaryOperator<String> redactor) {
+    HandlerResponse.Builder response = HandlerResponse.newBuilder();
+    try {
+      Optional.ofNullable(callHandler(task, attempt, secrets)).ifPresent(response::setEvent);
+    } catch (Throwable e) {
+      response.setThrown(describeError(e, redactor));
+    }
+    return response.build();
+  }
+
+  public static HandlerResponse.Thrown describeError(
+      Throwable error, UnaryOperator<String> redactor) {
+    String message = Objects.requireNonNullElseGet(error.getMessage(), error::toString);
+    return HandlerResponse.Thrown.newBuilder()
+        .setDescription("%.2000s".formatted(redactor.apply(error.toString())))
+        .setMessage("%.2000s".formatted(redactor.apply(message)))
+        .setNonRetryable(error instanceof NonRetryableException)
+        .build();
+  }
+
+  private @Nullable Payload callHandler(
       Task task, int attempt, Function<String, Optional<String>> secrets) throws Exception {
     Object request = readRequest(task);
     Object result;
@@ -175,7 +205,7 @@ public final class EffectDefinition {
     }
   }
 
-  void closeHandler() {
+  public void closeHandler() {
     lock.lock();
     try (ClassLoaderScope unused = new ClassLoaderScope(constructor)) {
       if (handler != null) {
@@ -190,7 +220,7 @@ public final class EffectDefinition {
     }
   }
 
-  EffectManifest createManifest() {
+  public EffectManifest createManifest() {
     return EffectManifest.newBuilder()
         .setName(getName())
         .setStreamType(policy.type())

@@ -1,4 +1,4 @@
-package io.pinlog.engine;
+package io.pinlog.engine.task;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

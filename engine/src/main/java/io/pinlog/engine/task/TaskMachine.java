@@ -1,0 +1,166 @@
+package io.pinlog.engine.task;
+
+import io.pinlog.api.Backoff;
+import io.pinlog.api.Deliveries;
+import io.pinlog.api.Failures;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.TaskKind;
+import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.HandlerResponse;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.SignalRequest;
+import io.pinlog.api.v1.Task;
+import io.pinlog.api.v1.TaskAttempts;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * The life of a pending task, for the worker and the test kit alike. Its whole state is the stored
+ * {@link TaskAttempts}. It has no clock, thread or I/O of its own: equal answers of a {@link
+ * TaskHost} give equal calls and results.
+ *
+ * <pre>
+ * pending --the attempt fails, and may be repeated-------------> pending, after a backoff
+ * pending --it succeeds, is finally refused, or was the last---> finished, by its outcome record
+ * pending --the stream cannot apply an effect's event----------> kept
+ * kept    --the stream applies that event; no handler runs-----> finished
+ * kept    --an operator discards the result--------------------> pending
+ * </pre>
+ */
+public final class TaskMachine {
+  private static final Backoff SIGNAL_BACKOFF = new Backoff(100, 30_000);
+
+  private final Task task;
+  private final int attempt;
+  private final TaskHost host;
+
+  private TaskMachine(Task task, int attempt, TaskHost host) {
+    this.task = task;
+    this.attempt = attempt;
+    this.host = host;
+  }
+
+  /**
+   * Makes {@code attempt}, which counts from 1, and stores its result. Throws {@code
+   * UNKNOWN_VERSION} for an unknown kind of task, and whatever the host throws.
+   */
+  public static AttemptResult runAttempt(Task task, int attempt, TaskHost host)
+      throws InterruptedException {
+    TaskMachine machine = new TaskMachine(task, attempt, host);
+    return switch (TaskKind.getKind(task)) {
+      case TIMER -> host.fireTimer() ? new AttemptResult.Finished() : new AttemptResult.Skipped();
+      case EFFECT -> host.prepareTask() ? machine.runEffect() : new AttemptResult.Skipped();
+      case SIGNAL -> host.prepareTask() ? machine.deliverSignal() : new AttemptResult.Skipped();
+    };
+  }
+
+  /**
+   * Returns the attempts with which the effect that has kept the result of {@code attempt} runs
+   * again. Their count is higher, so that they replace the kept ones, and only once.
+   */
+  public static TaskAttempts discardResult(int attempt, long timeMs) {
+    return createAttempts(
+            attempt + 1,
+            Failures.createFailure(
+                ErrorCode.CONFLICT, "An operator discarded the result of attempt " + attempt),
+            timeMs)
+        .build();
+  }
+
+  private AttemptResult runEffect() throws InterruptedException {
+    TaskAttempts earlier = host.loadAttempts();
+    if (Tasks.hasKeptResult(earlier)) {
+      // Another refusal of a kept result is no attempt: its handler has not run again.
+      return finishEffect(
+          earlier.hasResult() ? Optional.of(earlier.getResult()) : Optional.empty(),
+          failure -> earlier);
+    }
+    TaskHost.Handler handler;
+    Optional<Payload> event;
+    try {
+      handler = host.findHandler();
+      HandlerResponse response = handler.runEffect(attempt).orElse(null);
+      if (response == null) {
+        return new AttemptResult.Skipped();
+      }
+      HandlerResponse.Thrown error = response.getThrown();
+      if (!response.hasThrown()) {
+        event = response.hasEvent() ? Optional.of(response.getEvent()) : Optional.empty();
+      } else if (attempt >= handler.getDefinition().getMaxAttempts() || error.getNonRetryable()) {
+        event = handler.createFailureEvent(error.getMessage());
+      } else {
+        return failAttempt(
+            Failures.createFailure(ErrorCode.LOGIC_FAILED, error.getDescription()),
+            handler.getDefinition().computeBackoff(attempt).toMillis());
+      }
+    } catch (PinlogException e) {
+      host.parkStream(e);
+      return new AttemptResult.Skipped();
+    }
+    // Another attempt could end differently, so the task keeps an event that its stream refuses.
+    int attemptCount = Math.max(attempt, earlier.getFailedCount() + 1);
+    return finishEffect(
+        event,
+        failure -> {
+          TaskAttempts.Builder kept =
+              createAttempts(attemptCount, failure, host.getTimeMs())
+                  .setHandlerFingerprint(handler.getFingerprint());
+          event.ifPresent(kept::setResult);
+          return kept.build();
+        });
+  }
+
+  private AttemptResult finishEffect(
+      Optional<Payload> event, Function<Failure, TaskAttempts> keptResultFactory)
+      throws InterruptedException {
+    host.appendResult(
+        timeMs -> TaskRecords.createEffectFinished(task, event.orElse(null), timeMs),
+        keptResultFactory);
+    return new AttemptResult.Finished();
+  }
+
+  private AttemptResult deliverSignal() throws InterruptedException {
+    Failure failure =
+        host.sendSignal(
+                SignalRequest.newBuilder()
+                    .setStreamId(task.getDecision().getName())
+                    .setRequestId(Tasks.createIdempotencyKey(task))
+                    .setPayload(task.getDecision().getPayload())
+                    .setDeliveryId(Deliveries.fromTask(task).getId())
+                    .build())
+            .orElse(null);
+    if (failure != null && Deliveries.isOperatorRefusal(failure) && !host.confirmRefusal()) {
+      return failAttempt(
+          Failures.createFailure(
+              ErrorCode.UNAVAILABLE, "A reset of the sender has interrupted the delivery"),
+          SIGNAL_BACKOFF.initialMs());
+    }
+    if (failure != null && !Deliveries.isFinalRefusal(failure)) {
+      // Soon after a handoff the backoff is short, because the receiver's may be about to follow.
+      return failAttempt(
+          failure,
+          Math.min(
+              SIGNAL_BACKOFF.computeDelayMs(attempt - 1),
+              Math.max(host.getHandoffAgeMs(), SIGNAL_BACKOFF.initialMs())));
+    }
+    host.appendOutcome(timeMs -> TaskRecords.createSignalSent(task, failure, timeMs));
+    return new AttemptResult.Finished();
+  }
+
+  private AttemptResult failAttempt(Failure failure, long backoffMs) throws InterruptedException {
+    TaskAttempts attempts =
+        createAttempts(attempt, failure, host.getTimeMs()).setBackoffMs(backoffMs).build();
+    host.storeAttempts(attempts);
+    return new AttemptResult.Failed(attempts);
+  }
+
+  private static TaskAttempts.Builder createAttempts(int count, Failure failure, long timeMs) {
+    return TaskAttempts.newBuilder()
+        .setFailedCount(count)
+        .setLastFailure(
+            Failures.createFailure(failure.getCode(), "%.2000s".formatted(failure.getMessage())))
+        .setFailureTimeMs(timeMs);
+  }
+}
