@@ -159,10 +159,15 @@ public final class ProjectionClient {
                           BuildChange.newBuilder().setProjection(name).setAction(action))
                       .build());
             })
-        .thenCompose(rollout -> getStatus(name));
+        .thenCompose(
+            rollout ->
+                readPages(
+                    createRequest(name).setMinGeneration(rollout.getGeneration()).build(),
+                    Slots.ALL))
+        .thenCompose(pages -> combinePages(name, pages, 0));
   }
 
-  /** The coordinator delays each answer until the rollout has advanced. */
+  /** Completes once the generation is committed, which a later rollback does not undo. */
   private CompletableFuture<Rollout> runRollout(RolloutRequest request) {
     return executor
         .execute(
@@ -173,10 +178,12 @@ public final class ProjectionClient {
         .thenCompose(
             response -> {
               Rollout rollout = response.getDeploy().getRollout();
-              if (rollout.hasFailure()) {
+              // Only a refused request has no generation.
+              if (rollout.getGeneration() == 0) {
                 throw new PinlogException(rollout.getFailure());
               }
-              return rollout.getPhase() == RolloutPhase.ROLLOUT_COMPLETED
+              // The coordinator delays each answer until the rollout has advanced.
+              return rollout.hasFailure() || rollout.getPhase() == RolloutPhase.ROLLOUT_COMPLETED
                   ? CompletableFuture.completedFuture(rollout)
                   : runRollout(request);
             });

@@ -171,7 +171,7 @@ final class JdbcProjectionRunner extends ProjectionRunner {
         && response.getBuilds(0).getIsIncomplete()) {
       response.setError(
           ProjectionBuilds.describeRefusal(targets.getLiveBuild().getManifest())
-              + " The database has lost the tables that replaced these, so they do not advance.");
+              + " The database has only tables of another build, which do not advance.");
     }
     return response
         .setRebuilding(response.getBuildsCount() > 1 || !isPublished || code.isWithdrawn(served))
@@ -303,21 +303,25 @@ final class JdbcProjectionRunner extends ProjectionRunner {
       return;
     }
     DeployedBuild target = targets.findBuild(role).orElseGet(targets::getLiveBuild);
-    // A build that replaced the tables of another database says nothing about these.
     Optional<ProjectionBuild> continued =
-        builds
-            .published()
-            .filter(
-                published ->
-                    role == Role.LIVE
-                        && BuildTargets.hasVersion(published, target.getManifest())
-                        && !target.getDatabaseId().equals(catalog.getDatabaseId()));
+        builds.published().filter(published -> role == Role.LIVE && canContinue(published, target));
     if (continued.isPresent()) {
       catalog.renumberBuild(continued.get(), target.getId());
     } else {
       catalog.createBuild(target, role == Role.LIVE, planBuild(target));
     }
     refreshBuilds();
+  }
+
+  /**
+   * A rebuild in another database says nothing about these tables. A first build finds tables only
+   * after a removal that the deployment has not recorded, and other code may be their fix.
+   */
+  private boolean canContinue(ProjectionBuild published, DeployedBuild target) {
+    return BuildTargets.hasVersion(published, target.getManifest())
+        && (target.getDatabaseId().isEmpty()
+            ? published.getRelease().equals(target.getRelease())
+            : !target.getDatabaseId().equals(catalog.getDatabaseId()));
   }
 
   private void publishLiveBuild(BuildFeed.Page page) {

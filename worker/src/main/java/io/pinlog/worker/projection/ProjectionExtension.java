@@ -61,7 +61,10 @@ public final class ProjectionExtension implements WorkerExtension {
           "A rebuild is a rollout: start it with the command or the client of release 0.4.0 or later");
     }
     ProjectionRunner runner = runners.get(new RunnerKey(request.getGroupId(), name));
-    if (runner != null && matchesSlots(runner.ownership, request)) {
+    if (runner != null
+        && matchesSlots(runner.ownership, request)
+        && runner.ownership.deployment().getGeneration()
+            >= request.getProjection().getMinGeneration()) {
       return Response.newBuilder()
           .setProjection(runner.handleRequest(request.getProjection()))
           .build();

@@ -15,13 +15,17 @@ import static io.pinlog.worker.projection.LifecycleModel.Action.WRITE_HISTORIES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.v1.ProjectionCheckpoint;
+import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.api.v1.RowSet;
 import io.pinlog.worker.projection.LifecycleModel.Action;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -145,6 +149,32 @@ class LifecycleTest {
 
     model.checkConvergence();
     assertThat(model.listProjectors()).containsExactly(ModelRelease.SECOND);
+  }
+
+  @Test
+  void refusedRebuildOfLevelThreeEndsWithTheUpgrade() {
+    model = new LifecycleModel(FeatureLevels.THIRD_LEVEL);
+    applyActions(CHECK_DELETION, COMMIT_DELETION);
+    RowTables tables = model.cluster.createTables(2);
+    ProjectionCheckpoint stored = tables.readCheckpoint();
+    ProjectionCheckpoint.Builder rebuilding = stored.toBuilder().setPending(stored.getLive());
+    rebuilding.getLiveBuilder().setNeedsRebuild(true);
+    rebuilding
+        .getPendingBuilder()
+        .setBuildId(2)
+        .getCursorBuilder()
+        .clear()
+        .setSlots(stored.getLive().getCursor().getSlots());
+    tables.commitRows(stored, rebuilding.build(), RowSet.getDefaultInstance(), Map.of());
+    applyActions(ADVANCE_UPPER);
+    assertThat(model.readStatus(ModelRelease.NAME).getPartitions(1).getRebuilding()).isTrue();
+
+    finalizeUpgrade(ModelRelease.FIRST);
+
+    model.checkConvergence();
+    assertThat(model.checkRead()).isTrue();
+    assertThat(model.readStatus(ModelRelease.NAME).getPartitionsList())
+        .noneMatch(ProjectionResponse::getRebuilding);
   }
 
   private void finalizeUpgrade(ModelRelease current) {

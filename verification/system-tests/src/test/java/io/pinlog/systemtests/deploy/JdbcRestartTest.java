@@ -15,10 +15,17 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -29,6 +36,8 @@ class JdbcRestartTest {
 
   private static final String REPORTS_URL = POSTGRES.getJdbcUrl() + "?user=" + LocalPostgres.USER;
 
+  private static final String SWAPPED_URL = REPORTS_URL.replace("/postgres?", "/swapped?");
+
   @RegisterExtension
   static final ClusterExtension CLUSTER =
       new ClusterExtension(
@@ -38,7 +47,8 @@ class JdbcRestartTest {
                   .setPartitionCount(1)
                   .putEnvironmentVariable("PINLOG_SECRET_REPORTS", REPORTS_URL)
                   .putEnvironmentVariable(
-                      "PINLOG_SECRET_WAREHOUSE", REPORTS_URL.replace("/postgres?", "/warehouse?")));
+                      "PINLOG_SECRET_WAREHOUSE", REPORTS_URL.replace("/postgres?", "/warehouse?"))
+                  .putEnvironmentVariable("PINLOG_SECRET_SWAPPED", SWAPPED_URL));
 
   /** The records sum to 1, so only tables that were not rebuilt have this total. */
   private static final long EDITED_TOTAL = 7;
@@ -76,6 +86,23 @@ class JdbcRestartTest {
   }
 
   @Test
+  void rebuildIsNotRepeatedWhenTheUrlNamesAnEarlierDatabase() throws IOException, SQLException {
+    startProjection("returned");
+    ledger.queryColumn("CREATE DATABASE swapped");
+    deployLedger("swapped");
+    applyRecord();
+    querySwappedTotal("UPDATE returned.total SET amount = " + EDITED_TOTAL + " RETURNING amount");
+    swapDatabase("ALTER DATABASE swapped RENAME TO earlier", "CREATE DATABASE swapped");
+    rebuildProjection();
+
+    swapDatabase("DROP DATABASE swapped", "ALTER DATABASE earlier RENAME TO swapped");
+
+    applyRecord();
+    waitForStatus(status -> !status.getRebuilding());
+    assertThat(querySwappedTotal("SELECT amount FROM returned.total")).isEqualTo(EDITED_TOTAL + 1);
+  }
+
+  @Test
   void rebuildSucceedsOnAFullDisk() throws IOException {
     startProjection("fulldisk");
     editTotal();
@@ -85,6 +112,10 @@ class JdbcRestartTest {
       await(projections.startRebuild(application.name));
 
       waitUntil(() -> ledger.readTotal() == 1);
+      Awaitility.await()
+          .during(Duration.ofSeconds(3))
+          .atMost(SampleApplication.TIMEOUT)
+          .until(this::getStatus, status -> status.getError().isEmpty() && !status.getRebuilding());
     } finally {
       restartNode(List.of());
     }
@@ -136,6 +167,22 @@ class JdbcRestartTest {
     await(
         projections.awaitRecord(
             application.name, application.name + "/0", position, SampleApplication.TIMEOUT));
+  }
+
+  private void swapDatabase(String... statements) {
+    getNode().stop();
+    List.of(statements).forEach(ledger::queryColumn);
+    getNode().start();
+    CLUSTER.getCluster().waitUntilHealthy();
+  }
+
+  private static long querySwappedTotal(String sql) throws SQLException {
+    try (Connection connection = DriverManager.getConnection(SWAPPED_URL);
+        Statement statement = connection.createStatement();
+        ResultSet row = statement.executeQuery(sql)) {
+      row.next();
+      return row.getLong(1);
+    }
   }
 
   private void editTotal() {

@@ -7,27 +7,32 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.protobuf.ByteString;
+import io.grpc.ManagedChannel;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.DeployOptions;
+import io.pinlog.api.v1.GetProjectionRequest;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.ProjectionBuild;
 import io.pinlog.api.v1.ProjectionResponse;
+import io.pinlog.api.v1.ProjectionServiceGrpc;
 import io.pinlog.api.v1.ProjectionView;
 import io.pinlog.api.v1.ReadChangesRequest;
 import io.pinlog.api.v1.RetentionPolicy;
 import io.pinlog.api.v1.RollbackOptions;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.SubscriptionCursor;
+import io.pinlog.client.Addresses;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.RetentionClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.local.cluster.CliProcess;
+import io.pinlog.local.cluster.NodeHttp;
 import io.pinlog.local.cluster.Polling;
 import io.pinlog.local.postgres.LocalPostgres;
 import io.pinlog.systemtests.ClusterExtension;
@@ -415,6 +420,22 @@ class ProjectionExactnessTest {
   }
 
   @Test
+  void tablesThatTheDeploymentHasForgottenAreRebuiltByOtherCode() throws IOException {
+    name = "forgotten";
+    deployRelease(formatScalingRelease(false, 1, "10"));
+    sendPayment("a", 1);
+    assertThat(readTotal()).isEqualTo(10);
+    DeployOptions options = DeployOptions.newBuilder().addRemoveProjections(name).build();
+
+    for (boolean isKeyed : List.of(true, false)) {
+      Path jar = buildRelease(formatScalingRelease(isKeyed, 1, "1"));
+      await(deploys.deployRelease(jar, options, false, _ -> {}));
+    }
+
+    assertThat(readTotal()).isEqualTo(1);
+  }
+
+  @Test
   void statementsOfAnotherBuildGetItsParameterTypes() throws IOException {
     name = "retyped";
     String insert =
@@ -492,6 +513,19 @@ class ProjectionExactnessTest {
         assertThat(new ObjectMapper().readTree(body).get("isIncomplete").asBoolean()).isTrue();
       }
     }
+    ManagedChannel channel =
+        Addresses.createChannelBuilder(CLUSTER.getCluster().getNode(0).getAddress()).build();
+    try {
+      var service = ProjectionServiceGrpc.newBlockingStub(channel);
+      var request = GetProjectionRequest.newBuilder().setName(name).setKey("all");
+      assertThatThrownBy(() -> service.getProjection(request.build()))
+          .hasMessageContaining("may be incomplete");
+      assertThat(service.getProjection(request.setAllowIncomplete(true).build()).getRowsList())
+          .isEqualTo(view.getRowsList());
+    } finally {
+      channel.shutdownNow();
+    }
+    waitForMetrics("incomplete", "failed");
   }
 
   @Test
@@ -501,7 +535,8 @@ class ProjectionExactnessTest {
     sendPayment("a", 1);
     assertThat(readTotal()).isEqualTo(1);
     deployRelease(formatScalingRelease(false, 2, "(SELECT factor FROM public.lostbuild)"));
-    waitForPendingError("public.lostbuild");
+    assertThat(waitForPendingError("public.lostbuild").getError()).isEmpty();
+    waitForMetrics("build_failed", "failed");
 
     changeDatabase(
         """
@@ -911,6 +946,28 @@ class ProjectionExactnessTest {
     }
   }
 
+  @Test
+  void fixThatFollowsARollbackInOneOutageRuns() throws IOException {
+    name = "unnoticed";
+    String update =
+        "UPDATE pinlog_projections.projections SET format_version = %d WHERE name = 'NAME'";
+    deployRelease(formatScalingRelease(false, 1, "1"));
+    sendPayment("closed", LAST_AMOUNT);
+    sendPayment("open", 0);
+    await(retention.deleteWorkflow(name + "/closed"));
+    deployRelease(
+        formatScalingRelease(false, 2, "missing").replace(", name =", FORGETTING + ", name ="));
+    waitForPendingError("missing");
+    changeDatabase(update.formatted(99));
+    await(deploys.rollBackApplication(name));
+    deployRelease(formatScalingRelease(false, 1, "10"));
+
+    changeDatabase(update.formatted(1));
+
+    sendPayment("open", 1);
+    assertThat(readTotal()).isEqualTo(LAST_AMOUNT + 10);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void rebuildContinuesAfterTheRollbackOfAnotherVersion(boolean isKeyed) throws IOException {
@@ -1292,6 +1349,20 @@ class ProjectionExactnessTest {
   private ProjectionResponse waitForPendingError(String text) {
     return waitForStatus(
         status -> status.getBuildsCount() > 1 && status.getBuilds(1).getError().contains(text));
+  }
+
+  /** Waits until the projection's gauge {@code raised} is 1, and {@code cleared} is 0. */
+  private void waitForMetrics(String raised, String cleared) {
+    String sample = "(?m)^pinlog_projection_%s\\{projection=\"%s\"\\} %d(\\.0)?$";
+    Awaitility.await()
+        .atMost(TIMEOUT)
+        .untilAsserted(
+            () ->
+                assertThat(
+                        NodeHttp.fetchText(
+                            CLUSTER.getCluster().getNode(0).getAddress(), "/metrics"))
+                    .containsPattern(sample.formatted(raised, name, 1))
+                    .containsPattern(sample.formatted(cleared, name, 0)));
   }
 
   private void assertReadsNeedAllowIncomplete() {

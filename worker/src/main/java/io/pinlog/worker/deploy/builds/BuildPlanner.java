@@ -106,7 +106,7 @@ public final class BuildPlanner {
       live.getManifestBuilder().setStreamType(first.getStreamType());
     }
     if (!ProjectionBuilds.haveSameVersion(live.getManifest(), declared)) {
-      live.setRelease(first.getRelease()).getManifestBuilder().clearForgetsDeletedStreams();
+      live.setRelease(first.getRelease());
       return projection.setPending(next);
     }
     boolean needsRebuild =
