@@ -1,6 +1,6 @@
 # A divergent replica serves until the daily scrub
 
-Found by a model that reviewed the handling of disk faults. **Open.**
+Found by a model that reviewed the handling of disk faults. [Write hashes](../write-hashes.md) now detect it.
 
 **Symptom.** A replica with valid checksums and other content answers from that content while it leads, and can be copied to a peer.
 
@@ -14,4 +14,4 @@ Found by a model that reviewed the handling of disk faults. **Open.**
 | Compare the hashes before each state transfer | A transfer is needed when a replica is missing, so two hashes can differ without a majority, and the repair would wait for a scrub. |
 | Answer only what a majority has computed | This prevents it, but every read and every result would be computed on two nodes and compared. It is another replication protocol. |
 
-**Test.** `ScrubTest` shows the repair. The case `replicas/divergent-replica-answers-reads.py` shows the answer before it.
+**Test.** `ScrubTest` shows the repair.

@@ -69,6 +69,8 @@ public interface GroupStateMachine extends StateMachine<List<Response>> {
   /** Returns the applied revocations, or null while corruption hides them. Does not block. */
   @Nullable Set<String> findRevocationKeys();
 
+  WriteHashes getWriteHashes();
+
   /** See {@link HistoryStore#rejectState}. */
   void rejectState();
 }

@@ -16,6 +16,7 @@ import io.pinlog.core.history.HistoryStore;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.MeteredTransaction;
+import io.pinlog.core.history.WriteHasher;
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.StateExport;
 import io.pinlog.core.replica.StateImport;
@@ -67,6 +68,8 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
   }
 
   private final HistoryStore store;
+  private final WriteHasher hasher = new WriteHasher();
+  private final WriteHashes writeHashes = new WriteHashes();
   private final RevokedTokens revokedTokens = new RevokedTokens();
   private volatile @Nullable Marker expectedMarker;
   private @Nullable HistoryTransaction transaction;
@@ -84,6 +87,7 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
     this.store = store;
     this.appliedIndex = store.getAppliedIndex();
     this.descriptor = store.getDescriptor();
+    writeHashes.restartAt(appliedIndex);
     try (HistoryView view = store.openView()) {
       revokedTokens.loadKeys(view);
     } catch (CorruptDataException e) {
@@ -99,6 +103,11 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
   @Override
   public final @Nullable Set<String> findRevocationKeys() {
     return revokedTokens.findKeys();
+  }
+
+  @Override
+  public final WriteHashes getWriteHashes() {
+    return writeHashes;
   }
 
   @Override
@@ -153,7 +162,7 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
       }
     }
     List<Supplier<Response>> responses = new ArrayList<>(entry.commands().size());
-    MeteredTransaction metered = new MeteredTransaction(current);
+    MeteredTransaction metered = new MeteredTransaction(current, hasher);
 
     for (Command command : entry.commands()) {
       if (metered.isExhausted() || metered.getWrittenBytes() > ENTRY_BUDGET_BYTES) {
@@ -173,6 +182,7 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
       }
     }
     appliedIndex = index;
+    writeHashes.addEntry(index, hasher.takeHash());
     if (current.getSizeBytes() > MAX_TRANSACTION_BYTES) {
       finishBatch();
     }
@@ -197,6 +207,7 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
   @Override
   public final void applyDescriptor(long index, byte[] newDescriptor) {
     appliedIndex = index;
+    writeHashes.addEntry(index, 0);
     descriptor = ByteString.copyFrom(newDescriptor);
   }
 
@@ -369,6 +380,8 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
     featureLevel = 0;
     appliedIndex = store.getAppliedIndex();
     descriptor = store.getDescriptor();
+    writeHashes.restartAt(appliedIndex);
+    var _ = hasher.takeHash(); // A failed entry leaves the hash of its first writes.
     try (HistoryView view = store.openView()) {
       revokedTokens.loadKeys(view);
       onStateReplaced(view);

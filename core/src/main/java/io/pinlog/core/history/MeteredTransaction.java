@@ -12,9 +12,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts the writes of one log entry, and refuses those past a limit. The count depends only on the
- * arguments of the writes, so every replica refuses the same one, whatever its store holds.
- * Rolled-back writes stay counted, because they keep their space in the store.
+ * Counts and hashes the writes of one log entry, and refuses those past a limit. The count depends
+ * only on the arguments of the writes, so every replica refuses the same one, whatever its store
+ * holds. Rolled-back writes stay counted, because they keep their space in the store.
  */
 public final class MeteredTransaction implements HistoryTransaction {
   /**
@@ -31,11 +31,13 @@ public final class MeteredTransaction implements HistoryTransaction {
   private static final int MIN_CHECKED_KEY_BYTES = 128;
 
   private final HistoryTransaction delegate;
+  private final WriteHasher hasher;
   private @Nullable BloomFilter<byte[]> writtenKeys;
   private long keyBytes;
   private long valueBytes;
 
-  public MeteredTransaction(HistoryTransaction delegate) {
+  public MeteredTransaction(HistoryTransaction delegate, WriteHasher hasher) {
+    this.hasher = hasher;
     this.delegate = delegate;
   }
 
@@ -51,24 +53,28 @@ public final class MeteredTransaction implements HistoryTransaction {
   @Override
   public void putValue(Table table, ByteString key, ByteString value) {
     countWrite(key, value.size());
+    hasher.addWrite(table.id(), key, value);
     delegate.putValue(table, key, value);
   }
 
   @Override
   public void deleteValue(Table table, ByteString key) {
     countWrite(key, 0);
+    hasher.addWrite(-table.id(), key, ByteString.EMPTY);
     delegate.deleteValue(table, key);
   }
 
   @Override
   public void deleteStream(StreamKey stream, ByteString tombstone) {
     countWrite(stream.toBytes(), tombstone.size());
+    hasher.addWrite(-1, stream.toBytes(), tombstone);
     delegate.deleteStream(stream, tombstone);
   }
 
   @Override
   public void putStreamState(StreamKey stream, ByteString state) {
     countWrite(stream.toBytes(), state.size());
+    hasher.addWrite(1, stream.toBytes(), state);
     delegate.putStreamState(stream, state);
   }
 
@@ -82,6 +88,7 @@ public final class MeteredTransaction implements HistoryTransaction {
       ByteString requestId,
       ByteString body) {
     countWrite(ByteString.EMPTY, body.size());
+    hasher.addWrite(position + 31 * (epoch + 31 * logIndex), requestId, body);
     delegate.appendRecord(stream, position, epoch, logIndex, requestId, body);
   }
 

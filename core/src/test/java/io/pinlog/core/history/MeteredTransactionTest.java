@@ -16,7 +16,8 @@ class MeteredTransactionTest {
   @Test
   void repeatedKeyDoesNotCountTowardsTheLimit() {
     MeteredTransaction transaction =
-        new MeteredTransaction(Reflection.newProxy(HistoryTransaction.class, (_, _, _) -> true));
+        new MeteredTransaction(
+            Reflection.newProxy(HistoryTransaction.class, (_, _, _) -> true), new WriteHasher());
     byte[] key = new byte[4_096];
     long writeCount = MeteredTransaction.MAX_ENTRY_BYTES / key.length + 10_000;
     for (int index = 0; index < writeCount; index++) {
@@ -39,7 +40,8 @@ class MeteredTransactionTest {
     MeteredTransaction transaction =
         new MeteredTransaction(
             Reflection.newProxy(
-                HistoryTransaction.class, (_, method, _) -> calls.add(method.getName())));
+                HistoryTransaction.class, (_, method, _) -> calls.add(method.getName())),
+            new WriteHasher());
     ByteString value = ByteString.copyFrom(new byte[1 << 20]);
     for (int index = 1; index < MeteredTransaction.MAX_ENTRY_BYTES >> 20; index++) {
       transaction.putValue(Table.DUE_TASKS, ByteString.EMPTY, value);

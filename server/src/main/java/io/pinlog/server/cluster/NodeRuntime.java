@@ -38,6 +38,7 @@ import io.pinlog.server.membership.ClusterNodeConfig;
 import io.pinlog.server.membership.DataDirectory;
 import io.pinlog.server.membership.Membership;
 import io.pinlog.server.purge.NodePurger;
+import io.pinlog.server.scrub.DivergenceMonitor;
 import io.pinlog.server.scrub.LogScrubTarget;
 import io.pinlog.server.scrub.ScrubService;
 import io.pinlog.server.scrub.ScrubTarget;
@@ -88,6 +89,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   private final PeerTransport transport;
   private final ReplicaHost host;
   private final DiskSupervisor disk;
+  private final DivergenceMonitor divergence;
   private final GossipService gossip;
   private final StatusReporter statuses;
   private final ControlPlane controlPlane;
@@ -164,6 +166,8 @@ final class NodeRuntime implements ClusterNode, PeerListener {
             monitor,
             new DiskUsageTracker(stores, monitor));
     ScrubService scrubs = closer.register(disk.getScrubService());
+    divergence =
+        new DivergenceMonitor(membership.getNodeId(), disk, scrubs, transport::getHeartbeats);
     scrubs.addTarget(new LogScrubTarget(log.getScrubber()));
     scrubs.addTarget((_, report) -> report.addAllRepairs(directory.repairNodeFiles()));
     leadership = new LeadershipManager(membership, groups, transport, host, threads, getClockMs());
@@ -338,8 +342,9 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   }
 
   @Override
-  public PeerHeartbeat createHeartbeat() {
+  public PeerHeartbeat createHeartbeat(long peerId, PeerHeartbeat lastReceived) {
     return membership.createHeartbeat().toBuilder()
+        .setWriteHashes(divergence.createExchange(peerId, lastReceived))
         .setDisk(disk.getDiskStatus())
         .setLeadership(leadership.getReport())
         .build();
@@ -399,6 +404,8 @@ final class NodeRuntime implements ClusterNode, PeerListener {
         MapSynchronizer.INTERVAL,
         new MapSynchronizer(membership, transport, maps, gossip)::synchronizeMap);
     gossip.startTasks(threads);
+    threads.repeatInBackground(
+        "Comparing writes", DivergenceMonitor.INTERVAL, divergence::compareWrites);
     threads.repeatInBackground("Committing map changes", Duration.ZERO, committer::commitChanges);
     PlacementController placement = new PlacementController(membership, groups, gossip, committer);
     threads.repeatWhileActive(

@@ -21,11 +21,17 @@ final class ScrubFindings {
 
   synchronized void recordVerdict(int groupId, ReplicaScrubResult result, ScrubVerdict verdict) {
     totals.setLastCompletionTimeMs(System.currentTimeMillis());
+    recordProblem(groupId, verdict.getProblem(), verdict.getRebuild(), result.hasHash());
+  }
+
+  /** An empty {@code finding} clears the replica's problem. */
+  synchronized void recordProblem(
+      int groupId, String finding, boolean isRebuilt, boolean divergent) {
     replicaProblems.remove(groupId);
-    String problem = "The replica of group " + groupId + " " + verdict.getProblem();
-    if (verdict.getRebuild()) {
-      recordRepair(problem, /* divergent= */ result.hasHash());
-    } else if (!verdict.getProblem().isEmpty()) {
+    String problem = "The replica of group " + groupId + " " + finding;
+    if (isRebuilt) {
+      recordRepair(problem, divergent);
+    } else if (!finding.isEmpty()) {
       LOG.error("Not repaired: {}", problem);
       replicaProblems.put(groupId, problem);
     }

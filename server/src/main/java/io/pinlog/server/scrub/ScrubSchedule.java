@@ -31,6 +31,10 @@ final class ScrubSchedule {
     dueMsBySubject.put(subject, findNextTime(subject, nowMs));
   }
 
+  void requestScrub(long subject) {
+    dueMsBySubject.put(subject, 0L);
+  }
+
   void recordFailure(long subject, long nowMs) {
     dueMsBySubject.put(subject, nowMs + intervalMs / DELAY_DIVISOR);
   }

@@ -138,6 +138,14 @@ public final class ScrubService implements Closeable {
     return result;
   }
 
+  /** Records a difference between writes. Only a scrub can decide one that has no majority. */
+  void recordDivergence(int groupId, String problem, boolean isRebuilt) {
+    findings.recordProblem(groupId, problem, isRebuilt, /* divergent= */ true);
+    if (!isRebuilt) {
+      schedule.requestScrub(groupId);
+    }
+  }
+
   /** Cancels every scrub, and waits until none uses a store. */
   @Override
   public void close() {

@@ -113,7 +113,8 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   }
 
   void sendHeartbeat() {
-    PeerHeartbeat.Builder heartbeat = listener.createHeartbeat().toBuilder();
+    PeerHeartbeat.Builder heartbeat =
+        listener.createHeartbeat(getPeerId(), lastHeartbeat).toBuilder();
     ClockProbe.Builder probe = clock.createProbe();
     Long offsetMs = echoOffsetMs;
     if (offsetMs != null) {

@@ -12,7 +12,7 @@ import java.util.concurrent.CompletableFuture;
 public interface PeerListener {
   Optional<String> findAddress(long peerId);
 
-  PeerHeartbeat createHeartbeat();
+  PeerHeartbeat createHeartbeat(long peerId, PeerHeartbeat lastReceived);
 
   /**
    * Called on the transport's loop. Must not retain {@code frame}. An exception closes the

@@ -264,7 +264,7 @@ final class PeerTransportTest {
     }
 
     @Override
-    public PeerHeartbeat createHeartbeat() {
+    public PeerHeartbeat createHeartbeat(long peerId, PeerHeartbeat lastReceived) {
       return PeerHeartbeat.getDefaultInstance();
     }
 

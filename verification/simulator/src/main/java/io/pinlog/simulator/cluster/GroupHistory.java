@@ -73,6 +73,7 @@ final class GroupHistory {
   /** The nodes that have ever had a state of the group. */
   final Set<Long> stateHolderIds = new TreeSet<>();
 
+  private final Map<Long, Long> writeHashes = new HashMap<>();
   private final List<AppliedEntry> entries = new ArrayList<>();
   private final Map<ByteString, Proposal> proposals = new HashMap<>();
   private final NavigableMap<Long, Integer> featureLevels =
@@ -147,6 +148,13 @@ final class GroupHistory {
       featureLevels.put(index, Math.max(proposal.featureLevel, getFeatureLevel(index)));
       workload.onCommitted(index, proposal.command, responses.getFirst());
     }
+  }
+
+  /** A difference would make a node rebuild a correct replica. */
+  void checkWriteHash(long index, long hash) {
+    Invariant.REPLICA_EQUALITY.checkCondition(
+        writeHashes.computeIfAbsent(index, _ -> hash) == hash,
+        () -> "group %d, index %d: the replicas' writes differ".formatted(groupId, index));
   }
 
   void inheritFeatureLevel(GroupHistory parent) {

@@ -56,6 +56,8 @@ final class ObservedStateMachine implements StateMachine<List<Response>> {
     checkNextIndex(index);
     List<Response> responses = delegate.applyCommand(index, command);
     history.onCommandApplied(index, command, responses);
+    history.checkWriteHash(
+        index, delegate.getWriteHashes().findHash(index - 1, index).orElseThrow());
     history.checkFeatureLevel(index, delegate.getFeatureLevel());
     return responses;
   }
