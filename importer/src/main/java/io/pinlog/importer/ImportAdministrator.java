@@ -172,6 +172,7 @@ public final class ImportAdministrator {
             if (progress.getPhase() != ImportPhase.IMPORT_PHASE_COMPLETED) {
               requireInProgress(progress.getPhase());
               if (source.getFence() instanceof Fence.Manual) {
+                requireTrial(progress);
                 CutoverIds.assignId(progress);
               }
               recordAction(progress, "cutover", environment)
@@ -179,6 +180,15 @@ public final class ImportAdministrator {
                   .setCutoverBucketCount(Math.max(bucketCount, progress.getCutoverBucketCount()));
             }
           });
+    }
+  }
+
+  /** An earlier importer would let the writers stop for a marker that lacks this cutover's ID. */
+  private void requireTrial(ImportProgress.Builder progress) {
+    if (progress.getPhase() != ImportPhase.IMPORT_PHASE_CUTTING_OVER
+        && progress.getTrialOwnerEpoch() != ImporterEpochs.getOwnerEpoch(progress)) {
+      throw createConflict(
+          "was last run by an earlier release; run pinlog import start with this one first");
     }
   }
 

@@ -84,11 +84,8 @@ final class ImportOwnership {
     if (progress.getReportTimeMs() > 0 && !Imports.hasEnded(progress.build())) {
       progress.setLagMs(progress.getLagMs() + Math.max(0, nowMs - progress.getReportTimeMs()));
     }
-    progress
-        .setImporterEpoch(progress.getImporterEpoch() + 1)
-        .setReportTimeMs(nowMs)
-        .clearFailure()
-        .clearWaitingFor();
+    ImporterEpochs.raiseOwnerEpoch(progress);
+    progress.setReportTimeMs(nowMs).clearFailure().clearWaitingFor();
   }
 
   void requireOwner(ImportProgress progress) {

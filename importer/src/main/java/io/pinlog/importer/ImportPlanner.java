@@ -158,9 +158,10 @@ public final class ImportPlanner {
                 .addAllActions(ended.getActionsList())
                 .setSourceWatched(
                     ended.getSourceWatched() && source.getFence() instanceof Fence.Automatic)
-                .setImporterEpoch(ended.getImporterEpoch() + 1)
+                .setImporterEpoch(ended.getImporterEpoch())
                 .setGeneration(namespace.getGeneration())
                 .setCheckpoint(next.getSource().getStartOffset());
+            ImporterEpochs.raiseOwnerEpoch(progress);
             if (continuesCutover && ended.getPhase() == ImportPhase.IMPORT_PHASE_CUTTING_OVER) {
               progress
                   .setPhase(ended.getPhase())
@@ -204,7 +205,7 @@ public final class ImportPlanner {
             mapping.name(),
             progress -> {
               ImportRegistry.requireGeneration(buckets.getNamespace(), progress.getGeneration());
-              progress.setImporterEpoch(progress.getImporterEpoch() + 1);
+              ImporterEpochs.raiseOwnerEpoch(progress);
             });
     if (fenced.getPhase() == ImportPhase.IMPORT_PHASE_ABANDONED) {
       return 0;

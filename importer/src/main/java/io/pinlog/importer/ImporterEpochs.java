@@ -25,6 +25,12 @@ final class ImporterEpochs {
     return progress.getImporterEpoch() - progress.getEpochRenewalCount();
   }
 
+  /** Raises the epoch for a takeover or a resynchronization. */
+  static void raiseOwnerEpoch(ImportProgress.Builder progress) {
+    progress.setImporterEpoch(progress.getImporterEpoch() + 1);
+    progress.setTrialOwnerEpoch(getOwnerEpoch(progress));
+  }
+
   static void renewEpoch(ImportProgress.Builder progress) {
     progress
         .setImporterEpoch(progress.getImporterEpoch() + 1)

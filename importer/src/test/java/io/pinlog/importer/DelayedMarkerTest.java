@@ -260,6 +260,17 @@ final class DelayedMarkerTest extends ChangeLogTestBase {
   }
 
   @Test
+  void cutoverIsNotRequestedFromAnImporterOfAnEarlierRelease() throws Exception {
+    appendText(INSERT + MARKER);
+    startStreaming().stopImporter();
+    new ImportRegistry(cluster)
+        .updateProgress(
+            "test", progress -> progress.setImporterEpoch(progress.getImporterEpoch() + 1));
+    assertFails(ErrorCode.CONFLICT, "an earlier release", () -> administrator.requestCutover(256));
+    completeImport();
+  }
+
+  @Test
   void abortDoesNotHideATakeover() throws Exception {
     appendText(INSERT);
     RunningImporter first = startStreaming();

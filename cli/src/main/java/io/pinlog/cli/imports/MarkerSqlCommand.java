@@ -56,7 +56,7 @@ final class MarkerSqlCommand extends ClientCommand {
     String sql = MarkerSql.generateSql(configuration, dialect, id);
     if (id.isEmpty()) {
       printProgress(
-          "This SQL has no cutover ID, so it only computes a trial marker. Do not stop the legacy writers for it");
+          "-- This SQL has no cutover ID, so it only computes a trial marker. Do not stop the legacy writers for it");
     }
     printResult(Map.of("sql", sql), sql);
   }
@@ -78,7 +78,7 @@ final class MarkerSqlCommand extends ClientCommand {
       }
       cause = e.getFailure().getMessage();
     }
-    printProgress("Cannot read the cutover ID from the cluster: " + cause);
+    printProgress("-- Cannot read the cutover ID from the cluster: " + cause);
     return "";
   }
 }

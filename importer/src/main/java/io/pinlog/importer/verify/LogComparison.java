@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ColumnNames;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.importer.connector.changelog.ChangeLogSource;
@@ -24,6 +25,12 @@ final class LogComparison implements SourceComparison {
   private long lastChangeOffset = -1;
 
   LogComparison(ChangeLogSource source, ImportDefinition definition) {
+    if (definition.getFeatureLevel() <= 1) {
+      throw new PinlogException(
+          ErrorCode.UNKNOWN_VERSION,
+          "Import %s began at feature level 1, whose records differ from those that this release reads from a log"
+              .formatted(definition.getNamespace().getImportName()));
+    }
     this.source = source;
     this.definition = definition;
   }
