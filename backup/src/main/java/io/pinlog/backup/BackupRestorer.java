@@ -105,6 +105,7 @@ public final class BackupRestorer {
           releases.replicateRelease(await(releases.uploadRelease(directory.readBytes(file)))));
     }
     restoreMetadata();
+    TokenRevocations.spreadRevocations(client);
     progress.accept("Activating partitions");
     Parallel.runAll(partitions, this::activatePartition);
     restoreCallerToken(progress);

@@ -70,6 +70,20 @@ final class TokenRevocations {
         .ifPresent(caller -> recreateToken(executor, caller));
   }
 
+  /** Returns when every partition and running node knows which tokens the restore accepts. */
+  static void spreadRevocations(RequestExecutor executor) {
+    Request.Builder request = Request.newBuilder();
+    request.getTokenBuilder().setSpreadRevocations(Empty.getDefaultInstance());
+    try {
+      var _ = awaitUnlessConflict(executor.execute(request.build()));
+    } catch (PinlogException e) {
+      // A node of release 0.3.0 does not know the request.
+      if (e.getCode() != ErrorCode.INVALID_ARGUMENT) {
+        throw e;
+      }
+    }
+  }
+
   private static void recreateToken(RequestExecutor executor, Identity token) {
     var _ =
         awaitUnlessConflict(

@@ -69,7 +69,12 @@ final class AccessPolicy {
       case BLOB -> getPermission(request.getBlob());
       case FAN_OUT -> getPermission(request.getFanOut());
       // TokenService limits the caller to the tokens within its own scope.
-      case TOKEN -> request.getToken().hasRefresh() ? NODE_ONLY : forAnyScope(ROLE_ADMIN);
+      case TOKEN ->
+          switch (request.getToken().getOperationCase()) {
+            case REFRESH -> NODE_ONLY;
+            case SPREAD_REVOCATIONS -> forCluster(ROLE_ADMIN);
+            default -> forAnyScope(ROLE_ADMIN);
+          };
       default -> NODE_ONLY;
     };
   }

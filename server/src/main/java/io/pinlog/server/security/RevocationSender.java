@@ -11,6 +11,7 @@ import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.TokenRequest;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
@@ -39,10 +40,10 @@ record RevocationSender(RequestExecutor client, Function<String, RequestExecutor
   }
 
   /**
-   * Commits the revocation to every group, or throws and names those that lack it. Returns the
+   * Commits the revocations to every group, or throws and names those that lack one. Returns the
    * addresses of the nodes that have not confirmed their own copy.
    */
-  List<String> sendRevocation(String tokenName, String revocationKey) {
+  List<String> sendRevocations(List<String> revocationKeys) {
     ClusterMap map = Futures.await(new ClusterClient(client).getClusterMap());
     List<CompletableFuture<Optional<String>>> refreshes =
         map.getNodesList().stream().map(this::refreshNode).toList();
@@ -50,7 +51,7 @@ record RevocationSender(RequestExecutor client, Function<String, RequestExecutor
         FeatureLevels.getActiveLevel(map) < FeatureLevels.FOURTH_LEVEL
             ? List.of()
             : map.getGroupsList().stream()
-                .map(group -> commitRevocation(group, revocationKey))
+                .map(group -> commitRevocations(group, revocationKeys))
                 .toList()
                 .stream()
                 .flatMap(commit -> Futures.await(commit).stream())
@@ -63,26 +64,30 @@ record RevocationSender(RequestExecutor client, Function<String, RequestExecutor
               .setCode(ErrorCode.UNAVAILABLE)
               .setReason(Protocol.REVOCATION_INCOMPLETE_REASON)
               .setMessage(
-                  "Token %s is revoked, but groups %s have not committed that; repeat the command when they have a leader"
-                      .formatted(tokenName, missingGroupIds))
+                  "The revocation is stored, but groups %s have not committed it; repeat the command when they have a leader"
+                      .formatted(missingGroupIds))
               .build());
     }
     return unconfirmedAddresses;
   }
 
   /** Yields the ID of {@code group} unless it, or all that it has split into, has committed. */
-  private CompletableFuture<Optional<Integer>> commitRevocation(GroupInfo group, String key) {
-    return Partitions.callEach(
-            List.of(group),
-            target -> {
-              Request.Builder command =
-                  Request.newBuilder().setGroupId(target.getGroupId()).setRevokeToken(key);
-              if (target.getGroupId() != Protocol.METADATA_GROUP_ID) {
-                command.setPartitionSlots(target.getSlots());
-              }
-              return client.execute(command.build());
-            })
+  private CompletableFuture<Optional<Integer>> commitRevocations(
+      GroupInfo group, List<String> keys) {
+    return CompletableFuture.allOf(
+            keys.stream()
+                .map(key -> Partitions.callEach(List.of(group), half -> sendCommand(half, key)))
+                .toArray(CompletableFuture<?>[]::new))
         .handle((_, error) -> error == null ? Optional.empty() : Optional.of(group.getGroupId()));
+  }
+
+  private CompletableFuture<Response> sendCommand(GroupInfo group, String key) {
+    Request.Builder command =
+        Request.newBuilder().setGroupId(group.getGroupId()).setRevokeToken(key);
+    if (group.getGroupId() != Protocol.METADATA_GROUP_ID) {
+      command.setPartitionSlots(group.getSlots());
+    }
+    return client.execute(command.build());
   }
 
   private CompletableFuture<Optional<String>> refreshNode(NodeInfo node) {

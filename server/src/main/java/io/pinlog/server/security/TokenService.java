@@ -72,7 +72,13 @@ final class TokenService {
         String name = request.getRevoke();
         revokeToken(request.getCaller(), name);
         response.addAllUnconfirmedAddresses(
-            sender.sendRevocation(name, key.getRevocationPrefix() + name));
+            sender.sendRevocations(List.of(key.getRevocationPrefix() + name)));
+      }
+      case SPREAD_REVOCATIONS -> {
+        List<MetadataEntry> revocations =
+            Futures.await(metadata.listEntries(key.getRevocationPrefix()));
+        response.addAllUnconfirmedAddresses(
+            sender.sendRevocations(revocations.stream().map(MetadataEntry::getKey).toList()));
       }
       case REFRESH -> refresher.run();
       case OPERATION_NOT_SET ->

@@ -33,7 +33,7 @@ class RevocationSenderTest {
 
   @Test
   void reachesBothHalvesOfASplitAndNamesAStoppedNode() {
-    assertThat(sender.sendRevocation("leaked", "key")).containsExactly("stopped");
+    assertThat(sender.sendRevocations(List.of("key"))).containsExactly("stopped");
 
     assertThat(committedGroupIds).containsExactly(0, 1, CHILD_ID);
   }
@@ -42,7 +42,7 @@ class RevocationSenderTest {
   void failsAndNamesAGroupWithoutALeader() {
     leaderlessGroupIds.add(1);
 
-    assertThatThrownBy(() -> sender.sendRevocation("leaked", "key"))
+    assertThatThrownBy(() -> sender.sendRevocations(List.of("key")))
         .hasMessageContaining("groups [1] have not committed");
   }
 

@@ -62,7 +62,7 @@ class EnvelopeAuthorizationTest {
       ADMIN APPLICATION retention.delete_workflow retention.delete_stream retention.set_policy
       ADMIN CLUSTER retention.create_archive retention.check_archive retention.hold_deletions
       ADMIN ANY token.list token.revoke
-      ADMIN CLUSTER backup_query restore_command check_mapping
+      ADMIN CLUSTER token.spread_revocations backup_query restore_command check_mapping
       ADMIN CLUSTER token.create import_command cluster.initialize_cluster cluster.declare_lost
       ADMIN CLUSTER cluster.update_map.drain_node cluster.update_map.remove_node cluster.scrub
       ADMIN CLUSTER cluster.update_map.change_settings cluster.update_map.split.request

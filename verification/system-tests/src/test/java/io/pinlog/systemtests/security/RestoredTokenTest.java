@@ -77,8 +77,8 @@ class RestoredTokenTest {
 
     cluster.runCommand(restorerToken, "backup", "restore", directory.toString()).requireSuccess();
 
+    assertThat(cluster.sendGet(unlistedToken, "/v1/streams").statusCode()).isEqualTo(401);
     assertThat(listTokens(restorerToken)).isEqualTo("OK");
-    assertThat(listTokens(unlistedToken)).isEqualTo("UNAUTHENTICATED");
     cluster.createToken("unlisted", TokenRole.ROLE_READ);
     assertThat(listTokens(unlistedToken)).isEqualTo("UNAUTHENTICATED");
   }
