@@ -81,7 +81,8 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [Migrations name what they change](named-migrations.md) | Holds |
 | [Standby execution for takeovers](standby.md) | Holds |
 | [Rollbacks that stay, and checks of the state](rollback.md) | Holds |
-| [Schema registry and suppliers](schema-registry.md) | Holds |
+| [Schema registry and suppliers](schema-registry.md) | The suppliers are replaced by [bindings](bindings.md) |
+| [A table of bindings](bindings.md) | Holds |
 
 ## Import
 

@@ -21,3 +21,5 @@ None.
 ## Test
 
 `verification/known-issues/ramps/hotfix-misses-unchanged-ramped-handler.py`, which is expected to fail.
+
+The [binding table](../bindings.md) has since fixed this, and a scenario has replaced the script.

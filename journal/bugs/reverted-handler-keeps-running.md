@@ -25,3 +25,5 @@ The first fix left the rollback of the reverted deploy nothing to change. It com
 ## Test
 
 `RolloutPlanningTest.reversalBelowALaterRampWithdrawsTheCurrentRelease`, `rollbackMakesARevertedReleaseCurrentOnlyByItsGeneration` and `HandlerPlanningTest`. `rollbackOfALaterDeployKeepsATakeoverReverted` and `mismatchAfterLaterDeployWithdrawsTheVersionAgain` had expected the reverted JAR to keep its new streams or stay current.
+
+The [binding table](../bindings.md) has since fixed this, and a scenario has replaced the script.

@@ -13,3 +13,5 @@ Found by a model tester of deploys.
 **Why no record can fix it.** Both bugs have the same commands: deploy C, rollback, takeover by G, finalize, `rollback --to 1`. Only the operator knows which JAR is faulty. P12 excludes G, the streams must continue without `--park`, and `--to` must restore any generation, so only C remains. If C is retired, no outcome satisfies all three, and the version stays on a takeover's release; `RolloutPropertyTest` exempts that case.
 
 **Test.** `verification/known-issues/steps/rollback-returns-version-to-faulty-release.py`, which is expected to fail.
+
+The [binding table](../bindings.md) has since fixed this, and a scenario has replaced the script.

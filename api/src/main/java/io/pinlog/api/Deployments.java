@@ -84,7 +84,6 @@ public final class Deployments {
         .getBindingsList()
         .forEach(entry -> releases.add(entry.getRelease()));
     deployment.getSuppliersList().forEach(supplier -> releases.add(supplier.getRelease()));
-    releases.addAll(Suppliers.listEarlierProjectors(deployment));
     deployment.getPatchedProjectorsList().forEach(entry -> releases.add(entry.getPatched()));
     deployment
         .getSuspendedProjectorsList()

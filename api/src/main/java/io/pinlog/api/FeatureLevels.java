@@ -3,8 +3,6 @@ package io.pinlog.api;
 import io.pinlog.api.v1.BuildInfo;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.api.v1.NodeStatus;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 
@@ -84,21 +82,5 @@ public final class FeatureLevels {
   private static String readVersion() {
     return Objects.requireNonNullElse(
         FeatureLevels.class.getPackage().getImplementationVersion(), "development");
-  }
-
-  /** Throws {@code CONFLICT} if one of {@code nodes} runs release 0.1.0 or has not answered. */
-  public static void requireSecondLevelNodes(List<NodeStatus> nodes, String operation) {
-    for (NodeStatus node : nodes) {
-      if (node.getBuild().getMaxFeatureLevel() < SECOND_LEVEL) {
-        throw new PinlogException(
-            ErrorCode.CONFLICT,
-            "%s: expected every node to support feature level %d, found %s at %s; upgrade or start that node"
-                .formatted(
-                    operation,
-                    SECOND_LEVEL,
-                    node.getReachable() ? describeBuild(node.getBuild()) : "no answer",
-                    node.getNode().getAddress()));
-      }
-    }
   }
 }

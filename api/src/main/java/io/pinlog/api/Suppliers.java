@@ -2,21 +2,20 @@ package io.pinlog.api;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.Deployment;
-import io.pinlog.api.v1.PatchOptions;
-import io.pinlog.api.v1.ProjectionChange;
-import io.pinlog.api.v1.ProjectorManifest;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.Supplier;
 import io.pinlog.api.v1.SupplierKind;
 import io.pinlog.api.v1.VersionAssignment;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Finds the releases that supply a generation's converters, effect handlers and projectors. Each
+ * Finds the converters, effect handlers and projectors of a generation below feature level 4. Each
  * list is in order of preference and may name releases that lack the code: callers use the first
  * release that has it.
  */
@@ -59,7 +58,7 @@ public final class Suppliers {
   }
 
   /** Returns whether the version's own release precedes the current release for one effect. */
-  public static boolean prefersOwnHandler(
+  private static boolean prefersOwnHandler(
       Deployment deployment, String streamType, int logicVersion, String effectName) {
     Predicate<Supplier> isOwn =
         supplier ->
@@ -75,30 +74,25 @@ public final class Suppliers {
             && deployment.getSuppliersList().stream().anyMatch(isOwn));
   }
 
-  public static boolean rampsAboveZero(Deployment deployment, String streamType, int logicVersion) {
+  private static boolean rampsAboveZero(
+      Deployment deployment, String streamType, int logicVersion) {
     StreamTypeDeployment type = Deployments.findStreamType(deployment, streamType);
     return type != null && type.getRampPercent() > 0 && type.getRampVersion() == logicVersion;
   }
 
-  /** Returns the kind of {@code supplier}, which is {@code SUPPLIER_HANDLER} for every handler. */
-  public static SupplierKind getCodeKind(Supplier supplier) {
-    return isLimitedToVersion(supplier) ? SupplierKind.SUPPLIER_HANDLER : supplier.getKind();
-  }
-
-  /** Returns whether {@code supplier} is a handler that serves only one logic version. */
-  public static boolean isLimitedToVersion(Supplier supplier) {
+  private static boolean isLimitedToVersion(Supplier supplier) {
     return supplier.getKind() == SupplierKind.SUPPLIER_VERSION_HANDLER;
   }
 
-  /** Returns whether {@code supplier} is a handler that serves only the given logic version. */
-  public static boolean isLimitedToVersion(Supplier supplier, String streamType, int logicVersion) {
+  private static boolean isLimitedToVersion(
+      Supplier supplier, String streamType, int logicVersion) {
     return isLimitedToVersion(supplier)
         && supplier.getSchemaVersion() == logicVersion
         && supplier.getStreamType().equals(streamType);
   }
 
   /** Returns the release that implements an entry of {@code deployment.projections}. */
-  public static ByteString getProjectorRelease(Deployment deployment, String projectionName) {
+  private static ByteString getProjectorRelease(Deployment deployment, String projectionName) {
     return deployment.getSuppliersList().stream()
         .filter(matchName(SupplierKind.SUPPLIER_PROJECTOR, projectionName))
         .map(Supplier::getRelease)
@@ -121,42 +115,6 @@ public final class Suppliers {
     return listNonEmpty(releases);
   }
 
-  public static List<Supplier> listFallbackProjectors(
-      Deployment deployment, String projectionName) {
-    return deployment.getSuppliersList().stream()
-        .filter(matchName(SupplierKind.SUPPLIER_FALLBACK_PROJECTOR, projectionName))
-        .toList();
-  }
-
-  /**
-   * Returns the logic versions whose emitted events select one of {@code fallbacks}, in addition to
-   * those above the start version.
-   */
-  public static Set<Integer> listFallbackVersions(
-      Deployment deployment, String streamType, List<Supplier> fallbacks) {
-    StreamTypeDeployment type = Deployments.findStreamType(deployment, streamType);
-    Set<Integer> versions = new LinkedHashSet<>();
-    for (Supplier fallback : fallbacks) {
-      versions.addAll(fallback.getLogicVersionsList());
-      if (type != null) {
-        type.getVersionsList().stream()
-            .filter(assignment -> assignment.getRelease().equals(fallback.getRelease()))
-            .forEach(assignment -> versions.add(assignment.getLogicVersion()));
-      }
-    }
-    return versions;
-  }
-
-  /** Returns the replacement of {@code release}, or {@code release} if it has none. */
-  public static ByteString applyReplacements(
-      List<PatchOptions.Replacement> replacements, ByteString release) {
-    return replacements.stream()
-        .filter(replacement -> replacement.getOriginal().equals(release))
-        .map(PatchOptions.Replacement::getPatched)
-        .findFirst()
-        .orElse(release);
-  }
-
   /** Returns the releases whose projectors {@code rollback --park} has suspended. */
   public static List<ByteString> listSuspendedReleases(Deployment deployment, String streamType) {
     StreamTypeDeployment type = Deployments.findStreamType(deployment, streamType);
@@ -173,63 +131,30 @@ public final class Suppliers {
     return List.copyOf(releases);
   }
 
-  public static boolean canShareRows(ProjectorManifest left, ProjectorManifest right) {
-    return Deployments.haveSameRows(left.getProjection(), right.getProjection())
-        && left.getRowShape().equals(right.getRowShape());
-  }
-
-  /** Returns the releases that run live builds of another version than the declared one. */
-  public static List<ByteString> listEarlierProjectors(Deployment deployment) {
-    return deployment.getProjectionBuildsList().stream()
-        .filter(
-            builds ->
-                builds.hasPending()
-                    && !ProjectionBuilds.haveSameVersion(
-                        builds.getLive().getManifest(), builds.getPending().getManifest()))
-        .flatMap(
-            builds ->
-                Stream.concat(
-                    Stream.of(builds.getLive().getRelease()),
-                    getProjectionChange(deployment, builds.getName())
-                        .getEarlierFallbacksList()
-                        .stream()
-                        .map(Supplier::getRelease)))
-        .map(release -> applyReplacements(deployment.getPatchedProjectorsList(), release))
-        .toList();
-  }
-
   /**
-   * Returns one change for each deployed projection. A coordinator of release 0.2.0 records no new
-   * change, and copies those of removed projections.
+   * Returns the release of rows whose projection version is no longer declared, then the releases
+   * for the events that it lacks, each as patched. Some may have another projection version.
    */
-  public static List<ProjectionChange> listProjectionChanges(Deployment deployment) {
-    return deployment.getProjectionsList().stream()
-        .map(
-            projection ->
-                getProjectionChange(deployment, projection.getName()).toBuilder()
-                    .setName(projection.getName())
-                    .build())
+  public static List<ByteString> listEarlierProjectors(
+      Deployment deployment, String projectionName, ByteString release) {
+    Map<ByteString, ByteString> copies = new HashMap<>();
+    deployment
+        .getPatchedProjectorsList()
+        .forEach(pair -> copies.putIfAbsent(pair.getOriginal(), pair.getPatched()));
+    return Stream.concat(
+            Stream.of(release),
+            ProjectionBuilds.getThirdLevelChange(deployment, projectionName)
+                .getEarlierFallbacksList()
+                .stream()
+                .map(Supplier::getRelease))
+        .map(original -> copies.getOrDefault(original, original))
         .toList();
-  }
-
-  /** Returns the last change of a projection, which has generation 0 if none is recorded. */
-  public static ProjectionChange getProjectionChange(Deployment deployment, String projectionName) {
-    return deployment.getProjectionChangesList().stream()
-        .filter(change -> change.getName().equals(projectionName))
-        .findAny()
-        .orElse(ProjectionChange.getDefaultInstance());
-  }
-
-  /** Returns the generation since which deletions have treated the live rows as they do now. */
-  public static long getRetentionGeneration(Deployment deployment, String projectionName) {
-    ProjectionChange change = getProjectionChange(deployment, projectionName);
-    return change.hasRetentionGeneration()
-        ? change.getRetentionGeneration()
-        : change.getGeneration();
   }
 
   private static Predicate<Supplier> matchName(SupplierKind kind, String name) {
-    return supplier -> getCodeKind(supplier) == kind && supplier.getName().equals(name);
+    return supplier ->
+        (isLimitedToVersion(supplier) ? SupplierKind.SUPPLIER_HANDLER : supplier.getKind()) == kind
+            && supplier.getName().equals(name);
   }
 
   private static void addSuppliers(

@@ -134,10 +134,16 @@ public final class DeployClient {
   /** Removes a release and its logic versions. Fails with {@code CONFLICT} if it is needed. */
   public CompletableFuture<Rollout> retireRelease(
       String application, ByteString release, boolean dryRun) {
+    return retireRelease(application, release, List.of(), dryRun);
+  }
+
+  /** Also moves the release's bindings, each of {@code binds} as {@code --bind} does. */
+  public CompletableFuture<Rollout> retireRelease(
+      String application, ByteString release, List<String> binds, boolean dryRun) {
     RolloutRequest template =
         createRequest(application)
             .setDryRun(dryRun)
-            .setRetirement(RetirementOptions.newBuilder().setRelease(release))
+            .setRetirement(RetirementOptions.newBuilder().setRelease(release).addAllBinds(binds))
             .build();
     return runOnThread(
         () -> {

@@ -363,8 +363,8 @@ public final class WorkflowTester implements AutoCloseable {
           if (record.hasReset()) {
             record = StateChanges.addPreviousStatus(record, getHistory(streamId).stream());
           }
-          new ProjectorSelection(converter, new ProjectorSelection.Environment() {})
-              .createProjectionStep(streamId, record, inputs, projection, Map.of())
+          new ProjectorSelection(projection)
+              .createProjectionStep(converter, streamId, record, inputs)
               .updateRows(store);
         }
         store.rows().forEach((key, row) -> merged.merge(key, row, projection::mergeRows));

@@ -13,11 +13,11 @@ import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.engine.ProjectionDefinition;
+import io.pinlog.engine.ProjectorSelection;
 import io.pinlog.engine.SqlStatement;
 import io.pinlog.worker.extension.RecordConverter;
 import io.pinlog.worker.extension.WorkerContext;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
@@ -166,7 +166,10 @@ class ProjectedStateTest extends WorkerTestBase {
             context, RecordConverter.findDeployment(context, "account").orElseThrow(), "account");
     return records.stream()
         .map(record -> StreamChange.newBuilder().setStreamId(STREAM).setRecord(record).build())
-        .map(change -> converter.createProjectionStep(change, getProjector(release), Map.of()))
+        .map(
+            change ->
+                converter.createProjectionStep(
+                    change, new ProjectorSelection(getProjector(release))))
         .flatMap(step -> step.createStatements().stream())
         .map(SqlStatement::sql)
         .toList();

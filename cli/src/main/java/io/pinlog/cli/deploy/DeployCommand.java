@@ -53,6 +53,8 @@ public final class DeployCommand extends ProgressCommand implements TopLevelComm
           "Keep the rows of a projection's pending build although its code changes. Repeatable.")
   private List<String> continuedBuilds = new ArrayList<>();
 
+  @Mixin private BindOption bindOption = new BindOption();
+
   @Override
   protected void runCommand(PinlogClient client) {
     DeployOptions options =
@@ -61,6 +63,7 @@ public final class DeployCommand extends ProgressCommand implements TopLevelComm
             .setRampPercent(rampPercent)
             .addAllRemoveProjections(removedProjections)
             .addAllContinueBuilds(continuedBuilds)
+            .addAllBinds(bindOption.values)
             .build();
     printRollout(
         await(

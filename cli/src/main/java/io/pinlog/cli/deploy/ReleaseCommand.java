@@ -12,6 +12,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       ReleaseListCommand.class,
       ReleaseShowCommand.class,
+      ReleaseExplainCommand.class,
       ReleaseHistoryCommand.class,
       ReleasePatchCommand.class,
       ReleaseRetireCommand.class,

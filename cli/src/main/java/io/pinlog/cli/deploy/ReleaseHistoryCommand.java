@@ -81,7 +81,7 @@ final class ReleaseHistoryCommand extends ClientCommand {
       case SHADOW_MISMATCH ->
           "shadow mismatch: "
               + request.getShadowMismatch().getDescription().lines().findFirst().orElse("");
-      case ASSIGN_SUPPLIERS -> "cluster upgrade";
+      case UPGRADE -> "cluster upgrade";
       case CHANGE_BUILD ->
           "projection %s (%s)"
               .formatted(

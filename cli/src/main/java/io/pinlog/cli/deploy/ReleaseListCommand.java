@@ -24,7 +24,10 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 
-@Command(name = "list", description = "List each logic version with its release and stream counts.")
+@Command(
+    name = "list",
+    description =
+        "List each logic version with its release and stream counts, and the binding table.")
 final class ReleaseListCommand extends ClientCommand {
   record Version(
       String application,
@@ -41,13 +44,17 @@ final class ReleaseListCommand extends ClientCommand {
       long parkedCount,
       boolean replayMismatch) {}
 
-  record Result(List<Version> versions, Map<String, List<String>> rollbackReleases) {}
+  record Result(
+      List<Version> versions,
+      List<BindingRow> bindings,
+      Map<String, List<String>> rollbackReleases) {}
 
   @Override
   protected void runCommand(PinlogClient client) {
     VersionCounts counts = await(VersionCounts.fetchCounts(client));
     List<Version> versions = new ArrayList<>();
     Map<String, List<String>> rollbackReleases = new TreeMap<>();
+    List<BindingRow> bindings = new ArrayList<>();
     StringBuilder footer = new StringBuilder();
     TextTable table =
         new TextTable(
@@ -63,6 +70,9 @@ final class ReleaseListCommand extends ClientCommand {
             "PARKED");
     for (ApplicationState state : await(new DeployClient(client).listApplications())) {
       Deployment deployment = state.getDeployment();
+      bindings.addAll(
+          BindingRow.listRows(
+              deployment.getApplication(), deployment.getBindingTable().getBindingsList()));
       rollbackReleases.put(
           deployment.getApplication(),
           state.getRollbackReleasesList().stream().map(Hashes::formatHex).toList());
@@ -116,7 +126,9 @@ final class ReleaseListCommand extends ClientCommand {
         }
       }
     }
-    printResult(new Result(versions, rollbackReleases), table.toString() + footer);
+    printResult(
+        new Result(versions, bindings, rollbackReleases),
+        table.toString() + footer + BindingRow.formatTable(bindings));
   }
 
   private static String describeMismatch(ReplayMismatch mismatch) {

@@ -19,12 +19,16 @@ final class ReleaseRetireCommand extends ClientCommand {
   @Option(names = "--dry-run", description = "Run every check, but change nothing.")
   private boolean dryRun;
 
+  @Mixin private BindOption bindOption = new BindOption();
+
   @Override
   protected void runCommand(PinlogClient client) {
     DeployClient deploys = new DeployClient(client);
     ReleaseManifest manifest = release.fetchManifest(deploys);
     Rollout rollout =
-        await(deploys.retireRelease(manifest.getApplication(), manifest.getRelease(), dryRun));
+        await(
+            deploys.retireRelease(
+                manifest.getApplication(), manifest.getRelease(), bindOption.values, dryRun));
     String summary =
         "%s release %s."
             .formatted(

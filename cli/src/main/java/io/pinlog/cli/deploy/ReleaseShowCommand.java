@@ -3,6 +3,7 @@ package io.pinlog.cli.deploy;
 import static io.pinlog.client.Futures.await;
 
 import io.pinlog.api.Hashes;
+import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.EventSchema;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.cli.ClientCommand;
@@ -19,7 +20,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "show", description = "Show what a release implements.")
+@Command(name = "show", description = "Show what a release implements, and what is bound to it.")
 final class ReleaseShowCommand extends ClientCommand {
   @Mixin private ReleaseParameter release = new ReleaseParameter();
 
@@ -62,14 +63,26 @@ final class ReleaseShowCommand extends ClientCommand {
                     projection.getName(),
                     projection.getVersion(),
                     projection.getStreamType() + " streams"));
+    List<BindingRow> bindings =
+        await(new DeployClient(client).listApplications()).stream()
+            .map(ApplicationState::getDeployment)
+            .filter(deployment -> deployment.getApplication().equals(manifest.getApplication()))
+            .flatMap(
+                deployment ->
+                    BindingRow.listRows(
+                        deployment.getApplication(), deployment.getBindingTable().getBindingsList())
+                        .stream())
+            .filter(row -> row.release().equals(Hashes.formatHex(manifest.getRelease())))
+            .toList();
     printResult(
-        ApiJson.formatMessage(manifest),
+        ApiJson.formatMessage(manifest).putPOJO("bindings", bindings),
         "Release "
             + Hashes.formatHex(manifest.getRelease())
             + " of application "
             + manifest.getApplication()
             + "\n\n"
-            + table);
+            + table
+            + BindingRow.formatTable(bindings));
   }
 
   private static String formatSchemas(List<EventSchema> schemas) {

@@ -8,6 +8,7 @@ import io.pinlog.cli.TopLevelCommand;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -31,13 +32,26 @@ public final class RollbackCommand extends ProgressCommand implements TopLevelCo
       description = "Park the streams that started on a withdrawn logic version.")
   private boolean park;
 
+  @Option(
+      names = "--keep",
+      description =
+          "Let the logic versions that the generation lacks continue on the code that they run now.")
+  private boolean keep;
+
+  @Mixin private BindOption bindOption = new BindOption();
+
   @Option(names = "--dry-run", description = "Show the result, but change nothing.")
   private boolean dryRun;
 
   @Override
   protected void runCommand(PinlogClient client) {
     RollbackOptions options =
-        RollbackOptions.newBuilder().setToGeneration(generation).setPark(park).build();
+        RollbackOptions.newBuilder()
+            .setToGeneration(generation)
+            .setPark(park)
+            .setKeep(keep)
+            .addAllBinds(bindOption.values)
+            .build();
     printRollout(
         await(
             new DeployClient(client)

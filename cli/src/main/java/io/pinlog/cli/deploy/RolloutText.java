@@ -9,6 +9,7 @@ import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.VersionChange;
 import io.pinlog.api.v1.VersionChangeKind;
+import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
 
@@ -62,7 +63,9 @@ public final class RolloutText {
           "The previous release checks every step until `pinlog finalize %s`, or for 24 hours."
               .formatted(request.getApplication()));
     }
-    return lines.toString();
+    List<BindingRow> bindings =
+        BindingRow.listRows(request.getApplication(), rollout.getBindingTable().getBindingsList());
+    return lines + BindingRow.formatTable(bindings);
   }
 
   private static String formatReplay(JobProgress progress) {

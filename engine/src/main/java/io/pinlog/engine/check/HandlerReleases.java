@@ -15,10 +15,10 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Decides which releases may run one effect of one logic version, for the worker, the planner and
- * the schema check. Types may share a handler, or reuse its name for unrelated ones.
+ * Decides which releases may run one effect of one logic version below feature level 4. Types may
+ * share a handler, or reuse its name for unrelated ones.
  */
-public final class HandlerReleases {
+final class HandlerReleases {
   /** A worker loads each release that it examines. */
   private static final int MAX_EXAMINED_VERSION_COUNT = 16;
 
@@ -30,7 +30,7 @@ public final class HandlerReleases {
   private final Function<ByteString, ReleaseManifest> manifests;
 
   /** {@code candidates} is in order of preference, and may have releases without the handler. */
-  public HandlerReleases(
+  private HandlerReleases(
       Deployment deployment,
       String streamType,
       VersionAssignment assignment,
@@ -46,7 +46,7 @@ public final class HandlerReleases {
   }
 
   /** Returns the releases with a suitable handler, in order of preference. The result is lazy. */
-  public static Stream<ByteString> listReleases(
+  static Stream<ByteString> listReleases(
       Deployment deployment,
       String streamType,
       VersionAssignment assignment,
@@ -67,7 +67,7 @@ public final class HandlerReleases {
   }
 
   /** Returns false if {@code release} has no handler, or only reuses its name for another type. */
-  public boolean hasSuitableHandler(ByteString release) {
+  private boolean hasSuitableHandler(ByteString release) {
     EffectManifest handler = findHandler(release).orElse(null);
     return handler != null
         && (servesStreamType(release)

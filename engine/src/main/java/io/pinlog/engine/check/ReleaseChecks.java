@@ -156,13 +156,6 @@ public final class ReleaseChecks {
     return violation.replaceAll("(?m)(\\$\\d+)?\\([^()]+:\\d+\\)$", "");
   }
 
-  /** Throws {@code RELEASE_REFUSED} if a node of release 0.1.0 could not run {@code release}. */
-  public static void checkFirstLevel(Release release) {
-    refuseViolations(
-        "needs feature level 2, so run `pinlog cluster finalize-upgrade` first",
-        FirstLevelScan.findViolations(release, listRootClasses(release)));
-  }
-
   private static List<String> findViolations(Release release) {
     List<Class<?>> roots = listRootClasses(release);
     ClassHierarchy hierarchy = new ClassHierarchy(release.getArchive());

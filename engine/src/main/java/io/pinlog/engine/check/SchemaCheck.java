@@ -1,8 +1,8 @@
 package io.pinlog.engine.check;
 
 import com.google.protobuf.ByteString;
-import io.pinlog.api.Deployments;
-import io.pinlog.api.Suppliers;
+import io.pinlog.api.BindingKeys;
+import io.pinlog.api.v1.BindingState;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.EffectManifest;
@@ -133,20 +133,12 @@ public final class SchemaCheck {
 
   private void checkEffect(DeployedLogic version, OutputManifest output, String name) {
     SchemaKey request = new SchemaKey(output.getSchema());
-    List<EffectManifest> handlers =
-        HandlerReleases.listReleases(
-                deployment,
-                version.getStreamType(),
-                version.assignment(),
-                name,
-                environment::getManifest)
-            .map(release -> findEffect(environment.getManifest(release), name).orElseThrow())
-            .toList();
-    List<EffectManifest> readers =
-        handlers.stream()
-            .filter(handler -> SchemaKey.collectKeys(handler.getRequestsList()).contains(request))
-            .toList();
-    if (readers.isEmpty()) {
+    EffectManifest handler =
+        new Bindings(deployment, environment::getManifest)
+            .findHandler(version.getStreamType(), version.assignment(), name, request)
+            .flatMap(release -> findEffect(environment.getManifest(release), name))
+            .orElse(null);
+    if (handler == null) {
       if (!output.getUncertain() && isLive(version)) {
         findings.addFinding(
             true,
@@ -155,31 +147,46 @@ public final class SchemaCheck {
       }
       return;
     }
-    Optional<SchemaKey> result = findUnreadableResult(version, readers.get(0));
-    if ((result.isEmpty() && readers.get(0).equals(handlers.get(0))) || !isLive(version)) {
-      return;
-    }
-    if (version.isAboveStartVersion()
-        && findUnreadableResult(version, readers.get(readers.size() - 1)).isEmpty()) {
-      findings.addFinding(
-          false,
-          "Effect %s of %s".formatted(name, version),
-          " keeps its own release's handler, because the current one has other schemas.");
-    } else if (result.isEmpty()) {
-      findings.addFinding(
-          false,
-          "The handler of effect %s cannot read %s".formatted(name, request),
-          ", so %s keeps an earlier handler. Add an upcaster to the handler.".formatted(version));
-    } else {
+    Optional<SchemaKey> result = findUnreadableResult(version, handler);
+    if (result.isPresent() && isLive(version)) {
       // A handler may declare results that it never returns to the logic of its own release.
       boolean isNewResult =
-          !SchemaKey.collectKeys(readers.get(readers.size() - 1).getResultsList())
-              .contains(result.get());
+          findEffect(environment.getManifest(version.assignment().getRelease()), name)
+              .map(own -> !SchemaKey.collectKeys(own.getResultsList()).contains(result.get()))
+              .orElse(handler.getStreamType().equals(version.getStreamType()));
       findings.addFinding(
           isNewResult,
           "Effect %s can return %s".formatted(name, result.get()),
           ", which %s cannot read. Add a downcaster.".formatted(version));
+    } else if (isWithdrawn(version, name, request) && isLive(version)) {
+      findings.addFinding(
+          false,
+          "Effect %s of %s".formatted(name, version),
+          " keeps its own release's handler, because the current one has other schemas.");
+    } else if (!version.isAboveStartVersion()
+        && findEffect(environment.getManifest(deployment.getCurrentRelease()), name)
+            .filter(latest -> latest.getStreamType().equals(handler.getStreamType()))
+            .filter(latest -> !SchemaKey.collectKeys(latest.getRequestsList()).contains(request))
+            .isPresent()
+        && isLive(version)) {
+      findings.addFinding(
+          false,
+          "The handler of effect %s cannot read %s".formatted(name, request),
+          ", so %s keeps an earlier handler. Add an upcaster to the handler.".formatted(version));
     }
+  }
+
+  /** Returns whether a rollback could not replace the handler by that of the current release. */
+  private boolean isWithdrawn(DeployedLogic version, String effectName, SchemaKey request) {
+    return findEffect(environment.getManifest(deployment.getCurrentRelease()), effectName)
+            .isPresent()
+        && BindingKeys.findBinding(
+                deployment.getBindingTable(),
+                BindingKeys.createHandlerKey(
+                    version.getStreamType(), effectName, request.name(), request.version()),
+                version.logic().getLogicVersion())
+            .filter(binding -> binding.getState() == BindingState.BINDING_WITHDRAWN)
+            .isPresent();
   }
 
   private Optional<SchemaKey> findUnreadableResult(DeployedLogic version, EffectManifest handler) {
@@ -315,25 +322,24 @@ public final class SchemaCheck {
 
   /** A rebuild reads every record, so closed and suspended streams count too. */
   private void checkProjection(ProjectionManifest projection) {
-    ReleaseManifest release =
-        environment.getManifest(Suppliers.getProjectorRelease(deployment, projection.getName()));
+    Bindings bindings = new Bindings(deployment, environment::getManifest);
     ProjectorManifest projector =
-        findProjector(release, projection.getName()).orElse(ProjectorManifest.getDefaultInstance());
+        bindings
+            .findMainProjector(projection)
+            .flatMap(
+                release -> findProjector(environment.getManifest(release), projection.getName()))
+            .orElse(ProjectorManifest.getDefaultInstance());
     Set<SchemaKey> checkedEvents = new HashSet<>();
-    Suppliers.listProjectorReleases(deployment, projection.getStreamType(), projection.getName())
-        .stream()
-        .flatMap(
-            supplier ->
-                findProjector(environment.getManifest(supplier), projection.getName()).stream())
-        .filter(candidate -> Deployments.haveSameRows(candidate.getProjection(), projection))
-        .forEach(
-            candidate -> checkedEvents.addAll(SchemaKey.collectKeys(candidate.getEventsList())));
     for (DeployedLogic version : versions) {
       if (!version.getStreamType().equals(projection.getStreamType())) {
         continue;
       }
       for (SchemaKey event : DeployedLogic.listStoredSchemas(version.logic())) {
         if (checkedEvents.contains(event)
+            || bindings
+                .findProjector(projection, event)
+                .filter(binding -> binding.getState() != BindingState.BINDING_SUSPENDED)
+                .isPresent()
             || !stopsProjector(event, projector, getConverters(version))) {
           checkedEvents.add(event);
         } else if (hasRecords(version)) {

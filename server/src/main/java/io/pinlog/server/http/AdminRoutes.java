@@ -58,6 +58,7 @@ final class AdminRoutes {
         "dryRun",
         "ramp",
         "removeProjections",
+        "binds",
         "continueBuilds");
     routes.addJsonRoute(
         POST, "/v1/applications/{application}/rollback", AdminRoutes::rollBackApplication);
@@ -79,10 +80,10 @@ final class AdminRoutes {
     if (query.hasField("ramp")) {
       options.setRampPercent(query.getInt("ramp"));
     }
-    Splitter names = Splitter.on(',').trimResults().omitEmptyStrings();
     options
-        .addAllRemoveProjections(names.split(query.getString("removeProjections", "")))
-        .addAllContinueBuilds(names.split(query.getString("continueBuilds", "")));
+        .addAllRemoveProjections(splitList(query, "removeProjections"))
+        .addAllBinds(splitList(query, "binds"))
+        .addAllContinueBuilds(splitList(query, "continueBuilds"));
     ReleaseManifest manifest;
     try (ReleaseUpload upload = Objects.requireNonNull(call.upload())) {
       upload.appendBytes(call.body());
@@ -94,12 +95,19 @@ final class AdminRoutes {
         request.setDeploy(options.setRelease(manifest.getRelease())));
   }
 
+  private static Iterable<String> splitList(InputFields fields, String name) {
+    return Splitter.on(',').trimResults().omitEmptyStrings().split(fields.getString(name, ""));
+  }
+
   private static JsonNode rollBackApplication(HttpCall call) {
-    InputFields body = call.parseBody("requestId", "toGeneration", "park", "dryRun");
+    InputFields body =
+        call.parseBody("requestId", "toGeneration", "park", "keep", "binds", "dryRun");
     RollbackOptions.Builder options =
         RollbackOptions.newBuilder()
             .setToGeneration(body.getLong("toGeneration", 0))
-            .setPark(body.getFlag("park"));
+            .setPark(body.getFlag("park"))
+            .setKeep(body.getFlag("keep"))
+            .addAllBinds(splitList(body, "binds"));
     return runRollout(call, call.getPathValue(1), createRequest(body).setRollback(options));
   }
 

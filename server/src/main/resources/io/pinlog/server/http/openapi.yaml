@@ -418,6 +418,7 @@ paths:
         - $ref: "#/components/parameters/dryRun"
         - $ref: "#/components/parameters/ramp"
         - $ref: "#/components/parameters/removeProjections"
+        - $ref: "#/components/parameters/binds"
       requestBody:
         required: true
         content: {application/java-archive: {schema: {type: string, format: binary}}}
@@ -596,6 +597,7 @@ components:
     takeover: {name: takeover, in: query, description: Take over the deployed versions that the JAR changes., schema: {type: boolean}}
     acceptChanges: {name: acceptChanges, in: query, description: "The query result fields that a takeover may change or remove, separated by commas.", schema: {type: string}}
     dryRun: {name: dryRun, in: query, description: Run every check and change nothing., schema: {type: boolean}}
+    binds: {name: binds, in: query, description: "Decisions as KEY[@VERSIONS]=RELEASE, separated by commas.", schema: {type: string}}
     removeProjections: {name: removeProjections, in: query, description: "The deployed projections that the release may remove, separated by commas.", schema: {type: string}}
     ramp: {name: ramp, in: query, description: The percentage of new streams that start on the new versions., schema: {type: integer, format: int32}}
   schemas:
@@ -953,6 +955,8 @@ components:
       properties:
         toGeneration: {type: integer, format: int64}
         park: {type: boolean}
+        keep: {type: boolean}
+        binds: {type: string, description: "Decisions as KEY[@VERSIONS]=RELEASE, separated by commas."}
         dryRun: {type: boolean}
         requestId: {type: string}
     Finalization:
@@ -989,7 +993,7 @@ components:
         currentRelease: {type: [string, "null"]}
         streamTypes: {type: array, items: {type: object}}
         projections: {type: array, items: {type: object}}
-        suppliers: {type: array, items: {type: object}}
+        bindingTable: {type: object}
     Generation:
       type: object
       required: [deployment, request, timeMs]

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.pinlog.engine.Release;
 import io.pinlog.testkit.ReleaseCompiler;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -84,72 +83,6 @@ class DataClassCheckTest {
             "@com.fasterxml.jackson.annotation.JsonIgnore String", "Holder", "return state;");
     assertThatThrownBy(() -> ReleaseChecks.checkDeterminism(release))
         .hasMessageContaining("@JsonIgnore on Holder.items");
-  }
-
-  @Test
-  void firstLevelRefusesNewerSdkMembersAndDataTypes() {
-    ReleaseChecks.checkFirstLevel(compileRelease("String", "Holder", "return state;"));
-
-    Release release =
-        compileRelease(
-            "List<Currency>",
-            "Holder",
-            "List.of(\"\").forEach(context::logWarning); return state;");
-    assertThatThrownBy(() -> ReleaseChecks.checkFirstLevel(release))
-        .hasMessageContainingAll(
-            "Holder uses java.util.Currency", "Sample uses io.pinlog.sdk.Context.logWarning");
-  }
-
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      value = {
-        "false | Money | Add | Add | return state; | state",
-        "false | List<Currency> | Add | Add | return state; | state",
-        "false | String | Holder | Add | return state; | state",
-        "false | String | Add | Holder | return state; | state",
-        "false | String | Add | Add | return state; | new Money()",
-        "false | String | Add | Add | emitEvent(context, new Holder(List.of())); return state; | state",
-        "true | String | Add | Add | return state + new Money().cents; | state",
-        "true | Country | Add | Add | return state; | state"
-      })
-  void firstLevelRefusesOnlyEncodedLibraryClasses(
-      boolean accepted, String state, String request, String result, String body, String view) {
-    String source =
-        """
-        import io.pinlog.sdk.*;
-        import java.util.*;
-        class Money { long cents; Currency currency; }
-        enum Country { FRANCE; Currency currency; }
-        record Add(int amount) {}
-        record Holder(List<Money> items) {}
-        @Workflow(type = "sample", version = 1, startsOn = Add.class)
-        class Sample implements Logic<%1$s, Add> {
-          public %1$s applyEvent(%1$s state, Add add, Context context) { %4$s }
-          public Object createView(%1$s state) { return %5$s; }
-          static void emitEvent(Context context, Object event) { context.emitEvent(event); }
-        }
-        @Effect(type = "sample", name = "pay")
-        class Payer implements EffectHandler<%2$s, %3$s> {
-          Money limit;
-          public %3$s runEffect(%2$s request, EffectContext context) { return null; }
-          public %3$s createFailureEvent(%2$s request, String message) { return null; }
-        }
-        """
-            .formatted(state, request, result, body, view);
-    Map<String, byte[]> entries = ReleaseCompiler.compileClasses(source);
-    for (String file : List.of("Money.class", "Country.class")) {
-      entries.put(
-          "lib/" + file + ".jar", ReleaseCompiler.createJar(Map.of(file, entries.remove(file))));
-    }
-    try (Release release = Release.load(ReleaseCompiler.createJar(entries))) {
-      if (accepted) {
-        assertThatCode(() -> ReleaseChecks.checkFirstLevel(release)).doesNotThrowAnyException();
-      } else {
-        assertThatThrownBy(() -> ReleaseChecks.checkFirstLevel(release))
-            .hasMessageContaining("uses java.util.Currency");
-      }
-    }
   }
 
   private static Release compileRelease(String fieldType, String stateType, String body) {

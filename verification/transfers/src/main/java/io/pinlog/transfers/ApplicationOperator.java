@@ -4,6 +4,7 @@ import static io.pinlog.client.Futures.await;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
@@ -269,6 +270,14 @@ final class ApplicationOperator {
 
   Rollout runRollout(String description, RolloutRequest.Builder request) {
     request.setApplication(application).setRequestId(context.createRequestId(application));
+    // The operator deploys variants in any order, and means each of them.
+    if (request.hasDeploy()) {
+      request
+          .getDeployBuilder()
+          .addBinds("all=" + Hashes.formatHex(request.getDeploy().getRelease()));
+    } else if (request.getRollback().getToGeneration() != 0) {
+      request.getRollbackBuilder().setKeep(!request.getRollback().getPark());
+    }
     long startSequence = context.sequence.incrementAndGet();
     Rollout rollout = awaitRollout(request.build());
     rollbacks.recordRollout(rollout, startSequence, context.sequence.incrementAndGet());

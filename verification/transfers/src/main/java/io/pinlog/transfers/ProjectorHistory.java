@@ -2,11 +2,13 @@ package io.pinlog.transfers;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -53,18 +55,28 @@ final class ProjectorHistory {
     deployedReleases.addAll(next.writers().values());
   }
 
+  /** A ramping JAR has projectors although it need not serve a version. */
+  void addRelease(SaleRelease release) {
+    deployedReleases.add(release);
+  }
+
   /** Returns every deployed projector of {@code rowVersion}. */
-  List<SaleRelease> listProjectors(int rowVersion) {
+  private List<SaleRelease> listProjectors(int rowVersion) {
     return deployedReleases.stream()
         .filter(release -> release.getRowVersion() == rowVersion)
         .toList();
   }
 
+  /** Returns the rows that any generation of {@code rowVersion} may compute from one record. */
+  Set<List<String>> listEarlierRows(int rowVersion, int writerVersion) {
+    return listRows(listGenerations(rowVersion), writerVersion);
+  }
+
   /**
-   * Returns the projectors that may apply, to rows of the deployed version, a record that logic
-   * {@code writerVersion} stored in {@code writerGeneration}.
+   * Returns the rows of the deployed version that may come from a record which logic {@code
+   * writerVersion} stored in {@code writerGeneration}.
    */
-  List<SaleRelease> listAllowedProjectors(int writerVersion, long writerGeneration) {
+  Set<List<String>> listAllowedRows(int writerVersion, long writerGeneration) {
     int rowVersion = getLastGeneration().current().getRowVersion();
     List<Generation> candidates = new ArrayList<>();
     for (Generation generation : listGenerations(rowVersion)) {
@@ -73,25 +85,43 @@ final class ProjectorHistory {
       }
       candidates.add(generation);
     }
-    return listProjectors(rowVersion).stream()
-        .filter(
-            projector ->
-                candidates.stream()
-                    .anyMatch(generation -> isAllowed(projector, generation, writerVersion)))
-        .toList();
+    return listRows(candidates, writerVersion);
   }
 
-  /** A fallback must add an event, and no event that a newer logic's projector reads is omitted. */
-  private static boolean isAllowed(
-      SaleRelease projector, Generation generation, int writerVersion) {
+  private Set<List<String>> listRows(List<Generation> candidates, int writerVersion) {
+    Set<List<String>> rows = new LinkedHashSet<>();
+    for (Generation generation : candidates) {
+      Lists.cartesianProduct(
+              SaleRelease.listStoredEvents(writerVersion).stream()
+                  .map(event -> listEntries(generation, writerVersion, event))
+                  .toList())
+          .forEach(entries -> rows.add(entries.stream().flatMap(Optional::stream).toList()));
+    }
+    return rows;
+  }
+
+  /**
+   * The current projector applies each event that it reads, and only a newer logic's applies
+   * another. No event is omitted that the current logic lacks and the writer's projector reads.
+   */
+  private List<Optional<String>> listEntries(
+      Generation generation, int writerVersion, String event) {
     SaleRelease current = generation.current();
+    if (current.readsEvent(event)) {
+      return List.of(Optional.of(current + " " + event));
+    }
+    List<Optional<String>> entries = new ArrayList<>();
+    listProjectors(current.getRowVersion()).stream()
+        .filter(other -> other.logicVersion() > current.logicVersion() && other.readsEvent(event))
+        .forEach(other -> entries.add(Optional.of(other + " " + event)));
     SaleRelease writer = generation.writers().get(writerVersion);
-    List<String> events = projector.listReadEvents(writerVersion);
-    return (projector.equals(current) || !current.listReadEvents(writerVersion).containsAll(events))
-        && (writer == null
-            || writerVersion <= current.logicVersion()
-            || writer.getRowVersion() != current.getRowVersion()
-            || events.containsAll(writer.listReadEvents(writerVersion)));
+    if (writer == null
+        || writer.getRowVersion() != current.getRowVersion()
+        || !writer.readsEvent(event)
+        || SaleRelease.listStoredEvents(current.logicVersion()).contains(event)) {
+      entries.add(Optional.empty());
+    }
+    return entries;
   }
 
   private long getFirstNumber() {

@@ -208,6 +208,7 @@ public final class ProjectorWorkload implements ClusterWorkload {
     if (isRamp) {
       options.setRampPercent(70);
     }
+    history.addRelease(release);
     int rampVersion = deployedType.getRampVersion();
     if (runRollout(
             (isRamp ? "ramp " : "deploy ") + release,
@@ -310,12 +311,10 @@ public final class ProjectorWorkload implements ClusterWorkload {
         status.getRebuilding()
             && (status.getVersion() != current.getRowVersion()
                 || status.getBuildId() < history.getVersionChangeNumber());
-    List<SaleRelease> projectors =
+    Set<List<String>> expectedRows =
         isOutdated
-            ? history.listProjectors(status.getVersion())
-            : history.listAllowedProjectors(sale.logicVersion(), sale.generation());
-    List<List<String>> expectedRows =
-        projectors.stream().map(projector -> projector.computeRow(sale.logicVersion())).toList();
+            ? history.listEarlierRows(status.getVersion(), sale.logicVersion())
+            : history.listAllowedRows(sale.logicVersion(), sale.generation());
     context.environment.checkCondition(
         TransferInvariant.ROWS_AGREE_WITH_THE_LOGIC,
         expectedRows.contains(row),
@@ -330,7 +329,7 @@ public final class ProjectorWorkload implements ClusterWorkload {
                     row,
                     status));
     if (!isOutdated && sale.generation() == history.getLastGeneration().number()) {
-      if (!projectors.contains(current)) {
+      if (!row.stream().allMatch(entry -> entry.startsWith(current.toString()))) {
         pathCounter.accept(ProjectorPath.FALLBACK_APPLIED_A_RECORD);
       } else if (row.size() < Math.min(sale.logicVersion(), current.logicVersion())) {
         pathCounter.accept(ProjectorPath.EVENT_DROPPED);

@@ -55,16 +55,13 @@ record SaleRelease(int logicVersion, Variant variant, ByteString jar, ByteString
         logicVersion, variant, ByteString.copyFrom(jar), Hashes.computeSha256(jar));
   }
 
-  /** Returns the events that the projector reads in a record of logic {@code writerVersion}. */
-  List<String> listReadEvents(int writerVersion) {
-    return EVENT_NAMES.subList(0, Math.min(logicVersion, writerVersion)).stream()
-        .filter(name -> !variant.dropsEvent(name))
-        .toList();
+  /** Returns the input and the emitted events of each record of {@code logicVersion}. */
+  static List<String> listStoredEvents(int logicVersion) {
+    return EVENT_NAMES.subList(0, logicVersion);
   }
 
-  /** Returns the row that the projector computes from a record of logic {@code writerVersion}. */
-  List<String> computeRow(int writerVersion) {
-    return listReadEvents(writerVersion).stream().map(name -> this + " " + name).toList();
+  boolean readsEvent(String name) {
+    return listStoredEvents(logicVersion).contains(name) && !variant.dropsEvent(name);
   }
 
   int getRowVersion() {

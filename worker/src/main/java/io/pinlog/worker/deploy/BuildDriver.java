@@ -13,6 +13,7 @@ import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.client.ProjectionClient;
 import io.pinlog.worker.deploy.builds.BuildSwitches;
 import io.pinlog.worker.deploy.plan.Plan;
+import io.pinlog.worker.deploy.plan.ProjectorBindings;
 import io.pinlog.worker.deploy.plan.RolloutJobs;
 import io.pinlog.worker.deploy.plan.RolloutTransitions;
 import io.pinlog.worker.deploy.plan.Transition;
@@ -131,7 +132,11 @@ final class BuildDriver implements AutoCloseable {
                 BuildChange.newBuilder().setProjection(name).setAction(decision.action()))
             .build();
     Plan plan =
-        new Plan(decision.deployment(), stored.state().getParentGeneration(), List.of(), List.of());
+        new Plan(
+            ProjectorBindings.pruneProjectors(decision.deployment()),
+            stored.state().getParentGeneration(),
+            List.of(),
+            List.of());
     Transition committed =
         RolloutTransitions.startRollout(stored.state(), request, plan, environment.getTimeMs());
     ApplicationState next = committed.state().toBuilder().clearRollout().build();

@@ -5,7 +5,6 @@ import static io.pinlog.client.Futures.await;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
-import io.pinlog.api.Suppliers;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LogicManifest;
@@ -15,6 +14,7 @@ import io.pinlog.api.v1.ProjectorManifest;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.UpcasterManifest;
 import io.pinlog.client.ProjectionClient;
+import io.pinlog.engine.check.Bindings;
 import io.pinlog.engine.check.SchemaCheck;
 import io.pinlog.worker.deploy.builds.BuildPlanner;
 import io.pinlog.worker.deploy.builds.DeletedStreams;
@@ -31,7 +31,9 @@ record BuildEnvironment(RequestExecutor executor, ManifestCatalog catalog)
 
   @Override
   public ByteString getProjectorRelease(Deployment deployment, ProjectionManifest declared) {
-    return Suppliers.getProjectorRelease(deployment, declared.getName());
+    return new Bindings(deployment, catalog::getManifest)
+        .findMainProjector(declared)
+        .orElse(ByteString.EMPTY);
   }
 
   @Override

@@ -94,10 +94,6 @@ final class ManifestCatalog {
     }
   }
 
-  void checkFirstLevel(ByteString release) {
-    ReleaseChecks.checkFirstLevel(releases.apply(release));
-  }
-
   /**
    * Scans the releases that {@code request} adds, and returns warnings. A release that has a
    * version in {@code current} may be older than a rule of the scan, and is deployed again to end

@@ -34,6 +34,7 @@ import org.slf4j.LoggerFactory;
 final class RolloutDriver implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RolloutDriver.class);
   private static final Duration IDLE_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration UPGRADE_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
   private static final Duration FINALIZATION_RETRY_INTERVAL = Duration.ofHours(1);
 
@@ -45,7 +46,6 @@ final class RolloutDriver implements AutoCloseable {
   private final BackgroundLoop loop;
   private final BuildDriver builds;
   private volatile Rollout latestProgress = Rollout.getDefaultInstance();
-  private int checkedFeatureLevel;
 
   RolloutDriver(
       WorkerEnvironment environment,
@@ -93,7 +93,17 @@ final class RolloutDriver implements AutoCloseable {
       return Duration.ZERO;
     }
     long nowMs = environment.getTimeMs();
-    if (RolloutTransitions.isFinalizationDue(state, nowMs)) {
+    if (starter.readFeatureLevel(state) < FeatureLevels.FOURTH_LEVEL) {
+      return UPGRADE_POLL_INTERVAL;
+    }
+    Optional<RolloutRequest> upgrade = starter.findUpgradeRequest(state);
+    if (upgrade.isPresent()) {
+      Rollout rollout = starter.findOrStartRollout(upgrade.get());
+      if (!rollout.hasFailure()) {
+        return Duration.ZERO;
+      }
+      LOG.warn("Cannot upgrade application {}: {}", application, rollout.getFailure().getMessage());
+    } else if (RolloutTransitions.isFinalizationDue(state, nowMs)) {
       // The request ID limits a failing finalization to one attempt per interval.
       starter.findOrStartRollout(
           RolloutRequest.newBuilder()
@@ -102,43 +112,8 @@ final class RolloutDriver implements AutoCloseable {
                   "automatic-finalization-" + nowMs / FINALIZATION_RETRY_INTERVAL.toMillis())
               .setFinalizeTakeover(Empty.getDefaultInstance())
               .build());
-    } else if (checkedFeatureLevel < FeatureLevels.THIRD_LEVEL) {
-      assignSuppliers(state);
     }
     return IDLE_INTERVAL;
-  }
-
-  /**
-   * Creates a generation if the last one predates feature level 2 and needs suppliers, or if a ramp
-   * has missed a hotfix below level 3. A takeover gets them when it ends: it is reverted whole only
-   * while it is the last generation.
-   */
-  private void assignSuppliers(ApplicationState state) {
-    long generation = state.getDeployment().getGeneration();
-    boolean hasSuppliers = state.getSchemasCount() > 0;
-    boolean hasRamp =
-        state.getDeployment().getStreamTypesList().stream()
-            .anyMatch(type -> type.getRampPercent() > 0);
-    if (generation <= 1 || (hasSuppliers && !hasRamp) || state.getTakeoverGeneration() != 0) {
-      return;
-    }
-    int featureLevel = starter.readActiveLevel();
-    if (featureLevel <= checkedFeatureLevel
-        || featureLevel < (hasSuppliers ? FeatureLevels.THIRD_LEVEL : FeatureLevels.SECOND_LEVEL)) {
-      return;
-    }
-    RolloutRequest request =
-        RolloutRequest.newBuilder()
-            .setApplication(application)
-            .setRequestId("supplier-assignment-" + environment.createUniqueId())
-            .setAssignSuppliers(Empty.getDefaultInstance())
-            .build();
-    if (starter.planStart(state, request).generation() == null) {
-      checkedFeatureLevel = featureLevel;
-    } else {
-      starter.findOrStartRollout(request);
-      loop.wakeUp();
-    }
   }
 
   private void runJob(JobRequest job) {

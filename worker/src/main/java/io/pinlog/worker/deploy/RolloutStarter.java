@@ -4,20 +4,19 @@ import static io.pinlog.client.Futures.await;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.FeatureLevels;
-import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
-import io.pinlog.api.Suppliers;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.BlobRequest;
+import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.PatchOptions;
 import io.pinlog.api.v1.Request;
-import io.pinlog.api.v1.RetirementStep;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.api.v1.ShadowMismatch;
 import io.pinlog.api.v1.VersionChange;
 import io.pinlog.api.v1.VersionChangeKind;
 import io.pinlog.client.ClusterClient;
@@ -26,6 +25,7 @@ import io.pinlog.worker.deploy.builds.BuildPlanner;
 import io.pinlog.worker.deploy.plan.DeployPlanner;
 import io.pinlog.worker.deploy.plan.Plan;
 import io.pinlog.worker.deploy.plan.PlanChecker;
+import io.pinlog.worker.deploy.plan.ProjectorBindings;
 import io.pinlog.worker.deploy.plan.RetirementPlanner;
 import io.pinlog.worker.deploy.plan.RollbackPlanner;
 import io.pinlog.worker.deploy.plan.RolloutTransitions;
@@ -65,6 +65,10 @@ final class RolloutStarter {
       if (existing.isPresent()) {
         return existing.get();
       }
+      if (request.hasShadowMismatch()
+          && readFeatureLevel(stored.state()) < FeatureLevels.FOURTH_LEVEL) {
+        deferReversal(stored, request.getShadowMismatch());
+      }
       Transition transition = planStart(stored.state(), request);
       transition.finishedRollouts().stream()
           .filter(rollout -> rollout.hasFailure() && rollout.getRequest().equals(request))
@@ -77,9 +81,48 @@ final class RolloutStarter {
     }
   }
 
+  /**
+   * Notes a mismatch for {@link #findUpgradeRequest}, and throws. It stores no outcome, because a
+   * coordinator of release 0.3.0 can still act on the same request ID.
+   */
+  private void deferReversal(ApplicationRepository.StoredState stored, ShadowMismatch mismatch) {
+    ApplicationState state = stored.state();
+    if (mismatch.getGeneration() > state.getDeferredMismatchGeneration()
+        && !repository.writeTransition(
+            stored,
+            new Transition(
+                state.toBuilder().setDeferredMismatchGeneration(mismatch.getGeneration()).build(),
+                List.of(),
+                null))) {
+      throw new PinlogException(ErrorCode.UNAVAILABLE, "The application's state has changed");
+    }
+    FeatureLevels.requireFourthLevel(FeatureLevels.THIRD_LEVEL, "The reversal of a takeover");
+  }
+
+  /** Returns the next request that a state from below feature level 4 needs at that level. */
+  Optional<RolloutRequest> findUpgradeRequest(ApplicationState state) {
+    RolloutRequest.Builder request =
+        RolloutRequest.newBuilder()
+            .setApplication(state.getDeployment().getApplication())
+            .setRequestId("upgrade-" + environment.createUniqueId());
+    ShadowMismatch mismatch =
+        ShadowMismatch.newBuilder()
+            .setGeneration(state.getDeferredMismatchGeneration())
+            .setDescription("reported before the cluster's upgrade was finalized")
+            .build();
+    if (RollbackPlanner.isCurrentMismatch(state, mismatch)) {
+      return Optional.of(request.setShadowMismatch(mismatch).build());
+    }
+    return state.getDeployment().getGeneration() == 0 || state.getDeployment().hasBindingTable()
+        ? Optional.empty()
+        : Optional.of(request.setUpgrade(Empty.getDefaultInstance()).build());
+  }
+
   /** Returns the transition that starts or refuses {@code request}. */
   Transition planStart(ApplicationState state, RolloutRequest request) {
+    int featureLevel = readFeatureLevel(state);
     try {
+      FeatureLevels.requireFourthLevel(featureLevel, "A rollout");
       PlanChecker.CheckedPlan checked = createCheckedPlan(state, request);
       Transition transition =
           RolloutTransitions.startRollout(
@@ -101,16 +144,19 @@ final class RolloutStarter {
   }
 
   private Plan planBuilds(ApplicationState state, RolloutRequest request, Plan plan) {
-    if (state.getDeployment().getProjectionBuildsCount() > 0
-        || readActiveLevel() >= FeatureLevels.FOURTH_LEVEL) {
-      return BuildPlanner.planBuilds(
-          new BuildEnvironment(executor, catalog), state.getDeployment(), request, plan);
-    } else if (request.hasChangeBuild()) {
-      throw new PinlogException(
-          ErrorCode.CONFLICT,
-          "A rebuild needs feature level 4: run `pinlog cluster finalize-upgrade`");
+    if (!plan.deployment().hasBindingTable()) {
+      return plan;
     }
-    return plan;
+    Deployment current = state.getDeployment();
+    Plan built =
+        BuildPlanner.planBuilds(new BuildEnvironment(executor, catalog), current, request, plan);
+    Deployment bound =
+        ProjectorBindings.bindAdoptedBuilds(current, built.deployment(), catalog::getManifest);
+    return new Plan(
+        ProjectorBindings.pruneProjectors(bound),
+        built.parentGeneration(),
+        built.changes(),
+        built.notes());
   }
 
   /** A client may have uploaded the JAR to one node only, and every history will depend on it. */
@@ -141,34 +187,22 @@ final class RolloutStarter {
         request.hasRollback()
                 || request.hasShadowMismatch()
                 || request.hasRetirement()
-                || request.hasAssignSuppliers()
+                || !state.getDeployment().hasBindingTable()
             ? repository.listGenerations(request.getApplication())
             : List.of();
-    boolean firstLevel = readFeatureLevel(state) < FeatureLevels.SECOND_LEVEL;
-    if (firstLevel) {
-      listNewReleases(request).forEach(catalog::checkFirstLevel);
-    }
     Plan plan = createPlan(state, request, generations);
-    if (firstLevel && request.hasRollback()) {
-      FirstLevelRollbacks.checkChanges(
-          plan.changes(), () -> await(new ClusterClient(executor).getStatus()).getNodesList());
-    } else if (firstLevel && request.hasDeploy() && !request.getDeploy().getTakeover()) {
-      FirstLevelTakeovers.checkChanges(
-          plan.changes(), () -> await(new ClusterClient(executor).getStatus()).getNodesList());
-    }
     return PlanChecker.checkPlan(
         state,
         request,
         plan,
         generations,
-        Math.max(readFeatureLevel(state), readActiveLevel()),
         new CheckEnvironment(request.getApplication(), executor, repository, catalog),
         catalog::analyzeRelease);
   }
 
-  /** The cached map may lag, but a state has a registry only once the level has been raised. */
+  /** The cached map may lag, but a state has a table only once the level has been raised. */
   int readFeatureLevel(ApplicationState state) {
-    return state.getSchemasCount() > 0 ? FeatureLevels.SECOND_LEVEL : readActiveLevel();
+    return state.getDeployment().hasBindingTable() ? FeatureLevels.FOURTH_LEVEL : readActiveLevel();
   }
 
   int readActiveLevel() {
@@ -201,26 +235,18 @@ final class RolloutStarter {
       case SHADOW_MISMATCH ->
           RollbackPlanner.planReversal(
               state, request.getShadowMismatch(), generations, catalog::getManifest);
-      case RETIREMENT -> {
-        ByteString release = request.getRetirement().getRelease();
-        if (request.getRetirement().getStep() != RetirementStep.RETIREMENT_CANCEL
-            && Suppliers.listEarlierProjectors(state.getDeployment()).contains(release)) {
-          throw new PinlogException(
-              ErrorCode.CONFLICT,
-              "Release %.12s cannot be retired: a projection has not finished building its next version"
-                  .formatted(Hashes.formatHex(release)));
-        }
-        yield RetirementPlanner.planRetirement(
-            state,
-            request.getRetirement(),
-            generations,
-            new StoredVersionUsage(executor, repository));
-      }
+      case RETIREMENT ->
+          RetirementPlanner.planRetirement(
+              state,
+              request.getRetirement(),
+              generations,
+              new StoredVersionUsage(executor, repository));
       case FINALIZE_TAKEOVER ->
           RollbackPlanner.planShadowWithdrawal(
                   state, repository.listGenerations(application), catalog::getManifest)
               .orElseGet(() -> DeployPlanner.planFinalization(state));
-      case ASSIGN_SUPPLIERS, CHANGE_BUILD -> DeployPlanner.planNoChange(state);
+      case UPGRADE -> RollbackPlanner.planUpgrade(state, generations);
+      case CHANGE_BUILD -> DeployPlanner.planNoChange(state);
       case OPERATION_NOT_SET ->
           throw new PinlogException(
               ErrorCode.INVALID_ARGUMENT, "The rollout request has no known operation");

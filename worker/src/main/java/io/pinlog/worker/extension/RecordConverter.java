@@ -8,7 +8,6 @@ import io.pinlog.api.Deployments;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RetentionPolicies;
-import io.pinlog.api.Suppliers;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
@@ -46,14 +45,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Converts one page of a stream type's records for a consumer, with the suppliers of one
+ * Converts one page of a stream type's records for a consumer, with the converters of one
  * generation. It retains their releases, so it must not outlive the page. Not thread-safe; blocks.
  */
 public final class RecordConverter {
@@ -67,8 +65,7 @@ public final class RecordConverter {
   /** Consumers have different converters, so one that is stuck must not block the others. */
   private record ConversionKey(String streamId, long position, String projectionName) {}
 
-  private final class DeployedConverters
-      implements EventConverter.Environment, ProjectorSelection.Environment {
+  private final class DeployedConverters implements EventConverter.Environment {
     private final Map<ConverterKey, Optional<Release>> releasesByConverter = new HashMap<>();
 
     @Override
@@ -82,44 +79,6 @@ public final class RecordConverter {
     }
 
     @Override
-    public boolean isFromNewerLogic(String streamId, StreamRecord record) {
-      StreamTypeDeployment type = Deployments.findStreamType(deployment, streamType);
-      if (type == null) {
-        return false;
-      }
-      List<VersionAssignment> assignments = Deployments.listAssignments(type);
-      if (assignments.stream()
-          .anyMatch(version -> version.getWithdrawnReleasesList().contains(record.getRelease()))) {
-        return true;
-      }
-      IntPredicate isNewer =
-          version -> version > type.getStartVersion() || fallbackVersions.contains(version);
-      return assignments.stream().mapToInt(VersionAssignment::getLogicVersion).anyMatch(isNewer)
-          && isNewer.test(findSegment(streamId, record.getPosition()).pin().getLogicVersion());
-    }
-
-    @Override
-    public boolean isAssignedRelease(ByteString release, String streamId, StreamRecord record) {
-      // A stream without a logic has no pin.
-      if (record.getRelease().isEmpty()) {
-        return false;
-      }
-      int logicVersion = findSegment(streamId, record.getPosition()).pin().getLogicVersion();
-      VersionAssignment assignment =
-          Deployments.findReplayAssignment(deployment, streamType, logicVersion);
-      return assignment != null && assignment.getRelease().equals(release);
-    }
-
-    @Override
-    public boolean isSuspended(ProjectionDefinition projector) {
-      ByteString release = projector.getReleaseId();
-      return Suppliers.listSuspendedReleases(deployment, streamType).contains(release)
-          && !Suppliers.listProjectorReleases(
-                  deployment, streamType, projector.getManifest().getName())
-              .contains(release);
-    }
-
-    @Override
     public <T> T runLogic(Supplier<T> logic) {
       return runUserCode(logic);
     }
@@ -129,32 +88,18 @@ public final class RecordConverter {
   private final StoreClient store;
   private final Deployment deployment;
   private final String streamType;
-  private final Set<Integer> fallbackVersions;
   private final EventConverter converter;
-  private final ProjectorSelection projectors;
   private final Map<ByteString, List<WorkflowDefinition>> servedWorkflows = new HashMap<>();
   private final Map<String, StreamHead> heads = new HashMap<>();
   private final Set<String> archivedStreamIds = new HashSet<>();
   private @Nullable ConversionKey currentKey;
 
   public RecordConverter(WorkerContext context, Deployment deployment, String streamType) {
-    this(context, deployment, streamType, Set.of());
-  }
-
-  /** For {@code fallbackVersions}, see {@link Suppliers#listFallbackVersions}. */
-  public RecordConverter(
-      WorkerContext context,
-      Deployment deployment,
-      String streamType,
-      Set<Integer> fallbackVersions) {
-    this.fallbackVersions = fallbackVersions;
     this.context = context;
     this.deployment = deployment;
     this.streamType = streamType;
     store = new StoreClient(context.getExecutor());
-    DeployedConverters environment = new DeployedConverters();
-    converter = new EventConverter(streamType, environment);
-    projectors = new ProjectorSelection(converter, environment);
+    converter = new EventConverter(streamType, new DeployedConverters());
   }
 
   /** Returns the newest generation with {@code streamType} that this worker has acquired. */
@@ -174,25 +119,19 @@ public final class RecordConverter {
   }
 
   /** See {@link ProjectorSelection#createProjectionStep}. */
-  public ProjectionStep createProjectionStep(
-      StreamChange change,
-      ProjectionDefinition preferred,
-      Map<ByteString, ProjectionDefinition> fallbacks) {
+  public ProjectionStep createProjectionStep(StreamChange change, ProjectorSelection projectors) {
     currentKey =
         new ConversionKey(
             change.getStreamId(),
             change.getRecord().getPosition(),
-            preferred.getManifest().getName());
+            projectors.main().getManifest().getName());
     List<Payload> inputs =
         listAppliedInputs(
             change,
-            event ->
-                preferred.consumesName(event.getType())
-                    || fallbacks.values().stream()
-                        .anyMatch(other -> other.consumesName(event.getType())));
+            event -> projectors.boundProjectors().apply(event).consumesName(event.getType()));
     ProjectionStep step =
         projectors.createProjectionStep(
-            change.getStreamId(), change.getRecord(), inputs, preferred, fallbacks);
+            converter, change.getStreamId(), change.getRecord(), inputs);
     return step.projector().mirrorsState()
         ? step.replaceRecord(describeStateChange(change, step.projector()))
         : step;

@@ -1,27 +1,29 @@
 package io.pinlog.worker.projection;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
-import io.pinlog.api.Deployments;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Suppliers;
+import io.pinlog.api.v1.Binding;
+import io.pinlog.api.v1.BindingState;
 import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ProjectionBuild;
 import io.pinlog.api.v1.ProjectionBuildOrBuilder;
-import io.pinlog.api.v1.ProjectionManifest;
-import io.pinlog.api.v1.ProjectorManifest;
 import io.pinlog.api.v1.StreamChange;
-import io.pinlog.api.v1.Supplier;
 import io.pinlog.engine.ProjectionDefinition;
 import io.pinlog.engine.ProjectionStep;
-import io.pinlog.engine.check.SchemaCheck;
+import io.pinlog.engine.ProjectorSelection;
+import io.pinlog.engine.check.Bindings;
+import io.pinlog.engine.check.SchemaKey;
 import io.pinlog.worker.extension.RecordConverter;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.projection.BuildTargets.Role;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** Finds the projectors that apply records to the builds of one projection. Thread-safe; blocks. */
 final class BuildCode {
@@ -29,11 +31,13 @@ final class BuildCode {
   private final BuildTargets targets;
   private final Deployment deployment;
   private final String name;
+  private final Bindings bindings;
 
   BuildCode(WorkerContext context, BuildTargets targets) {
     this.context = context;
     this.targets = targets;
     deployment = targets.deployment();
+    bindings = new Bindings(deployment, id -> context.getRelease(id).getManifest());
     name = targets.declared().getName();
   }
 
@@ -56,7 +60,7 @@ final class BuildCode {
 
   /** Returns the release that creates the tables of {@code build}, and merges its rows. */
   ByteString getMainRelease(ProjectionBuildOrBuilder build) {
-    return isDeclared(build) ? getDeclaredRelease() : applyPatches(build.getRelease());
+    return findBoundRelease(build).orElseGet(() -> listEarlierReleases(build).getFirst());
   }
 
   ProjectionDefinition getDefinition(ProjectionBuildOrBuilder build) {
@@ -70,21 +74,23 @@ final class BuildCode {
     }
     String streamType = build.getStreamType();
     // The stream type may belong to another application, or to none.
-    Deployment suppliers = RecordConverter.findDeployment(context, streamType).orElse(deployment);
-    List<Supplier> fallbackSuppliers = listFallbackSuppliers(build);
     RecordConverter converter =
         new RecordConverter(
             context,
-            suppliers,
-            streamType,
-            Suppliers.listFallbackVersions(suppliers, streamType, fallbackSuppliers));
-    ProjectionDefinition preferred = getDefinition(build);
-    Map<ByteString, ProjectionDefinition> fallbacks =
-        findFallbackProjectors(build, fallbackSuppliers);
+            RecordConverter.findDeployment(context, streamType).orElse(deployment),
+            streamType);
+    ProjectionDefinition main = getDefinition(build);
+    Map<SchemaKey, ProjectionDefinition> projectorsByEvent = new HashMap<>();
+    ProjectorSelection projectors =
+        new ProjectorSelection(
+            main,
+            event ->
+                projectorsByEvent.computeIfAbsent(
+                    new SchemaKey(event), schema -> findProjector(build, schema).orElse(main)));
     List<ProjectionStep> steps = new ArrayList<>(changes.size());
     for (StreamChange change : changes) {
       try {
-        steps.add(converter.createProjectionStep(change, preferred, fallbacks));
+        steps.add(converter.createProjectionStep(change, projectors));
       } catch (PinlogException e) {
         throw RecordConverter.addLocation(change, e);
       }
@@ -97,49 +103,36 @@ final class BuildCode {
   }
 
   private ByteString getDeclaredRelease() {
-    return Suppliers.getProjectorRelease(deployment, name);
+    return bindings.findMainProjector(targets.declared()).orElseThrow();
   }
 
-  /** A build of an earlier version keeps the fallbacks that it had. */
-  private List<Supplier> listFallbackSuppliers(ProjectionBuildOrBuilder build) {
-    if (isDeclared(build)) {
-      return Suppliers.listFallbackProjectors(deployment, name);
+  /** At feature level 3, only the declared version has bindings. */
+  private Optional<ByteString> findBoundRelease(ProjectionBuildOrBuilder build) {
+    return deployment.hasBindingTable() || isDeclared(build)
+        ? bindings.findMainProjector(targets.getManifest(build))
+        : Optional.empty();
+  }
+
+  private Optional<ProjectionDefinition> findProjector(
+      ProjectionBuildOrBuilder build, SchemaKey event) {
+    if (findBoundRelease(build).isEmpty()) {
+      return listEarlierReleases(build).stream()
+          .flatMap(release -> context.getRelease(release).findProjection(name).stream())
+          .filter(projector -> BuildTargets.hasVersion(build, projector.getManifest()))
+          .filter(projector -> projector.canReadPayload(event.createPayload()))
+          .findFirst();
     }
-    ProjectorManifest own = getProjectorManifest(getMainRelease(build));
-    return Suppliers.getProjectionChange(deployment, name).getEarlierFallbacksList().stream()
-        .map(
-            fallback ->
-                fallback.toBuilder().setRelease(applyPatches(fallback.getRelease())).build())
-        .filter(
-            fallback -> Suppliers.canShareRows(own, getProjectorManifest(fallback.getRelease())))
-        .toList();
-  }
-
-  private ProjectorManifest getProjectorManifest(ByteString release) {
-    return SchemaCheck.findProjector(context.getRelease(release).getManifest(), name).orElseThrow();
-  }
-
-  private Map<ByteString, ProjectionDefinition> findFallbackProjectors(
-      ProjectionBuildOrBuilder build, List<Supplier> suppliers) {
-    ProjectionManifest expected = getDefinition(build).getManifest();
-    Map<ByteString, ProjectionDefinition> fallbacks = new LinkedHashMap<>();
-    // A suspended projector comes last. It never runs, but identifies the records that must wait.
-    for (ByteString release :
-        Iterables.concat(
-            suppliers.stream().map(Supplier::getRelease).toList(),
-            Suppliers.listProjectorReleases(deployment, build.getStreamType(), name),
-            Suppliers.listSuspendedReleases(deployment, build.getStreamType()))) {
-      context
-          .getRelease(release)
-          .findProjection(name)
-          .filter(projector -> Deployments.haveSameRows(projector.getManifest(), expected))
-          .ifPresent(projector -> fallbacks.put(release, projector));
+    Optional<Binding> binding = bindings.findProjector(targets.getManifest(build), event);
+    if (binding.filter(found -> found.getState() == BindingState.BINDING_SUSPENDED).isPresent()) {
+      throw new PinlogException(
+          ErrorCode.UNKNOWN_VERSION,
+          "the record needs the projector of release %.12s, which `rollback --park` has suspended; deploy a release that reads it"
+              .formatted(Hashes.formatHex(binding.orElseThrow().getRelease())));
     }
-    fallbacks.remove(getMainRelease(build));
-    return fallbacks;
+    return binding.flatMap(found -> context.getRelease(found.getRelease()).findProjection(name));
   }
 
-  private ByteString applyPatches(ByteString release) {
-    return Suppliers.applyReplacements(deployment.getPatchedProjectorsList(), release);
+  private List<ByteString> listEarlierReleases(ProjectionBuildOrBuilder build) {
+    return Suppliers.listEarlierProjectors(deployment, name, build.getRelease());
   }
 }

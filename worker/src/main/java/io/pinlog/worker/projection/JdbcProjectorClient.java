@@ -35,7 +35,7 @@ public final class JdbcProjectorClient {
       return List.of();
     }
     var page = HandlerRequest.ProjectedPage.newBuilder().setProjection(projection);
-    for (ProjectionStep step : steps) {
+    for (ProjectionStep step : steps.stream().flatMap(ProjectionStep::listParts).toList()) {
       page.addRecords(
           HandlerRequest.ProjectedRecord.newBuilder()
               .setRelease(step.projector().getReleaseId())

@@ -19,7 +19,7 @@ const OPERATION_LABELS = {
   deploy: "Deploy",
   rollback: "Rollback",
   finalizeTakeover: "Finalization",
-  assignSuppliers: "Cluster upgrade",
+  upgrade: "Cluster upgrade",
   shadowMismatch: "Automatic rollback",
   changeBuild: "Projection build",
   patch: "Patch",

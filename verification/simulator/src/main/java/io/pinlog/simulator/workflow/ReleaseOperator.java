@@ -2,6 +2,7 @@ package io.pinlog.simulator.workflow;
 
 import io.pinlog.api.Deployments;
 import io.pinlog.api.FieldChanges;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
@@ -67,18 +68,23 @@ final class ReleaseOperator {
     RolloutRequest.Builder request = createRequest();
     return switch (scheduler.random.nextInt(10)) {
       case 0, 1 -> request.setFinalizeTakeover(Empty.getDefaultInstance());
-      case 2, 3, 4 ->
-          request.setRollback(
-              RollbackOptions.newBuilder()
-                  .setPark(scheduler.drawBoolean(0.3))
-                  .setToGeneration(
-                      scheduler.drawBoolean(0.7)
-                          ? 0
-                          : 1 + scheduler.random.nextLong(model.application.getGeneration())));
+      case 2, 3, 4 -> request.setRollback(drawRollback());
       case 5 -> request.setDeploy(createOptions(ReleaseVariant.LATE_DIVERGENT));
       default ->
           request.setDeploy(createOptions(scheduler.drawElement(List.of(ReleaseVariant.values()))));
     };
+  }
+
+  private RollbackOptions.Builder drawRollback() {
+    boolean park = scheduler.drawBoolean(0.3);
+    long generation =
+        scheduler.drawBoolean(0.7)
+            ? 0
+            : 1 + scheduler.random.nextLong(model.application.getGeneration());
+    return RollbackOptions.newBuilder()
+        .setPark(park)
+        .setToGeneration(generation)
+        .setKeep(generation != 0 && !park);
   }
 
   private RolloutRequest.Builder createRequest() {
@@ -92,7 +98,10 @@ final class ReleaseOperator {
   }
 
   private static DeployOptions.Builder createOptions(ReleaseVariant variant) {
-    return DeployOptions.newBuilder().setRelease(variant.releaseId).setTakeover(true);
+    return DeployOptions.newBuilder()
+        .setRelease(variant.releaseId)
+        .setTakeover(true)
+        .addBinds("all=" + Hashes.formatHex(variant.releaseId));
   }
 
   /** Sometimes stops polling, after which the cluster must finish the rollout by itself. */

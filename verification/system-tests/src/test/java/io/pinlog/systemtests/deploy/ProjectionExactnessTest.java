@@ -154,12 +154,12 @@ class ProjectionExactnessTest {
     sendPayment("a", 100);
     assertThat(readTotal()).isEqualTo(222);
 
-    // The ramping projector still ignores the Tax of its own logic.
+    // Tax is bound by its schema, although the ramping projector ignores it.
     assertThat(
             IntStream.range(0, 100)
                 .anyMatch(key -> sendPayment("b" + key, 0).getLogicVersion() == 2))
         .isTrue();
-    assertThat(readTotal()).isEqualTo(223);
+    assertThat(readTotal()).isEqualTo(233);
   }
 
   @ParameterizedTest
@@ -172,7 +172,7 @@ class ProjectionExactnessTest {
       deployRelease(formatLogic(1, "", "") + formatProjector(1, "", "Pay", ADD_AMOUNT));
     }
     deployRelease(logic + formatProjector(1, "", "Revenue", ADD_AMOUNT), isRamping ? 50 : 100);
-    deployRelease(logic + formatProjector(1, "", "Pay", ADD_AMOUNT));
+    deployRevert(logic + formatProjector(1, "", "Pay", ADD_AMOUNT), DeployOptions.newBuilder());
 
     sendPayment("a", 100);
     assertThat(readTotal()).isEqualTo(100);
@@ -183,18 +183,19 @@ class ProjectionExactnessTest {
     name = "passed";
     String projector = formatProjector(1, "", "Revenue", ADD_SCALED_AMOUNT);
     deployWithLibrary(formatLogic(1, "", "") + projector);
-    deployWithLibrary(formatLogic(2, FEE_CLASS, EMIT_FEE) + projector);
+    Path second = deployWithLibrary(formatLogic(2, FEE_CLASS, EMIT_FEE) + projector);
     sendPayment("a", 100);
     Path unused = deployWithLibrary(formatLogic(3, FEE_CLASS, EMIT_FEE) + projector);
-    RollbackOptions options = RollbackOptions.newBuilder().setToGeneration(1).build();
+    RollbackOptions options = RollbackOptions.newBuilder().setToGeneration(1).setKeep(true).build();
     await(deploys.rollBackApplication(name, options, false, _ -> {}));
     deployWithLibrary(formatLogic(4, "", "") + projector);
     sendPayment("a", 100);
     assertThat(readTotal()).isEqualTo(202);
 
-    String hash =
-        HexFormat.of().formatHex(Hashes.createSha256().digest(Files.readAllBytes(unused)));
-    CLUSTER.runCommand("release", "retire", hash).requireSuccess();
+    String hash = hashRelease(unused);
+    CLUSTER
+        .runCommand("release", "retire", hash, "--bind", "all=" + hashRelease(second))
+        .requireSuccess();
     patchLibrary(2);
     await(projections.startRebuild(name));
     assertThat(readTotal()).isEqualTo(404);
@@ -275,10 +276,9 @@ class ProjectionExactnessTest {
     assertThat(readTotal()).isEqualTo(101);
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void recordThatNeedsTheProjectorOfALaterReleaseWaits(boolean parksBoth) throws IOException {
-    name = "later" + parksBoth;
+  @Test
+  void recordThatNeedsTheProjectorOfALaterReleaseWaits() throws IOException {
+    name = "later";
     String projector = formatProjector(1, "", "Pay", ADD_AMOUNT);
     String logic = formatLogic(2, FEE_CLASS, EMIT_FEE);
     deployRelease(formatLogic(1, "", "") + projector);
@@ -289,7 +289,7 @@ class ProjectionExactnessTest {
     assertThat(readTotal()).isEqualTo(101);
 
     RollbackOptions.Builder options = RollbackOptions.newBuilder();
-    await(deploys.rollBackApplication(name, options.setPark(parksBoth).build(), false, _ -> {}));
+    await(deploys.rollBackApplication(name, options.setPark(true).build(), false, _ -> {}));
     await(deploys.rollBackApplication(name, options.setPark(true).build(), false, _ -> {}));
     await(projections.startRebuild(name));
     waitForPendingError("suspended");
@@ -334,10 +334,8 @@ class ProjectionExactnessTest {
     assertThat(readTotal()).isEqualTo(1);
     // This projector keeps the rows, but fails to compute them again.
     deployRelease(formatScalingRelease(true, 1, "1 / 0"));
-    DeployOptions options =
-        DeployOptions.newBuilder().setRampPercent(100).addRemoveProjections(name).build();
-    Path jar = buildRelease(formatScalingRelease(false, 2, "1"));
-    await(deploys.deployRelease(jar, options, false, _ -> {}));
+    deployRevert(
+        formatScalingRelease(false, 2, "1"), DeployOptions.newBuilder().addRemoveProjections(name));
     assertThat(readTotal()).isEqualTo(1);
     Awaitility.await()
         .atMost(TIMEOUT)
@@ -349,7 +347,7 @@ class ProjectionExactnessTest {
     waitForStatus(status -> status.getError().contains("by zero"));
     assertThatThrownBy(() -> await(projections.getRow(name, "all")))
         .hasMessageContaining("has not caught up");
-    deployRelease(formatScalingRelease(true, 1, "1"));
+    deployRevert(formatScalingRelease(true, 1, "1"), DeployOptions.newBuilder());
     assertThat(readTotal()).isEqualTo(1);
   }
 
@@ -1258,6 +1256,17 @@ class ProjectionExactnessTest {
   private void deployRelease(String source, int rampPercent) throws IOException {
     DeployOptions options = DeployOptions.newBuilder().setRampPercent(rampPercent).build();
     await(deploys.deployRelease(buildRelease(source), options, false, _ -> {}));
+  }
+
+  /** Deploys a projector that an earlier release had. */
+  private void deployRevert(String source, DeployOptions.Builder options) throws IOException {
+    Path jar = buildRelease(source);
+    options.addBinds("all=" + hashRelease(jar));
+    await(deploys.deployRelease(jar, options.build(), false, _ -> {}));
+  }
+
+  private static String hashRelease(Path jar) throws IOException {
+    return HexFormat.of().formatHex(Hashes.createSha256().digest(Files.readAllBytes(jar)));
   }
 
   private Path buildLibrary(int factor) throws IOException {

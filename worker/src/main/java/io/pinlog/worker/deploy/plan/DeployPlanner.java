@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -57,7 +56,7 @@ public final class DeployPlanner {
               .formatted(application, release.getApplication()));
     }
     DeploymentEditor editor = new DeploymentEditor(state.getDeployment());
-    assignVersions(editor, release, options, rampPercent, manifests);
+    assignVersions(editor, release, options, manifests);
     routeNewStreams(editor, release, rampPercent);
     return editor.buildPlan(state.getDeployment().getGeneration());
   }
@@ -115,7 +114,7 @@ public final class DeployPlanner {
     return declarations.build();
   }
 
-  /** Returns the current deployment, to which {@link PlanChecker} may add suppliers. */
+  /** Returns the current deployment. */
   public static Plan planNoChange(ApplicationState state) {
     return new Plan(state.getDeployment(), state.getParentGeneration(), List.of(), List.of());
   }
@@ -130,16 +129,9 @@ public final class DeployPlanner {
       DeploymentEditor editor,
       ReleaseManifest release,
       DeployOptions options,
-      int rampPercent,
       Function<ByteString, ReleaseManifest> manifests) {
     Map<VersionKey, ReleaseManifest> takeovers = new TreeMap<>(VersionKey.ORDER);
-    Map<VersionKey, ReleaseManifest> rampTakeovers = new HashMap<>();
     List<VersionKey> keys = new ArrayList<>();
-    boolean isDeployed =
-        editor.getCurrentRelease().equals(release.getRelease())
-            || editor.listVersions().stream()
-                .anyMatch(
-                    key -> editor.getAssignment(key).getRelease().equals(release.getRelease()));
     for (LogicManifest logic : release.getLogicList()) {
       VersionKey key = new VersionKey(logic.getStreamType(), logic.getLogicVersion());
       keys.add(key);
@@ -149,29 +141,9 @@ public final class DeployPlanner {
       }
       ReleaseManifest servingRelease = manifests.apply(editor.getAssignment(key).getRelease());
       LogicManifest serving = DeploymentEditor.getLogic(key, servingRelease);
-      boolean isRampTakeover =
-          rampPercent < FULL_RAMP_PERCENT
-              && key.logicVersion() == getLatestVersions(release).getOrDefault(key.streamType(), 0)
-              && isNewerThanCurrentRelease(editor, key, manifests)
-              && !haveSameHandlersAndProjectors(release, servingRelease);
-      if (changesLogic(serving, logic, options, isDeployed && !isRampTakeover)) {
+      if (!serving.getFingerprint().equals(logic.getFingerprint())
+          || !serving.getRefusalFingerprint().equals(logic.getRefusalFingerprint())) {
         takeovers.put(key, release);
-      } else if (isRampTakeover) {
-        // A ramping JAR does not become current, so its code runs only if it serves the version.
-        rampTakeovers.put(key, release);
-        editor.addNote(
-            "%s version %d is taken over from release %s, whose effect handlers or projectors differ."
-                .formatted(
-                    key.streamType(),
-                    key.logicVersion(),
-                    SupplierNotes.formatRelease(servingRelease.getRelease())));
-      } else if (!serving.getRefusalFingerprint().equals(logic.getRefusalFingerprint())) {
-        editor.addNote(
-            "%s version %d stays on release %s, whose code for refused signals may differ. Pass --takeover to replace it."
-                .formatted(
-                    key.streamType(),
-                    key.logicVersion(),
-                    SupplierNotes.formatRelease(servingRelease.getRelease())));
       }
     }
     if (!takeovers.isEmpty() && !options.getTakeover()) {
@@ -183,40 +155,8 @@ public final class DeployPlanner {
                   .collect(Collectors.joining(", "))
               + ". Give new behavior a new logic version, or pass --takeover if the decisions are unchanged.");
     }
-    takeovers.putAll(rampTakeovers);
     editor.takeOverVersions(takeovers, !options.getSkipShadow());
     keys.forEach(editor::resumeVersion);
-  }
-
-  /** A type that a ramping JAR adds has no ramp of its own, and the current release lacks it. */
-  private static boolean isNewerThanCurrentRelease(
-      DeploymentEditor editor, VersionKey key, Function<ByteString, ReleaseManifest> manifests) {
-    StreamTypeDeployment.Builder type = editor.editStreamType(key.streamType());
-    ByteString currentRelease = editor.getCurrentRelease();
-    return isRampable(type, key.logicVersion())
-        || (key.logicVersion() >= type.getStartVersion()
-            && !currentRelease.isEmpty()
-            && !getLatestVersions(manifests.apply(currentRelease)).containsKey(key.streamType()));
-  }
-
-  private static boolean haveSameHandlersAndProjectors(
-      ReleaseManifest left, ReleaseManifest right) {
-    return Set.copyOf(left.getEffectsList()).equals(Set.copyOf(right.getEffectsList()))
-        && Set.copyOf(left.getProjectorsList()).equals(Set.copyOf(right.getProjectorsList()))
-        && (left.getEffectsCount() + left.getProjectorsCount() == 0
-            || left.getLibraryFingerprint().equals(right.getLibraryFingerprint()));
-  }
-
-  /**
-   * Release 0.2.0 had no refusal fingerprint. So {@code --takeover} decides for its manifests, and
-   * for a JAR that is already deployed, which it may have accepted.
-   */
-  private static boolean changesLogic(
-      LogicManifest serving, LogicManifest deployed, DeployOptions options, boolean isDeployed) {
-    return !serving.getFingerprint().equals(deployed.getFingerprint())
-        || (!serving.getRefusalFingerprint().equals(deployed.getRefusalFingerprint())
-            && (options.getTakeover()
-                || (!isDeployed && !serving.getRefusalFingerprint().isEmpty())));
   }
 
   private static boolean isRampable(StreamTypeDeployment.Builder type, int logicVersion) {
@@ -244,7 +184,7 @@ public final class DeployPlanner {
       if (latestVersion < type.getStartVersion()) {
         outdated = true;
         editor.addNote(
-            "New %s streams stay on version %d, which is newer than this release. Effect handlers and projections stay on the current release."
+            "New %s streams stay on version %d, which is newer than this release. Only its additions are bound."
                 .formatted(entry.getKey(), type.getStartVersion()));
       } else if (latestVersion > type.getStartVersion()) {
         if (rampPercent < FULL_RAMP_PERCENT && isRampable(type, latestVersion)) {

@@ -1,8 +1,10 @@
 package io.pinlog.worker.deploy.plan;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.ProjectionManifest;
@@ -218,6 +220,13 @@ final class DeploymentEditor {
       header.setGeneration(current.getGeneration() + 1);
     }
     return new Plan(header.build(), parentGeneration, List.copyOf(changes), List.copyOf(notes));
+  }
+
+  /** Returns a type without versions if {@code deployment} lacks it. */
+  static StreamTypeDeployment getStreamType(Deployment deployment, String streamType) {
+    return requireNonNullElse(
+        Deployments.findStreamType(deployment, streamType),
+        StreamTypeDeployment.getDefaultInstance());
   }
 
   static LogicManifest getLogic(VersionKey key, ReleaseManifest release) {

@@ -120,12 +120,16 @@ public final class RetirementPlanner {
             .filter(target -> RollbackPlanner.listRoutedReleases(state, target).contains(release))
             .isPresent()
         || RevertedReleases.canRestoreRelease(state, generations, release)) {
-      throw createConflict(
-          release, "the reversal of the last takeover needs it; run `pinlog finalize` first");
+      throw createReversalConflict(release);
     }
   }
 
-  private static PinlogException createConflict(ByteString release, String reason) {
+  static PinlogException createReversalConflict(ByteString release) {
+    return createConflict(
+        release, "the reversal of the last takeover needs it; run `pinlog finalize` first");
+  }
+
+  static PinlogException createConflict(ByteString release, String reason) {
     return new PinlogException(
         ErrorCode.CONFLICT,
         "Release %.12s cannot be retired: %s".formatted(Hashes.formatHex(release), reason));

@@ -1,19 +1,12 @@
 package io.pinlog.worker.deploy.plan;
 
 import com.google.protobuf.ByteString;
-import io.pinlog.api.Deployments;
-import io.pinlog.api.Suppliers;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.PatchOptions;
 import io.pinlog.api.v1.RolloutRequest;
-import io.pinlog.api.v1.StreamTypeDeployment;
-import io.pinlog.api.v1.Supplier;
-import io.pinlog.api.v1.SupplierKind;
-import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionRelease;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -23,7 +16,7 @@ import java.util.stream.Stream;
 
 /**
  * The releases of reverted takeovers. The generations between a takeover and its reversal may have
- * one as their current release or as a supplier, which a reversal or a rollback must not keep.
+ * one as their current release or in their table, which a reversal or a rollback must not keep.
  */
 final class RevertedReleases {
   private record Reversal(ByteString release, long takeoverGeneration, long lastGeneration) {}
@@ -83,118 +76,28 @@ final class RevertedReleases {
     return record.getDeployment();
   }
 
-  /** Finds the takeover that is in effect in {@code deployment}, if it was reverted later. */
-  Optional<GenerationRecord> findRevertedTakeover(Deployment deployment) {
-    return listReversals(deployment)
+  /** Finds what should have replaced the current release, if a reversal has left it current. */
+  Optional<Deployment> findIncompleteReversal() {
+    ByteString current = generations.getLast().getDeployment().getCurrentRelease();
+    return generations.reversed().stream()
+        .takeWhile(
+            record ->
+                record.getDeployment().getCurrentRelease().equals(current)
+                    && record.getRequest().getRollback().getToGeneration() == 0
+                    && !record.getRequest().getDeploy().getRelease().equals(current))
+        .map(GenerationRecord::getDeployment)
+        .filter(deployment -> isReverted(deployment, current))
         .findFirst()
-        .map(reversal -> getGeneration(reversal.takeoverGeneration()));
+        .map(deployment -> findUnrevertedDeployment(deployment.getGeneration()));
   }
 
   boolean isReverted(Deployment deployment, ByteString release) {
-    return findReversal(deployment, release).isPresent();
-  }
-
-  /**
-   * Returns the later deploys in effect in {@code last} whose release is not reverted, oldest
-   * first.
-   */
-  List<GenerationRecord> listDeploysAfter(GenerationRecord takeover, Deployment last) {
-    List<GenerationRecord> deploys = new ArrayList<>();
-    // The generation after each parent is a deploy or a patch.
-    for (long parent = getGeneration(last.getGeneration()).getParentGeneration();
-        parent >= takeover.getDeployment().getGeneration();
-        parent = getGeneration(parent).getParentGeneration()) {
-      GenerationRecord deploy = getGeneration(parent + 1);
-      if (deploy.getRequest().hasDeploy()
-          && !isReverted(last, deploy.getRequest().getDeploy().getRelease())) {
-        deploys.add(deploy);
-      }
-    }
-    return deploys.reversed();
-  }
-
-  Deployment getDeploymentBefore(GenerationRecord generation) {
-    return getGeneration(generation.getDeployment().getGeneration() - 1).getDeployment();
-  }
-
-  /**
-   * Puts what supplied the code before the takeover in the position of each reverted supplier of
-   * {@code base}. That supplier ranks last, because nothing else may have its code.
-   */
-  Deployment replaceSuppliers(Deployment base, ApplicationState state) {
-    Set<ByteString> retainedReleases = Deployments.getRetainedReleases(state);
-    Deployment.Builder replaced = base.toBuilder().clearSuppliers();
-    List<Supplier> revertedSuppliers = new ArrayList<>();
-    for (Supplier supplier : base.getSuppliersList()) {
-      SupplierKind kind = Suppliers.getCodeKind(supplier);
-      Reversal reversal = findReversal(base, supplier.getRelease()).orElse(null);
-      ByteString original = findOriginalRelease(base, supplier.getRelease());
-      if (!original.equals(supplier.getRelease()) && retainedReleases.contains(original)) {
-        replaced.addSuppliers(supplier.toBuilder().setRelease(original));
-        continue;
-      }
-      if (reversal == null || !isHandlerOrConverter(supplier)) {
-        replaced.addSuppliers(supplier);
-        continue;
-      }
-      Deployment earlier = getGeneration(reversal.takeoverGeneration() - 1).getDeployment();
-      List<Supplier> replacements = new ArrayList<>(earlier.getSuppliersList());
-      replacements.addFirst(
-          Supplier.newBuilder().setKind(kind).setRelease(earlier.getCurrentRelease()).build());
-      replacements.stream()
-          .filter(
-              other ->
-                  Suppliers.getCodeKind(other) == kind
-                      && retainedReleases.contains(other.getRelease()))
-          .forEach(replaced::addSuppliers);
-      revertedSuppliers.add(supplier);
-    }
-    replaced.clearPatchedProjectors();
-    for (PatchOptions.Replacement entry : base.getPatchedProjectorsList()) {
-      ByteString original = findOriginalRelease(base, entry.getPatched());
-      replaced.addPatchedProjectors(entry.toBuilder().setPatched(original));
-      if (!original.equals(entry.getPatched())) {
-        // A build may have adopted the reverted release.
-        replaced.addPatchedProjectorsBuilder().setOriginal(entry.getPatched()).setPatched(original);
-      }
-    }
-    if (base.getSuppliersList().stream()
+    return reversals.stream()
         .anyMatch(
-            supplier ->
-                isHandlerOrConverter(supplier) && isReverted(base, supplier.getRelease()))) {
-      addOwnHandlers(state.getDeployment(), replaced);
-    }
-    return replaced.addAllSuppliers(revertedSuppliers).build();
-  }
-
-  private static boolean isHandlerOrConverter(Supplier supplier) {
-    return Suppliers.getCodeKind(supplier) == SupplierKind.SUPPLIER_HANDLER
-        || supplier.getKind() == SupplierKind.SUPPLIER_CONVERTER;
-  }
-
-  /** Returns {@code release}, or its original if a reverted patch has created it. */
-  ByteString findOriginalRelease(Deployment deployment, ByteString release) {
-    return findReversal(deployment, release).stream()
-        .map(reversal -> getGeneration(reversal.takeoverGeneration()).getRequest().getPatch())
-        .flatMap(patch -> patch.getReplacementsList().stream())
-        .filter(replacement -> replacement.getPatched().equals(release))
-        .map(PatchOptions.Replacement::getOriginal)
-        .findFirst()
-        .orElse(release);
-  }
-
-  /** The planner resolves each of these suppliers to its version's own release. */
-  private static void addOwnHandlers(Deployment current, Deployment.Builder base) {
-    for (StreamTypeDeployment type : current.getStreamTypesList()) {
-      for (VersionAssignment assignment : type.getVersionsList()) {
-        if (assignment.getLogicVersion() <= type.getStartVersion()) {
-          base.addSuppliersBuilder()
-              .setKind(SupplierKind.SUPPLIER_VERSION_HANDLER)
-              .setStreamType(type.getStreamType())
-              .setSchemaVersion(assignment.getLogicVersion());
-        }
-      }
-    }
+            reversal ->
+                reversal.release().equals(release)
+                    && reversal.takeoverGeneration() <= deployment.getGeneration()
+                    && deployment.getGeneration() <= reversal.lastGeneration());
   }
 
   /** A reversal also changes versions that its takeover had only resumed. */
@@ -215,20 +118,6 @@ final class RevertedReleases {
         return;
       }
     }
-  }
-
-  private Optional<Reversal> findReversal(Deployment deployment, ByteString release) {
-    return listReversals(deployment)
-        .filter(reversal -> reversal.release().equals(release))
-        .findFirst();
-  }
-
-  private Stream<Reversal> listReversals(Deployment deployment) {
-    return reversals.stream()
-        .filter(
-            reversal ->
-                reversal.takeoverGeneration() <= deployment.getGeneration()
-                    && deployment.getGeneration() <= reversal.lastGeneration());
   }
 
   /** Omits a release that was already current, which a reversal does not change. */

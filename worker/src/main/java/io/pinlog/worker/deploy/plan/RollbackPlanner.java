@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -83,10 +82,15 @@ public final class RollbackPlanner {
             .toList();
     DeploymentEditor editor = new DeploymentEditor(current);
     ReplacedReleases replaced = new ReplacedReleases(undoneGenerations);
+    Set<VersionKey> laterVersions = listLaterVersions(state, targetGeneration, generations);
+    requireDecision(state, options, laterVersions);
     for (VersionKey key : editor.listVersions()) {
       VersionAssignment assignment = editor.getAssignment(key);
       boolean served = replaced.wasServed(key, editor);
-      ByteString release = replaced.getRelease(key, target.getDeployment(), assignment);
+      ByteString release =
+          laterVersions.contains(key)
+              ? assignment.getRelease()
+              : replaced.getRelease(key, target.getDeployment(), assignment);
       boolean isRetired = !retainedReleases.contains(release);
       if (!served && isRetired) {
         // The target generation does not depend on the retired release.
@@ -107,10 +111,7 @@ public final class RollbackPlanner {
       // A release that `--park` withdrew serves again only after a deploy of it.
       ByteString restoredRelease = editor.getAssignment(key).getRelease();
       boolean restoresSuspendedRelease =
-          !restoredRelease.equals(assignment.getRelease())
-              && (wasSuspended
-                  || (!served
-                      && wasReplacedWhileSuspended(key, restoredRelease, undoneGenerations)));
+          wasSuspended && !restoredRelease.equals(assignment.getRelease());
       restoreAvailability(
           editor,
           key,
@@ -156,22 +157,65 @@ public final class RollbackPlanner {
     return plan;
   }
 
-  /** Returns whether the last generation that gave the version to {@code release} had parked it. */
-  private static boolean wasReplacedWhileSuspended(
-      VersionKey key, ByteString release, List<GenerationRecord> generations) {
-    for (GenerationRecord generation : generations.reversed()) {
-      VersionAssignment suspended =
-          ReplacedReleases.findSuspendedAssignment(generation.getDeployment(), key);
-      if (suspended != null && suspended.getRelease().equals(release)) {
-        return true;
-      }
-      int changeIndex = listChangedVersions(generation).indexOf(key);
-      if (changeIndex >= 0
-          && generation.getPreviousReleases(changeIndex).getRelease().equals(release)) {
-        return false;
-      }
+  /**
+   * Plans the conversion to feature level 4. It also completes a reversal by release 0.2.0 or
+   * 0.1.0, which could leave the takeover's JAR as the current release.
+   */
+  public static Plan planUpgrade(ApplicationState state, List<GenerationRecord> generations) {
+    DeploymentEditor editor = new DeploymentEditor(state.getDeployment());
+    if (!state.getDeployment().hasBindingTable()) {
+      new RevertedReleases(generations)
+          .findIncompleteReversal()
+          .filter(
+              found -> Deployments.getRetainedReleases(state).contains(found.getCurrentRelease()))
+          .ifPresent(unreverted -> replaceCurrentRelease(editor, unreverted, generations));
     }
-    return false;
+    return editor.buildPlan(state.getParentGeneration());
+  }
+
+  /** Returns the versions that were added after {@code generation}. */
+  static Set<VersionKey> listLaterVersions(
+      ApplicationState state, long generation, List<GenerationRecord> generations) {
+    DeploymentEditor editor = new DeploymentEditor(state.getDeployment());
+    Deployment target = getGeneration(generations, generation).getDeployment();
+    ReplacedReleases replaced =
+        new ReplacedReleases(generations.subList(Math.toIntExact(generation), generations.size()));
+    Set<VersionKey> versions = new TreeSet<>(VersionKey.ORDER);
+    editor.listVersions().stream()
+        .filter(
+            key ->
+                !replaced.wasServed(key, editor)
+                    && replaced.findTargetSuspension(target, key) == null)
+        .forEach(versions::add);
+    return versions;
+  }
+
+  /** The target cannot say which release is right for a version that it lacks. */
+  private static void requireDecision(
+      ApplicationState state, RollbackOptions options, Set<VersionKey> laterVersions) {
+    List<String> runningVersions =
+        laterVersions.stream()
+            .filter(
+                key ->
+                    Deployments.findAssignment(
+                            state.getDeployment(), key.streamType(), key.logicVersion())
+                        != null)
+            .map(key -> key.streamType() + " version " + key.logicVersion())
+            .toList();
+    long generation = options.getToGeneration();
+    if (options.getKeep() && options.getPark()) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT, "Expected either --keep or --park, found both");
+    } else if (generation != 0
+        && generation != state.getParentGeneration()
+        && !runningVersions.isEmpty()
+        && !options.getKeep()
+        && !options.getPark()) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Generation %d lacks %.500s. Pass --keep to let those streams continue on the code that they run now, or --park to park them."
+              .formatted(generation, String.join(", ", runningVersions)));
+    }
   }
 
   /** The target may start streams on a version only because of a takeover that was reverted. */
@@ -208,7 +252,8 @@ public final class RollbackPlanner {
     editor.setCurrentRelease(unreverted.getCurrentRelease(), unreverted.getProjectionsList());
     Set<VersionKey> addedVersions = new TreeSet<>(VersionKey.ORDER);
     for (VersionKey key : editor.listVersions()) {
-      int earlierStart = getStreamTypeOrEmpty(unreverted, key.streamType()).getStartVersion();
+      int earlierStart =
+          DeploymentEditor.getStreamType(unreverted, key.streamType()).getStartVersion();
       if (editor.getAssignment(key).getRelease().equals(replacedRelease)
           && earlierStart != 0
           && key.logicVersion() > getLatestStartVersion(unreverted, key.streamType())) {
@@ -229,7 +274,7 @@ public final class RollbackPlanner {
     for (int index = generations.size() - 1; index > 0 && !remaining.isEmpty(); index--) {
       Deployment previous = generations.get(index - 1).getDeployment();
       for (VersionKey key : listChangedVersions(generations.get(index))) {
-        StreamTypeDeployment type = getStreamTypeOrEmpty(previous, key.streamType());
+        StreamTypeDeployment type = DeploymentEditor.getStreamType(previous, key.streamType());
         if (remaining.remove(key) && key.logicVersion() != type.getStartVersion()) {
           withdrawals.put(key, previous);
         }
@@ -261,7 +306,7 @@ public final class RollbackPlanner {
                     generation -> generation > 0,
                     generation -> getGeneration(generations, generation).getParentGeneration())
                 .mapToObj(generation -> getGeneration(generations, generation))
-                .map(generation -> getStreamTypeOrEmpty(generation.getDeployment(), name))
+                .map(generation -> DeploymentEditor.getStreamType(generation.getDeployment(), name))
                 .map(earlier -> new VersionKey(name, earlier.getStartVersion()))
                 .filter(start -> !versions.contains(start) && editor.containsVersion(start))
                 .filter(
@@ -434,14 +479,14 @@ public final class RollbackPlanner {
   }
 
   private static int getLatestStartVersion(Deployment deployment, String streamType) {
-    StreamTypeDeployment type = getStreamTypeOrEmpty(deployment, streamType);
+    StreamTypeDeployment type = DeploymentEditor.getStreamType(deployment, streamType);
     return Math.max(type.getStartVersion(), type.getRampVersion());
   }
 
   private static void restoreStartVersions(
       DeploymentEditor editor, StreamTypeDeployment current, Deployment target) {
     String name = current.getStreamType();
-    StreamTypeDeployment restored = getStreamTypeOrEmpty(target, name);
+    StreamTypeDeployment restored = DeploymentEditor.getStreamType(target, name);
     editor
         .editStreamType(name)
         .setStartVersion(restored.getStartVersion())
@@ -456,12 +501,5 @@ public final class RollbackPlanner {
     return startVersion == 0
         ? "No new %s stream can start.".formatted(streamType)
         : "New %s streams start on version %d.".formatted(streamType, startVersion);
-  }
-
-  private static StreamTypeDeployment getStreamTypeOrEmpty(
-      Deployment deployment, String streamType) {
-    return Objects.requireNonNullElse(
-        Deployments.findStreamType(deployment, streamType),
-        StreamTypeDeployment.getDefaultInstance());
   }
 }

@@ -86,6 +86,9 @@ public final class RolloutTransitions {
                 plan.deployment().getGeneration() == state.getDeployment().getGeneration())
             .addAllChanges(plan.changes())
             .addAllNotes(plan.notes());
+    if (!plan.deployment().getBindingTable().equals(state.getDeployment().getBindingTable())) {
+      rollout.setBindingTable(plan.deployment().getBindingTable());
+    }
     if (request.hasShadowMismatch() && rollout.getUnchanged()) {
       return new Transition(
           state, List.of(rollout.setPhase(RolloutPhase.ROLLOUT_COMPLETED).build()), null);
@@ -264,7 +267,11 @@ public final class RolloutTransitions {
             .setDeployment(next)
             .setParentGeneration(state.getPlannedParentGeneration())
             .clearPlannedDeployment()
-            .clearPlannedParentGeneration();
+            .clearPlannedParentGeneration()
+            .clearPlannedCodeHistories();
+    if (state.getPlannedCodeHistoriesCount() > 0) {
+      committed.clearCodeHistories().addAllCodeHistories(state.getPlannedCodeHistoriesList());
+    }
     Set<ByteString> rollbackReleases = Deployments.getRetainedReleases(state);
     rollbackReleases.removeAll(Deployments.getReferencedReleases(next));
     RetirementOptions retirement = state.getRollout().getRequest().getRetirement();
@@ -320,6 +327,7 @@ public final class RolloutTransitions {
             .clearRollout()
             .clearPlannedDeployment()
             .clearPlannedParentGeneration()
+            .clearPlannedCodeHistories()
             .build(),
         List.of(rollout.build()),
         null);

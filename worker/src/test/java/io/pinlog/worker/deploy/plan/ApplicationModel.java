@@ -2,7 +2,6 @@ package io.pinlog.worker.deploy.plan;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Failures;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.Empty;
@@ -50,7 +49,6 @@ final class ApplicationModel implements SchemaCheck.Environment {
   final List<Rollout> finishedRollouts = new ArrayList<>();
   ApplicationState state = RolloutTransitions.createInitialState("freight");
   final List<LogicManifest> foreignLogic = new ArrayList<>();
-  int featureLevel = FeatureLevels.SECOND_LEVEL;
   int openCountPerVersion = 1;
   private int requestCount;
 
@@ -88,8 +86,15 @@ final class ApplicationModel implements SchemaCheck.Environment {
   }
 
   ApplicationModel startRollback(long generation, boolean park) {
-    RollbackOptions options =
-        RollbackOptions.newBuilder().setToGeneration(generation).setPark(park).build();
+    return startRollback(
+        RollbackOptions.newBuilder()
+            .setToGeneration(generation)
+            .setPark(park)
+            .setKeep(generation != 0 && !park)
+            .build());
+  }
+
+  ApplicationModel startRollback(RollbackOptions options) {
     return startRollout(
         RolloutRequest.newBuilder().setRollback(options),
         RollbackPlanner.planRollback(state, options, generations, manifests::get));
@@ -103,7 +108,8 @@ final class ApplicationModel implements SchemaCheck.Environment {
     PatchOptions.Builder options = PatchOptions.newBuilder();
     replacements.forEach(
         (original, patched) -> {
-          manifests.put(patched, getManifest(original).toBuilder().setRelease(patched).build());
+          manifests.putIfAbsent(
+              patched, getManifest(original).toBuilder().setRelease(patched).build());
           options.addReplacementsBuilder().setOriginal(original).setPatched(patched);
         });
     return startRollout(
@@ -117,25 +123,26 @@ final class ApplicationModel implements SchemaCheck.Environment {
         DeployPlanner.planFinalization(state));
   }
 
-  ApplicationModel startSupplierAssignment() {
+  ApplicationModel startUpgrade() {
     return startRollout(
-        RolloutRequest.newBuilder().setAssignSuppliers(Empty.getDefaultInstance()),
-        DeployPlanner.planNoChange(state));
+        RolloutRequest.newBuilder().setUpgrade(Empty.getDefaultInstance()),
+        RollbackPlanner.planUpgrade(state, generations));
   }
 
-  void retireRelease(String name, RetirementPlanner.VersionUsage usage) {
+  void retireRelease(String name, RetirementPlanner.VersionUsage usage, String... binds) {
     for (RetirementStep step :
         List.of(RetirementStep.RETIREMENT_FENCE, RetirementStep.RETIREMENT_REMOVE)) {
-      startRetirement(name, step, usage).completeJobs();
+      startRetirement(name, step, usage, binds).completeJobs();
     }
   }
 
   ApplicationModel startRetirement(
-      String name, RetirementStep step, RetirementPlanner.VersionUsage usage) {
+      String name, RetirementStep step, RetirementPlanner.VersionUsage usage, String... binds) {
     RetirementOptions options =
         RetirementOptions.newBuilder()
             .setRelease(ByteString.copyFromUtf8(name))
             .setStep(step)
+            .addAllBinds(List.of(binds))
             .build();
     return startRollout(
         RolloutRequest.newBuilder().setRetirement(options),
@@ -211,7 +218,6 @@ final class ApplicationModel implements SchemaCheck.Environment {
             request.build(),
             plan,
             generations,
-            featureLevel,
             this,
             release -> analyzedManifests.getOrDefault(release, getManifest(release)));
     applyTransition(

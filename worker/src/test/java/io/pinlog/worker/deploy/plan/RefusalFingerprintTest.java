@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.ReleaseManifest;
-import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.check.ReleaseChecks;
 import io.pinlog.testkit.ReleaseCompiler;
@@ -23,38 +22,6 @@ class RefusalFingerprintTest {
     assertThatThrownBy(() -> model.startDeploy(compileRelease(3, 3)))
         .hasMessageContaining("--takeover");
     assertTakeover(compileRelease(3, 3));
-  }
-
-  @Test
-  void manifestWithoutTheFingerprintRefusesNoDeployAndAllowsATakeover() {
-    ReleaseManifest.Builder earlier = compileRelease(2, 2);
-    earlier.getLogicBuilder(0).clearRefusalFingerprint();
-    model.startDeploy(earlier).completeJobs();
-
-    model.startDeploy(compileRelease(2, 3)).completeJobs();
-    assertTakeover(compileRelease(3, 3));
-  }
-
-  @Test
-  void renewedManifestsRefuseNoReleaseThatIsAlreadyDeployed() {
-    ReleaseManifest.Builder first = compileRelease(2, 2);
-    ReleaseManifest.Builder earlier = first.clone();
-    earlier.getLogicBuilder(0).clearRefusalFingerprint();
-    ReleaseManifest.Builder ramping = compileRelease(3, 2);
-    ramping.addLogic(ramping.getLogic(0).toBuilder().setLogicVersion(2));
-    model.startDeploy(earlier).completeJobs();
-    model.startDeploy(ramping, DeployOptions.newBuilder().setRampPercent(10)).completeJobs();
-
-    Plan plan =
-        DeployPlanner.planDeploy(
-            model.state,
-            DeployOptions.newBuilder().setRelease(ramping.getRelease()).build(),
-            release -> (release.equals(first.getRelease()) ? first : ramping).build());
-
-    StreamTypeDeployment type = plan.deployment().getStreamTypes(0);
-    assertThat(type.getStartVersion()).isEqualTo(2);
-    assertThat(type.getVersions(0).getRelease()).isEqualTo(first.getRelease());
-    assertThat(plan.notes()).anyMatch(note -> note.contains("--takeover"));
   }
 
   @Test

@@ -7,6 +7,7 @@ import static io.pinlog.worker.deploy.plan.ApplicationModel.createRelease;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
@@ -137,17 +138,6 @@ class RolloutPlanningTest {
     assertThat(model.formatDeployment()).isEqualTo("1=A 2=B 4=F start=1 current=A");
   }
 
-  @Test
-  void rollbackWithdrawsATakeoverOfAVersionThatItsTargetLacks() {
-    model.startDeploy(releaseC).completeJobs();
-    model.startTakeover(createRelease("G", Map.of(3, "faulty"))).completeJobs();
-    model.startFinalization().completeJobs();
-
-    model.startRollback(1, false).completeJobs();
-
-    assertThat(model.formatDeployment()).isEqualTo("1=A 3=C start=1 current=A");
-  }
-
   /** C adds version 3 in generation 3. A number is a rollback to that generation. */
   @ParameterizedTest
   @CsvSource({
@@ -155,20 +145,18 @@ class RolloutPlanningTest {
     "rollback G finalize 1",
     "rollback G H finalize 1",
     "rollback G 1",
-    "rollback G finalize rollback 1",
     "rollback G finalize 3 1",
-    "rollback G finalize 4",
     "rollback C G finalize 1",
     "rollback 3 G finalize 1",
     "G H rollback 1",
     "G mismatch H finalize 1",
     "F rollback G finalize 1"
   })
-  void rollbackBeforeAVersionWithdrawsItsTakeovers(String commands) {
+  void rollbackBeforeAVersionNeedsAFlagAndKeepsItsRelease(String commands) {
     model.startDeploy(createRelease("E", Map.of(2, "second"))).completeJobs();
     model.startDeploy(releaseC).completeJobs();
 
-    for (String command : commands.split(" ", -1)) {
+    for (String command : commands.substring(0, commands.length() - 2).split(" ", -1)) {
       switch (command) {
         case "rollback" -> model.startRollback(0, false);
         case "finalize" -> model.startFinalization();
@@ -181,7 +169,14 @@ class RolloutPlanningTest {
       model.completeJobs();
     }
 
-    assertThat(model.formatDeployment()).contains(" 3=C ");
+    ByteString release = model.getStreamType().getVersions(2).getRelease();
+
+    assertThatThrownBy(
+            () -> model.startRollback(RollbackOptions.newBuilder().setToGeneration(1).build()))
+        .hasMessageContainingAll("claim version 3", "--keep", "--park");
+    model.startRollback(1, false).completeJobs();
+
+    assertThat(model.formatDeployment()).contains(" 3=" + release.toStringUtf8() + " ");
   }
 
   @Test
@@ -499,6 +494,6 @@ class RolloutPlanningTest {
 
     model.startRollback(1, false).completeJobs();
 
-    assertThat(model.formatDeployment()).isEqualTo("1=A start=1 current=A");
+    assertThat(model.formatDeployment()).isEqualTo("1=A 3=G start=1 current=A");
   }
 }

@@ -1,21 +1,19 @@
 package io.pinlog.worker.deploy.plan;
 
-import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
-import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
-import io.pinlog.api.Suppliers;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.EventSchema;
 import io.pinlog.api.v1.ReleaseManifest;
-import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
-import io.pinlog.engine.check.HandlerReleases;
+import io.pinlog.engine.check.Bindings;
+import io.pinlog.engine.check.SchemaKey;
 import io.pinlog.worker.deploy.plan.DeploymentEditor.VersionKey;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,7 +27,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Compares random sequences of every command with models of P12 and of the suppliers. */
+/** Compares random sequences of every command with a model of P12. */
 class RolloutPropertyTest {
   private static final int SEED_COUNT = Integer.getInteger("pinlog.rolloutSeeds", 1000);
 
@@ -48,7 +46,7 @@ class RolloutPropertyTest {
   /** Rolls back the takeover of a parked version whose earlier release is retired. */
   private static final int RETIRED_PARKED_RELEASE_SEED = 33_238;
 
-  /** Ramps the current release, which a supplier assignment must not treat as a hotfix. */
+  /** Ramps the current release, which a repeated upgrade must not change. */
   private static final int RAMPED_CURRENT_RELEASE_SEED = 9731;
 
   /** Reverts a takeover whose JAR has ramped a version that its patch serves. */
@@ -60,46 +58,10 @@ class RolloutPropertyTest {
   /** Shares the handler of {@link ApplicationModel#TYPE}. Only some releases have it. */
   private static final String SECOND_TYPE = "refund";
 
-  private enum DeployKind {
-    CURRENT,
-    RAMP,
-    OUTDATED,
-    PATCH
-  }
-
-  /**
-   * A deploy or a patch.
-   *
-   * @param previousCode the handler of the current release before it
-   * @param rampedVersions got the handlers of {@code release}
-   * @param assignedVersions were added or taken over
-   */
-  private record Deploy(
-      int generation,
-      DeployKind kind,
-      ReleaseManifest release,
-      ByteString previousCode,
-      List<VersionKey> rampedVersions,
-      List<VersionKey> assignedVersions) {}
-
   private record Takeover(VersionKey version, ByteString release) {}
 
-  /** Also undoes the later deploys of the takeover's JAR, and the later ramps of its versions. */
-  private record Reversal(Deploy takeover, int generation) {
-    boolean undoesDeploy(Deploy deploy, VersionKey key) {
-      return deploy.generation() >= takeover.generation()
-          && deploy.generation() < generation
-          && (deploy.release().equals(takeover.release())
-              || (deploy.kind() == DeployKind.RAMP && takeover.assignedVersions().contains(key)));
-    }
-  }
-
-  /** Omits the deploys that a rollback has undone. */
-  private record Generation(
-      Deployment deployment, List<Deploy> deploys, List<Reversal> reversals) {}
-
   @Test
-  void commandsKeepWithdrawnReleasesOutAndRunTheLastDeployedHandler() {
+  void commandsKeepWithdrawnReleasesOutAndGiveEveryVersionAHandler() {
     Map<String, Integer> commitCounts = new TreeMap<>();
     for (int seed :
         IntStream.concat(
@@ -116,7 +78,7 @@ class RolloutPropertyTest {
       Simulation simulation = new Simulation(seed, commitCounts);
       try {
         for (int index = 1; index <= COMMAND_COUNT; index++) {
-          simulation.runCommand("r" + index);
+          simulation.runCommand("r%02d".formatted(index));
         }
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError("Seed " + seed + ":\n" + String.join("\n", simulation.trace), e);
@@ -128,41 +90,19 @@ class RolloutPropertyTest {
         .allSatisfy((_, count) -> assertThat(count).isGreaterThan(SEED_COUNT / 10));
   }
 
-  @Test
-  void commandsKeepFallbackProjectorsAndConvertersAndOmitRevertedPatches() {
-    Map<String, Integer> checkCounts = new TreeMap<>();
-    for (int seed = 0; seed < SEED_COUNT; seed++) {
-      SupplierSimulation simulation = new SupplierSimulation(seed, checkCounts);
-      try {
-        for (int index = 1; index <= COMMAND_COUNT; index++) {
-          simulation.runCommand("r" + index);
-        }
-      } catch (AssertionError | RuntimeException e) {
-        throw new AssertionError("Seed " + seed + ":\n" + String.join("\n", simulation.trace), e);
-      }
-    }
-    assertThat(checkCounts)
-        .containsOnlyKeys("fallback", "converter", "reversal")
-        .allSatisfy((_, count) -> assertThat(count).isGreaterThan(SEED_COUNT / 10));
-  }
-
   private static final class Simulation {
     private final Random random;
     private final Map<String, Integer> commitCounts;
     private final ApplicationModel application = new ApplicationModel();
     private final List<String> trace = new ArrayList<>();
-    private final List<Generation> generations = new ArrayList<>();
-    private final List<Deploy> deploys = new ArrayList<>();
+    private final List<Deployment> generations = new ArrayList<>();
     private final Map<VersionKey, ByteString> addingReleases = new HashMap<>();
     private final Set<Takeover> withdrawnTakeovers = new HashSet<>();
-    private final Set<Reversal> reversals = new HashSet<>();
-    private final Set<VersionKey> retiredVersions = new HashSet<>();
 
     Simulation(int seed, Map<String, Integer> commitCounts) {
       random = new Random(seed);
       this.commitCounts = commitCounts;
-      application.featureLevel = FeatureLevels.THIRD_LEVEL;
-      deployRelease(createRelease("r0", 1, ByteString.copyFromUtf8("r0")), 100);
+      deployRelease(createRelease("r00", 1, ByteString.copyFromUtf8("r0")), 100);
     }
 
     void runCommand(String releaseName) {
@@ -203,21 +143,14 @@ class RolloutPropertyTest {
     }
 
     private void deployRelease(ReleaseManifest release, int percent) {
-      Deployment before = application.state.getDeployment();
       application
           .startDeploy(
               release.toBuilder(),
-              DeployOptions.newBuilder().setTakeover(true).setRampPercent(percent))
+              DeployOptions.newBuilder()
+                  .setTakeover(true)
+                  .setRampPercent(percent)
+                  .addBinds("all=" + Hashes.formatHex(release.getRelease())))
           .completeJobs();
-      Deployment after = application.state.getDeployment();
-      boolean isCurrent = after.getCurrentRelease().equals(release.getRelease());
-      recordDeploy(
-          percent < 100 ? DeployKind.RAMP : isCurrent ? DeployKind.CURRENT : DeployKind.OUTDATED,
-          release,
-          before,
-          listVersions(release).stream()
-              .filter(key -> percent < 100 && isRamped(key, percent, before, after))
-              .toList());
       completeCommand(
           percent < 100 ? "ramp" : "deploy",
           "%s (version %d, %d types, handler %s) %d%%"
@@ -229,58 +162,12 @@ class RolloutPropertyTest {
                   percent));
     }
 
-    /** Returns false if the deploy only pauses the version, or the current release has its type. */
-    private boolean isRamped(VersionKey key, int percent, Deployment before, Deployment after) {
-      if (key.streamType().equals(SECOND_TYPE)
-          && listVersions(application.getManifest(after.getCurrentRelease())).contains(key)) {
-        return false;
-      }
-      StreamTypeDeployment type = Deployments.findStreamType(before, key.streamType());
-      return percent > 0
-          || type == null
-          || key.logicVersion() != Math.max(type.getStartVersion(), type.getRampVersion())
-          || !findRelease(before, key).equals(findRelease(after, key));
-    }
-
     private void patchRelease(ReleaseManifest original, String name) {
-      Deployment before = application.state.getDeployment();
       application.startPatch(original.getRelease(), name).completeJobs();
-      recordDeploy(
-          DeployKind.PATCH,
-          application.getManifest(ByteString.copyFromUtf8(name)),
-          before,
-          List.of());
       completeCommand("patch", original.getRelease().toStringUtf8() + " to " + name);
     }
 
-    private void recordDeploy(
-        DeployKind kind,
-        ReleaseManifest release,
-        Deployment before,
-        List<VersionKey> rampedVersions) {
-      Deployment after = application.state.getDeployment();
-      if (!after.equals(before)) {
-        List<VersionKey> assignedVersions =
-            listVersions(release).stream()
-                .filter(key -> !findRelease(before, key).equals(findRelease(after, key)))
-                .toList();
-        deploys.add(
-            new Deploy(
-                generations.size() + 1,
-                kind,
-                release,
-                getCurrentCode(before),
-                rampedVersions,
-                assignedVersions));
-      }
-    }
-
     private void revertTakeover() {
-      for (Deploy deploy : deploys) {
-        if (deploy.generation() == application.state.getTakeoverGeneration()) {
-          reversals.add(new Reversal(deploy, generations.size() + 1));
-        }
-      }
       application.reportMismatch(generations.size());
       completeCommand("mismatch", "");
     }
@@ -289,32 +176,23 @@ class RolloutPropertyTest {
       int targetGeneration =
           toGeneration != 0 ? toGeneration : (int) application.state.getParentGeneration();
       boolean park = random.nextInt(4) == 0;
+      Deployment before = application.state.getDeployment();
+      Set<VersionKey> laterVersions =
+          targetGeneration == 0
+              ? Set.of()
+              : RollbackPlanner.listLaterVersions(
+                  application.state, targetGeneration, application.generations);
       application.startRollback(toGeneration, park).completeJobs();
-      Generation target = generations.get(targetGeneration - 1);
-      if (application.generations.size() > generations.size()) {
-        deploys.clear();
-        deploys.addAll(target.deploys());
-        if (toGeneration != 0) {
-          reversals.clear();
-        } else {
-          // Only --to brings a reverted takeover back.
-          generations.stream()
-              .flatMap(generation -> generation.reversals().stream())
-              .filter(reversal -> reversal.generation() > targetGeneration)
-              .forEach(reversals::add);
-        }
-        reversals.addAll(target.reversals());
+      Deployment target = generations.get(targetGeneration - 1);
+      for (Deployment undone : generations.subList(targetGeneration, generations.size())) {
+        withdrawnTakeovers.addAll(listTakeovers(undone));
       }
-      for (Generation undone : generations.subList(targetGeneration, generations.size())) {
-        withdrawnTakeovers.addAll(listTakeovers(undone.deployment()));
-      }
-      withdrawnTakeovers.removeAll(listTakeovers(target.deployment()));
-      // A version that the target lacks has no release to return to once its first one is retired.
-      Set<ByteString> retainedReleases = Deployments.getRetainedReleases(application.state);
+      withdrawnTakeovers.removeAll(listTakeovers(target));
+      // A version that the target lacks stays on its release.
       withdrawnTakeovers.removeIf(
           takeover ->
-              findRelease(target.deployment(), takeover.version()).isEmpty()
-                  && !retainedReleases.contains(addingReleases.get(takeover.version())));
+              laterVersions.contains(takeover.version())
+                  && findRelease(before, takeover.version()).equals(takeover.release()));
       completeCommand(
           park ? "park" : toGeneration != 0 ? "to" : "rollback",
           "--to %d (target %d)".formatted(toGeneration, targetGeneration));
@@ -341,20 +219,17 @@ class RolloutPropertyTest {
         ByteString deployedRelease =
             application.generations.get(generations.size()).getRequest().getDeploy().getRelease();
         withdrawnTakeovers.removeIf(takeover -> takeover.release().equals(deployedRelease));
-        generations.add(new Generation(deployment, List.copyOf(deploys), List.copyOf(reversals)));
+        generations.add(deployment);
         commitCounts.merge(command, 1, Integer::sum);
         trace.add(
             "%d: %s %s -> %s"
                 .formatted(generations.size(), command, arguments, application.formatDeployment()));
       }
-      application.startSupplierAssignment().completeJobs();
+      application.startUpgrade().completeJobs();
       assertThat(application.state.getDeployment())
-          .as("the deployment after a supplier assignment")
+          .as("the deployment after a repeated upgrade")
           .isEqualTo(deployment);
       DeploymentEditor versions = new DeploymentEditor(deployment);
-      addingReleases.keySet().stream()
-          .filter(key -> !versions.containsVersion(key))
-          .forEach(retiredVersions::add);
       addingReleases.keySet().retainAll(versions.listVersions());
       for (VersionKey key : versions.listVersions()) {
         VersionAssignment assignment = versions.getAssignment(key);
@@ -366,64 +241,15 @@ class RolloutPropertyTest {
             .doesNotContain(
                 new Takeover(key, assignment.getRelease()),
                 new Takeover(key, assignment.getShadowRelease()));
-        if (retiredVersions.contains(key)) {
-          // The model does not tell a retired version from a later one with its number.
-          continue;
-        }
-        ByteString handlerRelease =
-            HandlerReleases.listReleases(
-                    deployment, key.streamType(), assignment, EFFECT, application::getManifest)
-                .findFirst()
-                .orElseThrow();
-        assertThat(getHandlerCode(application.getManifest(handlerRelease)).toStringUtf8())
+        assertThat(
+                new Bindings(deployment, application::getManifest)
+                    .findHandler(key.streamType(), assignment, EFFECT, new SchemaKey("Pay", 1)))
             .as("the handler of %s", key)
-            .isEqualTo(computeExpectedHandler(key).toStringUtf8());
+            .hasValueSatisfying(
+                release ->
+                    assertThat(Deployments.getRetainedReleases(application.state))
+                        .contains(release));
       }
-    }
-
-    /**
-     * The last deploy of a handler wins. A ramping JAR deploys its handlers to the versions that it
-     * ramps. A JAR that becomes current deploys them to its own and all lower versions, and those
-     * that it changes to every version, except one that ramps above 0% with its own change.
-     */
-    private ByteString computeExpectedHandler(VersionKey key) {
-      ByteString currentCode = null;
-      ByteString rampedCode = null;
-      ByteString comparedCode = null;
-      for (Deploy deploy : deploys) {
-        ByteString code = getHandlerCode(deploy.release());
-        if (deploy.kind() == DeployKind.CURRENT && comparedCode == null) {
-          comparedCode = deploy.previousCode();
-        }
-        if (reversals.stream().anyMatch(reversal -> reversal.undoesDeploy(deploy, key))) {
-          continue;
-        }
-        if (deploy.kind() == DeployKind.CURRENT) {
-          boolean coversVersion =
-              listVersions(deploy.release()).stream()
-                  .filter(own -> own.streamType().equals(key.streamType()))
-                  .anyMatch(own -> own.logicVersion() >= key.logicVersion());
-          boolean keepsOwnChange =
-              rampedCode != null
-                  && !rampedCode.equals(comparedCode)
-                  && Suppliers.rampsAboveZero(
-                      generations.get(deploy.generation() - 2).deployment(),
-                      key.streamType(),
-                      key.logicVersion());
-          if (coversVersion || (!code.equals(comparedCode) && !keepsOwnChange)) {
-            rampedCode = null;
-          }
-          currentCode = code;
-          comparedCode = null;
-        } else if (deploy.rampedVersions().contains(key)) {
-          rampedCode = code;
-          comparedCode = null;
-        } else if (deploy.kind() == DeployKind.OUTDATED
-            && deploy.assignedVersions().contains(key)) {
-          rampedCode = null;
-        }
-      }
-      return rampedCode != null ? rampedCode : requireNonNull(currentCode);
     }
 
     private ByteString getCurrentCode(Deployment deployment) {
@@ -466,12 +292,6 @@ class RolloutPropertyTest {
 
   private static ByteString getHandlerCode(ReleaseManifest release) {
     return release.getEffects(0).getFingerprint();
-  }
-
-  private static List<VersionKey> listVersions(ReleaseManifest release) {
-    return release.getLogicList().stream()
-        .map(logic -> new VersionKey(logic.getStreamType(), logic.getLogicVersion()))
-        .toList();
   }
 
   private static ByteString findRelease(Deployment deployment, VersionKey key) {

@@ -1,0 +1,38 @@
+# A table of bindings
+
+## Problem
+
+A generation named a current release and suppliers, and the planner derived both from history and fingerprints. Its eight classes had about 2,200 lines. Ten known issues lost a fix or ran withdrawn code, and each patch of one reopened another, because the inputs do not say whether a ramp's handler should get a hotfix, or whether a JAR omits a converter on purpose.
+
+## Options
+
+| Option | Result |
+|---|---|
+| More conditions | Rejected. The fixes of `rollback --to` alternated between two opposite bugs |
+| Rebind only what has another fingerprint | Rejected. A fingerprint that misses a class discards a fix |
+| Mark faulty fingerprints, and never run them again | Rejected. A refactoring escapes the mark, and some records have no other reader |
+| A table that flags and schemas decide, with fingerprints that only refuse | Chosen |
+
+## Details that counterexamples replaced
+
+| First design | Counterexample | Now |
+|---|---|---|
+| After a rollback, the entries of a version that the target lacks stay | The rollback of a faulty payment handler left it paying that version's streams, which 0.3.0 did not | They take the target's handler if the schemas fit. `--keep` leaves them |
+| Every key has a range of logic versions | A projection would load each record's logic version, and mix two projectors in one row | Only handlers do. A ramp's change of a converter or projector is a pending entry, so their hotfix needs no flag |
+| A lock is a boolean | A second hotfix on the same branch met the first one's lock | It is the lowest JAR version that it applies to |
+| Each entry stores its previous release | One level is too few when a JAR is bound twice under one shadow, and 0.3.0's generations have none | A reversal restores from the parent generation's table |
+| Stale code is recognized from a list of fingerprints in order of deploy | A forced revert on a ramp reordered the list for all versions. A JAR with the hotfix's handler, but without the ramp's change, counted as later | A graph of which code replaced which. Known code must descend from the bound code |
+| Every replacement shows descent | After `--bind` and its rollback, the replaced change was lost without a flag | A replacement across a lock or from a higher version shows none |
+| A handler is checked only for the requests that it reads | A ramp with a new request schema ended without the hotfix | Locks and descent cover the whole handler |
+| A hotfix skips a ramp with the same fingerprint | The ramp had it from a takeover, whose reversal removed it | Under a shadow it asks |
+| An omitted list upcaster is refused | | Not needed: a bound upcaster can deliver a batch |
+
+A projector is bound for each event schema. One record can therefore have several projectors, and a hotfix reaches the old events of a ramp's records. The alternative, one projector for each record, cannot be written as a table.
+
+A kept effect result used to run again when its handler's fingerprint changed, so a refactoring could repeat a payment. Only `retry-task --discard-result` does that now.
+
+## Evidence
+
+`BindingModelTest` runs the real planner, with code as sets of fixes. It covers deploys, ramps, outdated JARs, takeovers, reversals, patches, retirement, parking and `rollback --to`, for handlers, converters and projectors, each also with fingerprints that depend on the logic version, and with a schema change. It follows both flags of every refusal. It found the rows on the list of fingerprints and on descent; the others came from reading the design.
+
+The model assumes that new code includes the fixes of all versions up to its own, except hotfixes. Without that assumption no planner can be exact: a stale branch with another change has the same inputs as the next change.

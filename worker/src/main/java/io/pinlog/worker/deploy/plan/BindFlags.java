@@ -1,0 +1,157 @@
+package io.pinlog.worker.deploy.plan;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.BindingKeys;
+import io.pinlog.api.Hashes;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.BindingKey;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.worker.deploy.plan.BindingEditor.Cell;
+import io.pinlog.worker.deploy.plan.BindingEditor.Entry;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The {@code --bind KEY[@VERSIONS]=RELEASE} flags of one request. The last match decides. */
+final class BindFlags {
+  /** Locks an entry against every JAR. */
+  static final int PINNED = 1;
+
+  private static final String ALL_CONFLICTS = "all";
+  private static final Pattern SYNTAX =
+      Pattern.compile("([^@=]+?)/?(?:@(\\d{1,9})(?:\\.\\.(\\d{1,9}))?)?=(\\p{Alnum}+)");
+
+  enum Action {
+    BIND,
+    KEEP,
+    UNBIND
+  }
+
+  /** {@code release} is empty unless {@code action} is {@code BIND}. */
+  record Flag(
+      String text, String path, int minVersion, int maxVersion, Action action, ByteString release) {
+    boolean matches(Cell cell) {
+      String key = BindingKeys.formatKey(cell.key()) + "/";
+      return (path.equals(ALL_CONFLICTS) || key.startsWith(path + "/"))
+          && cell.version() >= minVersion
+          && cell.version() <= maxVersion;
+    }
+  }
+
+  private final List<Flag> flags = new ArrayList<>();
+  private final ReleaseCode code;
+
+  /** Throws {@code INVALID_ARGUMENT} unless each flag names one of {@code releases}. */
+  BindFlags(List<String> texts, Set<ByteString> releases, ReleaseCode code) {
+    this.code = code;
+    texts.forEach(text -> flags.add(parseFlag(text.strip(), releases)));
+  }
+
+  boolean isEmpty() {
+    return flags.isEmpty();
+  }
+
+  static String formatFlag(String target, String value) {
+    return "--bind " + target + "=" + value;
+  }
+
+  /**
+   * Finds the flag for each cell that one names, and for each of {@code conflicts}.
+   *
+   * @param declaredKeys keys that a flag may name although {@code table} lacks them
+   */
+  Map<Cell, Flag> matchCells(
+      BindingEditor table, Collection<BindingKey> declaredKeys, Set<Cell> conflicts) {
+    Map<Cell, Flag> matches = new TreeMap<>(Cell.ORDER);
+    if (flags.isEmpty()) {
+      return matches;
+    }
+    Set<BindingKey> keys = new TreeSet<>(BindingKeys.ORDER);
+    keys.addAll(declaredKeys);
+    table.listEntries().keySet().forEach(cell -> keys.add(cell.key()));
+    flags.forEach(flag -> keys.addAll(code.listKeys(flag.release())));
+    for (Flag flag : flags) {
+      if (flag.path().equals(ALL_CONFLICTS)) {
+        conflicts.stream().filter(flag::matches).forEach(cell -> matches.putIfAbsent(cell, flag));
+        continue;
+      }
+      List<Cell> cells =
+          keys.stream()
+              .flatMap(key -> table.listRunnableCells(key).stream())
+              .filter(flag::matches)
+              .toList();
+      if (cells.isEmpty()) {
+        throw createError(
+            flag.text(), "a key that `pinlog release list` shows, and versions only for a handler");
+      } else if (flag.action() == Action.BIND
+          && cells.stream().noneMatch(cell -> code.hasCode(flag.release(), cell.key()))) {
+        throw createError(flag.text(), "a release that has this code");
+      }
+      cells.forEach(cell -> matches.put(cell, flag));
+    }
+    return matches;
+  }
+
+  /** Applies the flags of a command that deploys no JAR. {@code keep} refers to {@code before}. */
+  void applyFlags(BindingEditor table, BindingEditor before, Set<Cell> conflicts) {
+    matchCells(table, List.of(), conflicts)
+        .forEach(
+            (cell, flag) -> {
+              switch (flag.action()) {
+                case BIND -> {
+                  if (code.hasCode(flag.release(), cell.key())) {
+                    table.setEntry(cell, new Entry(flag.release(), PINNED));
+                  }
+                }
+                case KEEP ->
+                    Optional.ofNullable(before.findEntry(cell))
+                        .ifPresent(kept -> table.setEntry(cell, new Entry(kept.release(), PINNED)));
+                case UNBIND -> table.setEntry(cell, null);
+              }
+            });
+  }
+
+  private static Flag parseFlag(String text, Set<ByteString> releases) {
+    Matcher parts = SYNTAX.matcher(text);
+    if (!parts.matches()) {
+      throw createError(text, "KEY[@VERSION[..VERSION]]=RELEASE, keep or none");
+    }
+    String first = parts.group(2);
+    String last = parts.group(3) == null ? first : parts.group(3);
+    String value = parts.group(4).toLowerCase(Locale.ROOT);
+    Action action =
+        switch (value) {
+          case "keep" -> Action.KEEP;
+          case "none" -> Action.UNBIND;
+          default -> Action.BIND;
+        };
+    List<ByteString> matches =
+        releases.stream().filter(id -> Hashes.formatHex(id).startsWith(value)).toList();
+    if (action == Action.BIND && matches.size() != 1) {
+      throw createError(
+          text,
+          "one release of the application whose SHA-256 starts with %s, not %d"
+              .formatted(value, matches.size()));
+    }
+    return new Flag(
+        text,
+        parts.group(1),
+        first == null ? 0 : Integer.parseInt(first),
+        last == null ? Integer.MAX_VALUE : Integer.parseInt(last),
+        action,
+        action == Action.BIND ? matches.getFirst() : ByteString.EMPTY);
+  }
+
+  private static PinlogException createError(String text, String expected) {
+    return new PinlogException(
+        ErrorCode.INVALID_ARGUMENT, "--bind %.200s: expected %s".formatted(text, expected));
+  }
+}

@@ -1,0 +1,80 @@
+package io.pinlog.worker.deploy.plan;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.BindingKeys;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ProjectionManifest;
+import io.pinlog.worker.deploy.plan.BindingEditor.Entry;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Tells the operator which projections a plan changes, and which code. */
+final class BindingNotes {
+  private BindingNotes() {}
+
+  static List<String> describeProjections(Deployment previous, Deployment next) {
+    List<String> notes = new ArrayList<>();
+    Map<String, ProjectionManifest> previousProjections = new TreeMap<>();
+    previous
+        .getProjectionsList()
+        .forEach(projection -> previousProjections.put(projection.getName(), projection));
+    for (ProjectionManifest projection : next.getProjectionsList()) {
+      String name = projection.getName();
+      ProjectionManifest previousProjection = previousProjections.remove(name);
+      if (previousProjection == null) {
+        notes.add("Projection %s: added at version %d.".formatted(name, projection.getVersion()));
+      } else if (!Deployments.haveSameRows(previousProjection, projection)) {
+        notes.add(
+            "Projection %s: changes from %s to %s."
+                .formatted(
+                    name, formatProjection(previousProjection), formatProjection(projection)));
+      }
+    }
+    previousProjections
+        .keySet()
+        .forEach(name -> notes.add("Projection %s: removed.".formatted(name)));
+    return notes;
+  }
+
+  /** Lists the code that a deploy changes. A move between identical classes is no change. */
+  static Set<String> describeCode(Deployment previous, Deployment next, ReleaseCode code) {
+    BindingEditor before = new BindingEditor(next, previous.getBindingTable());
+    Set<String> notes = new LinkedHashSet<>();
+    new BindingEditor(next, next.getBindingTable())
+        .listEntries()
+        .forEach(
+            (cell, entry) -> {
+              Entry replaced = before.findEntry(cell);
+              if (replaced == null || cell.isPending()) {
+                return;
+              }
+              ByteString release = replaced.release();
+              if (!code.haveSameCode(release, entry.release(), cell.key())) {
+                notes.add(
+                    "%s: the %s of release %s are replaced."
+                        .formatted(
+                            BindingKeys.formatCode(cell.key()),
+                            code.haveSameClasses(release, entry.release(), cell.key())
+                                ? "nested libraries"
+                                : "classes",
+                            ReleaseCode.formatRelease(release)));
+              }
+            });
+    return notes;
+  }
+
+  private static String formatProjection(ProjectionManifest projection) {
+    return "version %d of type %s%s"
+        .formatted(
+            projection.getVersion(),
+            projection.getStreamType(),
+            projection.getJdbcSecret().isEmpty()
+                ? ""
+                : " in database " + projection.getJdbcSecret());
+  }
+}

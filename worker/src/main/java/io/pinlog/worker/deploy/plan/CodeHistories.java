@@ -1,0 +1,159 @@
+package io.pinlog.worker.deploy.plan;
+
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.pinlog.api.BindingKeys;
+import io.pinlog.api.v1.BindingKey;
+import io.pinlog.api.v1.CodeHistory;
+import io.pinlog.api.v1.CodeHistory.Succession;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Which code has succeeded which. New code is taken to include what it replaces. Code that was
+ * deployed before includes only what it replaced then, so it reveals a branch that lacks a fix.
+ */
+final class CodeHistories {
+  /**
+   * A release that had the code before a deploy.
+   *
+   * @param isConcurrent whether it comes from another branch, so that new code need not include it
+   */
+  record Predecessor(ByteString release, boolean isReplaced, boolean isConcurrent) {}
+
+  private static final int MAX_SUCCESSION_COUNT = 64;
+  private static final String LIBRARIES = "libraries";
+
+  private final ReleaseCode code;
+  private final Map<String, List<Succession>> histories = new TreeMap<>();
+
+  CodeHistories(List<CodeHistory> stored, ReleaseCode code) {
+    this.code = code;
+    stored.forEach(
+        history -> histories.put(history.getName(), new ArrayList<>(history.getSuccessionsList())));
+  }
+
+  boolean isKnown(ByteString release, BindingKey key) {
+    return isKnown(getHistory(key), getClasses(release, key));
+  }
+
+  /** Returns whether the classes of {@code bound} have replaced those of {@code release}. */
+  boolean hasOlderClasses(ByteString release, ByteString bound, BindingKey key) {
+    return !code.haveSameClasses(release, bound, key)
+        && precedes(getHistory(key), getClasses(release, key), getClasses(bound, key), true);
+  }
+
+  /**
+   * Returns whether the classes of {@code release} are known, and not to include the bound ones.
+   */
+  boolean hasStaleClasses(ByteString release, ByteString bound, BindingKey key) {
+    if (code.haveSameClasses(release, bound, key)) {
+      return false;
+    }
+    return hasOlderClasses(release, bound, key)
+        || (isKnown(release, key) && isKnown(bound, key) && !isIncluded(bound, release, key));
+  }
+
+  /**
+   * Returns whether the classes of {@code later} were written on top of those of {@code earlier}.
+   */
+  boolean isIncluded(ByteString earlier, ByteString later, BindingKey key) {
+    return !code.haveSameClasses(earlier, later, key)
+        && precedes(getHistory(key), getClasses(earlier, key), getClasses(later, key), false);
+  }
+
+  boolean hasOlderLibraries(ByteString release, ByteString bound, BindingKey key) {
+    long own = getLibraries(release, key);
+    long other = getLibraries(bound, key);
+    return own != other && precedes(histories.getOrDefault(LIBRARIES, List.of()), own, other, true);
+  }
+
+  /** Records that {@code release} is bound to {@code key}. */
+  void recordDeploy(ByteString release, BindingKey key, Collection<Predecessor> predecessors) {
+    List<Predecessor> changed =
+        predecessors.stream()
+            .filter(other -> !code.haveSameClasses(other.release(), release, key))
+            .toList();
+    boolean isKnown = !changed.isEmpty() && isKnown(release, key);
+    for (Predecessor other : changed) {
+      if (!isKnown || other.isReplaced()) {
+        append(
+            BindingKeys.formatCode(key),
+            getClasses(other.release(), key),
+            getClasses(release, key),
+            isKnown || other.isConcurrent());
+      }
+    }
+    predecessors.stream()
+        .filter(Predecessor::isReplaced)
+        .map(other -> getLibraries(other.release(), key))
+        .forEach(other -> append(LIBRARIES, other, getLibraries(release, key), false));
+  }
+
+  void recordReplacement(ByteString replaced, ByteString release, BindingKey key) {
+    recordDeploy(release, key, List.of(new Predecessor(replaced, true, false)));
+  }
+
+  List<CodeHistory> listHistories() {
+    return histories.entrySet().stream()
+        .map(
+            history ->
+                CodeHistory.newBuilder()
+                    .setName(history.getKey())
+                    .addAllSuccessions(history.getValue())
+                    .build())
+        .toList();
+  }
+
+  private void append(String name, long earlier, long later, boolean isForced) {
+    if (earlier == later) {
+      return;
+    }
+    List<Succession> history = histories.computeIfAbsent(name, _ -> new ArrayList<>());
+    if (!precedes(history, earlier, later, isForced)) {
+      history.add(
+          Succession.newBuilder().setEarlier(earlier).setLater(later).setForced(isForced).build());
+      history.subList(0, Math.max(0, history.size() - MAX_SUCCESSION_COUNT)).clear();
+    }
+  }
+
+  private static boolean isKnown(List<Succession> history, long fingerprint) {
+    return history.stream()
+        .anyMatch(step -> step.getEarlier() == fingerprint || step.getLater() == fingerprint);
+  }
+
+  private static boolean precedes(
+      List<Succession> history, long earlier, long later, boolean followsForced) {
+    Set<Long> reached = new HashSet<>(Set.of(earlier));
+    for (int count = 0; count < reached.size(); ) {
+      count = reached.size();
+      for (Succession step : history) {
+        if ((followsForced || !step.getForced()) && reached.contains(step.getEarlier())) {
+          reached.add(step.getLater());
+        }
+      }
+    }
+    return reached.contains(later);
+  }
+
+  private List<Succession> getHistory(BindingKey key) {
+    return histories.getOrDefault(BindingKeys.formatCode(key), List.of());
+  }
+
+  private long getClasses(ByteString release, BindingKey key) {
+    return shorten(code.getFingerprint(release, key));
+  }
+
+  private long getLibraries(ByteString release, BindingKey key) {
+    return shorten(code.getLibraryFingerprint(release, key));
+  }
+
+  private static long shorten(ByteString fingerprint) {
+    return Hashing.sha256().hashBytes(fingerprint.asReadOnlyByteBuffer()).asLong();
+  }
+}

@@ -1,0 +1,118 @@
+package io.pinlog.worker.deploy.plan;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.BindingKeys;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.worker.deploy.plan.BindingEditor.Cell;
+import java.util.ArrayList;
+import java.util.IntSummaryStatistics;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+
+/** The cells that a deploy could not bind without a guess, and the refusal that lists them. */
+final class Conflicts {
+  private static final int MAX_LISTED_COUNT = 20;
+
+  /** In order of precedence. Each text has the placeholder for the other release. */
+  enum Reason {
+    STALE(
+        "the JAR has code of an earlier deploy, which lacks the change in release %s, as in a branch that lacks a fix",
+        "revert to the JAR's code"),
+    STALE_LIBRARIES(
+        "the JAR has libraries that a later deploy or patch replaced by those of release %s",
+        "revert to the JAR's libraries"),
+    LOCK(
+        "it is locked to release %s, by a hotfix or by --bind, and the JAR has other code",
+        "run the JAR's code, if it includes that change"),
+    HOTFIX(
+        "the JAR changes it, but a higher logic version has the code of release %s",
+        "run the JAR's code there too"),
+    OUTDATED(
+        "the JAR changes it, but its logic version is outdated, so it would stay on release %s",
+        "run the JAR's code"),
+    OMISSION(
+        "the JAR omits it, and release %s has ramped other code than the start version's",
+        "run the ramp's code"),
+    ROW_SHAPE(
+        "release %s applies events that the JAR's projector lacks, to rows of another shape. Add those events to the projector",
+        "");
+
+    private final String cause;
+    private final String effect;
+
+    Reason(String cause, String effect) {
+      this.cause = cause;
+      this.effect = effect;
+    }
+  }
+
+  private record Conflict(Reason reason, ByteString other) {}
+
+  private record Line(String code, Conflict conflict) {}
+
+  private final Map<Cell, Conflict> conflicts = new TreeMap<>(Cell.ORDER);
+
+  void addConflict(Cell cell, Reason reason, ByteString otherRelease) {
+    conflicts.putIfAbsent(cell, new Conflict(reason, otherRelease));
+  }
+
+  Set<Cell> listCells() {
+    return conflicts.keySet();
+  }
+
+  /** Throws {@code RELEASE_REFUSED} if a conflict is not in {@code decidedCells}. */
+  void requireDecisions(Set<Cell> decidedCells, ByteString release) {
+    Map<Line, IntSummaryStatistics> versionsByLine = new LinkedHashMap<>();
+    conflicts.forEach(
+        (cell, conflict) -> {
+          if (!decidedCells.contains(cell)) {
+            versionsByLine
+                .computeIfAbsent(
+                    new Line(BindingKeys.formatCode(cell.key()), conflict),
+                    _ -> new IntSummaryStatistics())
+                .accept(cell.version());
+          }
+        });
+    if (versionsByLine.isEmpty()) {
+      return;
+    }
+    List<String> lines = new ArrayList<>();
+    versionsByLine.forEach((line, versions) -> lines.add(formatLine(line, versions, release)));
+    StringJoiner message = new StringJoiner("\n  ");
+    message.add("The deploy could lose a fix, so nothing has changed:");
+    lines.stream().limit(MAX_LISTED_COUNT).forEach(message::add);
+    if (lines.size() > 1) {
+      message.add(
+          "To decide all %d alike, pass %s or %s."
+              .formatted(
+                  lines.size(),
+                  BindFlags.formatFlag("all", ReleaseCode.formatRelease(release)),
+                  BindFlags.formatFlag("all", "keep")));
+    }
+    throw new PinlogException(ErrorCode.RELEASE_REFUSED, message.toString());
+  }
+
+  private static String formatLine(Line line, IntSummaryStatistics versions, ByteString release) {
+    String target = line.code() + BindingKeys.formatVersions(versions.getMin(), versions.getMax());
+    Reason reason = line.conflict().reason();
+    ByteString other = line.conflict().other();
+    String keep = BindFlags.formatFlag(target, "keep") + " to leave it as it is.";
+    String choices =
+        reason.effect.isEmpty()
+            ? "Or pass " + keep
+            : "Pass %s to %s, or %s"
+                .formatted(
+                    BindFlags.formatFlag(
+                        target,
+                        ReleaseCode.formatRelease(reason == Reason.OMISSION ? other : release)),
+                    reason.effect,
+                    keep);
+    return "%s: %s. %s"
+        .formatted(target, reason.cause.replace("%s", ReleaseCode.formatRelease(other)), choices);
+  }
+}

@@ -1,0 +1,244 @@
+package io.pinlog.worker.deploy.plan;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.BindingKeys;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.Hashes;
+import io.pinlog.api.v1.BindingKey;
+import io.pinlog.api.v1.BindingKind;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.EffectManifest;
+import io.pinlog.api.v1.EventSchema;
+import io.pinlog.api.v1.LogicManifest;
+import io.pinlog.api.v1.ProjectorManifest;
+import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.engine.check.ConverterGraph;
+import io.pinlog.engine.check.DeployedLogic;
+import io.pinlog.engine.check.SchemaCheck;
+import io.pinlog.engine.check.SchemaKey;
+import io.pinlog.worker.deploy.plan.BindingEditor.Cell;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** What releases declare, by binding key. It serves one plan, and is not thread-safe. */
+final class ReleaseCode {
+  private final Function<ByteString, ReleaseManifest> manifests;
+  private final Function<ByteString, ReleaseManifest> analyzer;
+  private final Map<ByteString, Map<BindingKey, ByteString>> declarations = new HashMap<>();
+  private final Map<ByteString, ReleaseManifest> analyzedManifests = new HashMap<>();
+
+  /** {@code analyzer} loads a JAR, for fingerprints that a new signal type does not change. */
+  ReleaseCode(
+      Function<ByteString, ReleaseManifest> manifests,
+      Function<ByteString, ReleaseManifest> analyzer) {
+    this.manifests = manifests;
+    this.analyzer = analyzer;
+  }
+
+  static String formatRelease(ByteString release) {
+    return "%.12s".formatted(Hashes.formatHex(release));
+  }
+
+  static SchemaKey getSchema(BindingKey key) {
+    return new SchemaKey(key.getEvent(), key.getSchemaVersion());
+  }
+
+  static BindingKey getMainKey(BindingKey projectorKey) {
+    return projectorKey.toBuilder().clearEvent().clearSchemaVersion().build();
+  }
+
+  ReleaseManifest getManifest(ByteString release) {
+    return manifests.apply(release);
+  }
+
+  /** A handler has keys for the type that it names, and for each type of its JAR that uses it. */
+  Set<BindingKey> listKeys(ByteString release) {
+    return getDeclarations(release).keySet();
+  }
+
+  /** Returns whether {@code release} can run {@code key}. Any type can use a handler. */
+  boolean hasCode(ByteString release, BindingKey key) {
+    return key.getKind() == BindingKind.BINDING_HANDLER
+        ? findEffect(release, key)
+            .filter(
+                effect -> SchemaKey.collectKeys(effect.getRequestsList()).contains(getSchema(key)))
+            .isPresent()
+        : listKeys(release).contains(key);
+  }
+
+  Optional<EffectManifest> findEffect(ByteString release, BindingKey key) {
+    return SchemaCheck.findEffect(getManifest(release), key.getName());
+  }
+
+  String getRowShape(ByteString release, BindingKey key) {
+    return SchemaCheck.findProjector(getManifest(release), key.getName())
+        .map(ProjectorManifest::getRowShape)
+        .orElse("");
+  }
+
+  /** Compares the classes and the libraries behind {@code key}. Use it only to refuse a plan. */
+  boolean haveSameCode(ByteString left, ByteString right, BindingKey key) {
+    return getLibraryFingerprint(left, key).equals(getLibraryFingerprint(right, key))
+        && haveSameClasses(left, right, key);
+  }
+
+  boolean haveSameClasses(ByteString left, ByteString right, BindingKey key) {
+    return findFingerprint(getManifest(left), key).equals(findFingerprint(getManifest(right), key))
+        || getFingerprint(left, key).equals(getFingerprint(right, key));
+  }
+
+  /** Returns a fingerprint that is comparable across releases; empty if there is no such code. */
+  ByteString getFingerprint(ByteString release, BindingKey key) {
+    return findFingerprint(
+        isConverter(key)
+            ? getManifest(release)
+            : analyzedManifests.computeIfAbsent(release, analyzer),
+        key);
+  }
+
+  /** Is empty for a converter, whose own fingerprint covers the library code that it calls. */
+  ByteString getLibraryFingerprint(ByteString release, BindingKey key) {
+    return isConverter(key) ? ByteString.EMPTY : getManifest(release).getLibraryFingerprint();
+  }
+
+  /** Returns the release's highest logic version of {@code streamType}, or 0. */
+  int getHighestVersion(ByteString release, String streamType) {
+    return getManifest(release).getLogicList().stream()
+        .filter(logic -> logic.getStreamType().equals(streamType))
+        .mapToInt(LogicManifest::getLogicVersion)
+        .max()
+        .orElse(0);
+  }
+
+  /** Returns whether the release's logic can store the event of a projector's {@code key}. */
+  boolean storesEvent(ByteString release, BindingKey key) {
+    return getManifest(release).getLogicList().stream()
+        .filter(logic -> logic.getStreamType().equals(key.getStreamType()))
+        .anyMatch(logic -> DeployedLogic.listStoredSchemas(logic).contains(getSchema(key)));
+  }
+
+  /** Returns whether the version of a handler's {@code cell} can schedule its request. */
+  boolean canSchedule(Deployment deployment, Cell cell) {
+    return SchemaCheck.listReadableRequests(
+            getLogic(deployment, cell),
+            EffectManifest.newBuilder()
+                .setName(cell.key().getName())
+                .addRequests(
+                    EventSchema.newBuilder()
+                        .setType(cell.key().getEvent())
+                        .setSchemaVersion(cell.key().getSchemaVersion()))
+                .build())
+        .contains(getSchema(cell.key()));
+  }
+
+  /** Returns whether the version of {@code cell} can read the results of the release's handler. */
+  boolean canReadResults(Deployment deployment, Cell cell, ByteString release) {
+    List<LogicManifest> readers = List.of(getLogic(deployment, cell));
+    // A handler may declare results that it never returns to the logic of its own release.
+    List<EventSchema> ownResults =
+        findEffect(getAssignment(deployment, cell).getRelease(), cell.key())
+            .map(EffectManifest::getResultsList)
+            .orElse(List.of());
+    ConverterGraph converters =
+        new ConverterGraph(deployment, cell.key().getStreamType(), manifests);
+    return findEffect(release, cell.key()).orElseThrow().getResultsList().stream()
+        .allMatch(
+            result ->
+                ownResults.contains(result)
+                    || converters.canAdmitEvent(new SchemaKey(result), readers));
+  }
+
+  LogicManifest getLogic(Deployment deployment, Cell cell) {
+    return SchemaCheck.getLogic(
+        getManifest(getAssignment(deployment, cell).getRelease()),
+        cell.key().getStreamType(),
+        cell.version());
+  }
+
+  static VersionAssignment getAssignment(Deployment deployment, Cell cell) {
+    return Optional.ofNullable(
+            Deployments.findReplayAssignment(
+                deployment, cell.key().getStreamType(), cell.version()))
+        .orElseThrow();
+  }
+
+  private static boolean isConverter(BindingKey key) {
+    return key.getKind() == BindingKind.BINDING_UPCASTER
+        || key.getKind() == BindingKind.BINDING_DOWNCASTER;
+  }
+
+  private ByteString findFingerprint(ReleaseManifest release, BindingKey key) {
+    return switch (key.getKind()) {
+      case BINDING_HANDLER ->
+          SchemaCheck.findEffect(release, key.getName())
+              .map(EffectManifest::getFingerprint)
+              .orElse(ByteString.EMPTY);
+      case BINDING_PROJECTOR ->
+          SchemaCheck.findProjector(release, key.getName())
+              .map(ProjectorManifest::getFingerprint)
+              .orElse(ByteString.EMPTY);
+      case BINDING_UPCASTER, BINDING_DOWNCASTER, UNRECOGNIZED ->
+          getDeclarations(release.getRelease()).getOrDefault(key, ByteString.EMPTY);
+    };
+  }
+
+  private Map<BindingKey, ByteString> getDeclarations(ByteString release) {
+    return release.isEmpty()
+        ? Map.of()
+        : declarations.computeIfAbsent(release, id -> listDeclarations(getManifest(id)));
+  }
+
+  private static Map<BindingKey, ByteString> listDeclarations(ReleaseManifest release) {
+    Map<BindingKey, ByteString> keys = new TreeMap<>(BindingKeys.ORDER);
+    for (EffectManifest effect : release.getEffectsList()) {
+      Set<String> types = new HashSet<>(Set.of(effect.getStreamType()));
+      release.getLogicList().stream()
+          .filter(logic -> SchemaCheck.canScheduleEffect(logic, effect))
+          .forEach(logic -> types.add(logic.getStreamType()));
+      for (EventSchema request : effect.getRequestsList()) {
+        for (String type : types) {
+          keys.put(
+              BindingKeys.createHandlerKey(
+                  type, effect.getName(), request.getType(), request.getSchemaVersion()),
+              effect.getFingerprint());
+        }
+      }
+    }
+    // A JAR can have a converter in several logic versions, and a change to any of them counts.
+    for (LogicManifest logic : release.getLogicList()) {
+      logic
+          .getUpcastersList()
+          .forEach(
+              found -> addConverter(keys, true, logic, found.getSource(), found.getFingerprint()));
+      logic
+          .getDowncastersList()
+          .forEach(
+              found -> addConverter(keys, false, logic, found.getSource(), found.getFingerprint()));
+    }
+    for (ProjectorManifest projector : release.getProjectorsList()) {
+      ProjectorBindings.listKeys(projector)
+          .forEach(key -> keys.put(key, projector.getFingerprint()));
+    }
+    return keys;
+  }
+
+  private static void addConverter(
+      Map<BindingKey, ByteString> keys,
+      boolean isUpcaster,
+      LogicManifest logic,
+      EventSchema source,
+      ByteString fingerprint) {
+    keys.merge(
+        BindingKeys.createConverterKey(
+            isUpcaster, logic.getStreamType(), source.getType(), source.getSchemaVersion()),
+        fingerprint,
+        (known, other) -> known.endsWith(other) ? known : known.concat(other));
+  }
+}

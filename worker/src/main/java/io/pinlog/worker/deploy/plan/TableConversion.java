@@ -1,0 +1,288 @@
+package io.pinlog.worker.deploy.plan;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.BindingKeys;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.BindingKey;
+import io.pinlog.api.v1.BindingKind;
+import io.pinlog.api.v1.BindingTable;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.GenerationRecord;
+import io.pinlog.api.v1.ProjectionManifest;
+import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.api.v1.Supplier;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.engine.check.Bindings;
+import io.pinlog.worker.deploy.plan.BindingEditor.Cell;
+import io.pinlog.worker.deploy.plan.BindingEditor.Entry;
+import io.pinlog.worker.deploy.plan.DeploymentEditor.VersionKey;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/** Converts a generation from below feature level 4 to a table that selects the same code. */
+final class TableConversion {
+  /** Each of them costs the analysis of a JAR. */
+  private static final int RECALLED_DEPLOY_COUNT = 8;
+
+  private final ApplicationState state;
+  private final List<GenerationRecord> generations;
+  private final Set<ByteString> retainedReleases;
+  private final ReleaseCode code;
+
+  TableConversion(ApplicationState state, List<GenerationRecord> generations, ReleaseCode code) {
+    this.state = state;
+    this.generations = generations;
+    this.code = code;
+    retainedReleases = Deployments.getRetainedReleases(state);
+  }
+
+  /** Returns {@code deployment} with {@code table} in place of its suppliers. */
+  static Deployment replaceSuppliers(Deployment deployment, BindingTable table) {
+    return deployment.toBuilder()
+        .setBindingTable(table)
+        .clearSuppliers()
+        .clearSuspendedProjectors()
+        .clearPreferredHandlers()
+        .clearPatchedProjectors()
+        .build();
+  }
+
+  Deployment convertCurrentDeployment() {
+    Deployment current = state.getDeployment();
+    return current.hasBindingTable() ? current : convertDeployment(current);
+  }
+
+  /** Returns the deployment of a generation record, which may lack assignments, with its table. */
+  Deployment convertGeneration(long generation) {
+    Deployment recorded = getGeneration(generation).getDeployment();
+    if (recorded.hasBindingTable()) {
+      return recorded;
+    } else if (generation == state.getDeployment().getGeneration()) {
+      return convertCurrentDeployment();
+    }
+    return convertDeployment(restoreAssignments(recorded));
+  }
+
+  /** Records the last deploys, so that a branch from before the upgrade is recognized as stale. */
+  void recallDeploys(CodeHistories histories) {
+    List<ByteString> releases =
+        listDeploys(state.getDeployment().getGeneration())
+            .map(
+                deploy ->
+                    deploy.getRequest().hasDeploy()
+                        ? deploy.getRequest().getDeploy().getRelease()
+                        : deploy.getDeployment().getCurrentRelease())
+            .filter(retainedReleases::contains)
+            .limit(RECALLED_DEPLOY_COUNT)
+            .toList();
+    Map<BindingKey, ByteString> lastReleases = new HashMap<>();
+    for (ByteString release : releases.reversed()) {
+      for (BindingKey key : code.listKeys(release)) {
+        ByteString replaced = lastReleases.put(key, release);
+        // A hotfix of other code does not replace what a ramp has changed.
+        if (replaced != null
+            && !histories.hasOlderClasses(release, replaced, key)
+            && !histories.hasOlderLibraries(release, replaced, key)) {
+          histories.recordReplacement(replaced, release, key);
+        }
+      }
+    }
+  }
+
+  /** Returns the deploys and patches that are in effect in {@code generation}, latest first. */
+  private Stream<GenerationRecord> listDeploys(long generation) {
+    // The generation after each parent is a deploy or a patch.
+    return Stream.iterate(
+            getGeneration(generation).getParentGeneration(),
+            parent -> parent >= 0,
+            parent -> parent == 0 ? -1 : getGeneration(parent).getParentGeneration())
+        .map(parent -> getGeneration(parent + 1));
+  }
+
+  private Deployment restoreAssignments(Deployment recorded) {
+    DeploymentEditor current = new DeploymentEditor(state.getDeployment());
+    ReplacedReleases replaced =
+        new ReplacedReleases(
+            generations.subList(Math.toIntExact(recorded.getGeneration()), generations.size()));
+    Deployment.Builder result = recorded.toBuilder().clearSuppliers().clearSuspendedProjectors();
+    recorded.getSuppliersList().stream().filter(this::isRetained).forEach(result::addSuppliers);
+    recorded.getSuspendedProjectorsList().stream()
+        .filter(this::isRetained)
+        .forEach(result::addSuspendedProjectors);
+    if (!retainedReleases.contains(recorded.getCurrentRelease())) {
+      result.clearCurrentRelease();
+    }
+    for (StreamTypeDeployment.Builder type : result.getStreamTypesBuilderList()) {
+      List<VersionAssignment> suspended = type.getSuspendedVersionsList();
+      type.clearSuspendedVersions();
+      suspended.stream()
+          .filter(assignment -> retainedReleases.contains(assignment.getRelease()))
+          .forEach(
+              assignment ->
+                  type.addSuspendedVersions(
+                      assignment.toBuilder().clearShadowRelease().clearWithdrawnReleases()));
+      for (VersionKey key : current.listVersions()) {
+        ByteString release = replaced.getRelease(key, recorded, current.getAssignment(key));
+        if (key.streamType().equals(type.getStreamType())
+            && replaced.wasServed(key, current)
+            && retainedReleases.contains(release)) {
+          type.addVersionsBuilder().setLogicVersion(key.logicVersion()).setRelease(release);
+        }
+      }
+    }
+    return result.build();
+  }
+
+  private boolean isRetained(Supplier supplier) {
+    return retainedReleases.contains(supplier.getRelease());
+  }
+
+  private Deployment convertDeployment(Deployment deployment) {
+    Bindings suppliers = new Bindings(deployment, code::getManifest);
+    BindingEditor table = new BindingEditor(deployment, BindingTable.getDefaultInstance());
+    Set<ByteString> releases = new LinkedHashSet<>(List.of(deployment.getCurrentRelease()));
+    Stream.concat(
+            deployment.getSuppliersList().stream(),
+            deployment.getSuspendedProjectorsList().stream())
+        .forEach(supplier -> releases.add(supplier.getRelease()));
+    for (StreamTypeDeployment type : deployment.getStreamTypesList()) {
+      Deployments.listAssignments(type).stream()
+          .filter(assignment -> assignment.getLogicVersion() >= type.getStartVersion())
+          .forEach(assignment -> releases.add(assignment.getRelease()));
+    }
+    Set<BindingKey> keys = new TreeSet<>(BindingKeys.ORDER);
+    releases.forEach(release -> keys.addAll(code.listKeys(release)));
+    for (BindingKey key : keys) {
+      findSharedEntry(suppliers, key)
+          .ifPresent(entry -> table.setEntry(new Cell(key, BindingKeys.ALL_VERSIONS), entry));
+    }
+    for (StreamTypeDeployment type : deployment.getStreamTypesList()) {
+      for (VersionAssignment assignment : Deployments.listAssignments(type)) {
+        bindHandlers(suppliers, type.getStreamType(), assignment, keys, table);
+      }
+      recordRamp(deployment, type, table);
+      lockHotfixes(deployment, type, table);
+    }
+    return replaceSuppliers(deployment, table.buildDeployment().getBindingTable());
+  }
+
+  /** Finds the entry of a converter or projector. */
+  private static Optional<Entry> findSharedEntry(Bindings suppliers, BindingKey key) {
+    return switch (key.getKind()) {
+      case BINDING_UPCASTER, BINDING_DOWNCASTER ->
+          suppliers
+              .findConverter(
+                  key.getKind() == BindingKind.BINDING_UPCASTER,
+                  key.getStreamType(),
+                  ReleaseCode.getSchema(key))
+              .map(release -> new Entry(release, 0));
+      case BINDING_PROJECTOR ->
+          suppliers.deployment().getProjectionsList().stream()
+              .filter(projection -> isProjectionOf(projection, key))
+              .findAny()
+              .flatMap(
+                  projection -> suppliers.findProjector(projection, ReleaseCode.getSchema(key)))
+              .map(Entry::new);
+      case BINDING_HANDLER, UNRECOGNIZED -> Optional.empty();
+    };
+  }
+
+  private static boolean isProjectionOf(ProjectionManifest projection, BindingKey key) {
+    return BindingKeys.createProjectorKey(projection, "", 0).equals(ReleaseCode.getMainKey(key));
+  }
+
+  private void bindHandlers(
+      Bindings suppliers,
+      String streamType,
+      VersionAssignment assignment,
+      Set<BindingKey> suppliedKeys,
+      BindingEditor table) {
+    Set<BindingKey> keys = new LinkedHashSet<>(suppliedKeys);
+    keys.addAll(code.listKeys(assignment.getRelease()));
+    keys.addAll(code.listKeys(assignment.getShadowRelease()));
+    Set<BindingKey> withdrawnKeys = new LinkedHashSet<>();
+    assignment.getWithdrawnReleasesList().forEach(id -> withdrawnKeys.addAll(code.listKeys(id)));
+    keys.addAll(withdrawnKeys);
+    for (BindingKey declared : keys) {
+      BindingKey key = declared.toBuilder().setStreamType(streamType).build();
+      Cell cell = new Cell(key, assignment.getLogicVersion());
+      if (cell.isHandler()
+          && (suppliedKeys.contains(key)
+              || withdrawnKeys.contains(key)
+              || code.canSchedule(suppliers.deployment(), cell))) {
+        suppliers
+            .findHandler(streamType, assignment, key.getName(), ReleaseCode.getSchema(key))
+            .ifPresent(release -> table.setEntry(cell, new Entry(release, 0)));
+      }
+    }
+  }
+
+  private void recordRamp(Deployment deployment, StreamTypeDeployment type, BindingEditor table) {
+    VersionAssignment ramp = Deployments.findAssignment(type, type.getRampVersion());
+    if (ramp == null) {
+      return;
+    }
+    listDeploys(deployment.getGeneration())
+        .map(deploy -> deploy.getRequest().getDeploy())
+        .filter(DeployPlanner::isRamp)
+        .findFirst()
+        .ifPresent(deploy -> table.setRampRelease(deploy.getRelease()));
+    for (BindingKey key : code.listKeys(ramp.getRelease())) {
+      Entry bound = table.findEntry(new Cell(key, BindingKeys.ALL_VERSIONS));
+      if (bound != null
+          && key.getStreamType().equals(type.getStreamType())
+          && !code.haveSameCode(ramp.getRelease(), bound.release(), key)) {
+        table.setEntry(new Cell(key, ramp.getLogicVersion()), new Entry(ramp.getRelease(), 0));
+      }
+    }
+  }
+
+  /** Locks the code that has changed since a version above the start version was added. */
+  private void lockHotfixes(Deployment deployment, StreamTypeDeployment type, BindingEditor table) {
+    String streamType = type.getStreamType();
+    Set<Integer> higherVersions =
+        table.listVersions(streamType).tailSet(type.getStartVersion(), false);
+    GenerationRecord addition =
+        generations.stream()
+            .limit(higherVersions.isEmpty() ? 0 : deployment.getGeneration())
+            .filter(
+                generation ->
+                    generation.getPreviousReleasesList().stream()
+                        .anyMatch(
+                            previous ->
+                                previous.getStreamType().equals(streamType)
+                                    && higherVersions.contains(previous.getLogicVersion())))
+            .findFirst()
+            .orElse(null);
+    if (addition == null || addition.getDeployment().getGeneration() == 1) {
+      return;
+    }
+    ByteString baseline =
+        getGeneration(addition.getDeployment().getGeneration() - 1)
+            .getDeployment()
+            .getCurrentRelease();
+    table
+        .listEntries()
+        .forEach(
+            (cell, entry) -> {
+              if (cell.key().getStreamType().equals(streamType)
+                  && !cell.isPending()
+                  && code.getHighestVersion(entry.release(), streamType) <= type.getStartVersion()
+                  && !(retainedReleases.contains(baseline)
+                      && code.haveSameCode(entry.release(), baseline, cell.key()))) {
+                table.setEntry(cell, entry.withLock(type.getStartVersion() + 1));
+              }
+            });
+  }
+
+  private GenerationRecord getGeneration(long generation) {
+    return generations.get(Math.toIntExact(generation - 1));
+  }
+}
