@@ -9,16 +9,21 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.Binding;
+import io.pinlog.api.v1.BindingKey;
 import io.pinlog.api.v1.BindingKind;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LoadStreamResponse;
+import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.api.v1.UpcasterManifest;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.cli.ClientCommand;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.StoreClient;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -52,7 +57,9 @@ final class ReleaseExplainCommand extends ClientCommand {
       VersionAssignment assignment =
           Deployments.findReplayAssignment(state.getDeployment(), streamType, version);
       if (assignment != null) {
-        printExplanation(state.getDeployment(), streamType, assignment);
+        ReleaseManifest release =
+            await(new DeployClient(client).getManifest(assignment.getRelease()));
+        printExplanation(state.getDeployment(), streamType, assignment, release);
         return;
       }
     }
@@ -62,7 +69,10 @@ final class ReleaseExplainCommand extends ClientCommand {
   }
 
   private void printExplanation(
-      Deployment deployment, String streamType, VersionAssignment assignment) {
+      Deployment deployment,
+      String streamType,
+      VersionAssignment assignment,
+      ReleaseManifest release) {
     if (!deployment.hasBindingTable()) {
       throw new PinlogException(
           ErrorCode.CONFLICT,
@@ -70,11 +80,26 @@ final class ReleaseExplainCommand extends ClientCommand {
               .formatted(deployment.getApplication()));
     }
     int version = assignment.getLogicVersion();
-    List<Binding> bindings =
-        deployment.getBindingTable().getBindingsList().stream()
-            .filter(binding -> binding.getKey().getStreamType().equals(streamType))
-            .filter(binding -> runsFor(binding, version))
-            .toList();
+    Map<BindingKey, Binding> bindings = new TreeMap<>(BindingKeys.ORDER);
+    deployment.getBindingTable().getBindingsList().stream()
+        .filter(binding -> binding.getKey().getStreamType().equals(streamType))
+        .filter(binding -> runsFor(binding, version))
+        .forEach(binding -> bindings.put(binding.getKey(), binding));
+    // A logic's own upcasters precede the table.
+    release.getLogicList().stream()
+        .filter(
+            logic -> logic.getStreamType().equals(streamType) && logic.getLogicVersion() == version)
+        .flatMap(logic -> logic.getUpcastersList().stream())
+        .map(UpcasterManifest::getSource)
+        .map(
+            source ->
+                BindingKeys.createConverterKey(
+                    true, streamType, source.getType(), source.getSchemaVersion()))
+        .forEach(
+            key ->
+                bindings.put(
+                    key,
+                    Binding.newBuilder().setKey(key).setRelease(release.getRelease()).build()));
     boolean hasShadow = !assignment.getShadowRelease().isEmpty();
     Result result =
         new Result(
@@ -85,7 +110,7 @@ final class ReleaseExplainCommand extends ClientCommand {
             Hashes.formatHex(assignment.getRelease()),
             hasShadow ? Hashes.formatHex(assignment.getShadowRelease()) : null,
             Deployments.findAssignment(deployment, streamType, version) == null,
-            BindingRow.listRows(deployment.getApplication(), bindings));
+            BindingRow.listRows(deployment.getApplication(), List.copyOf(bindings.values())));
     printResult(
         result,
         "In generation %d, %s runs version %d on release %s%s%s.%s"

@@ -100,23 +100,29 @@ final class BindFlags {
     return matches;
   }
 
-  /** Applies the flags of a command that deploys no JAR. {@code keep} refers to {@code before}. */
-  void applyFlags(BindingEditor table, BindingEditor before, Set<Cell> conflicts) {
-    matchCells(table, List.of(), conflicts)
-        .forEach(
-            (cell, flag) -> {
-              switch (flag.action()) {
-                case BIND -> {
-                  if (code.hasCode(flag.release(), cell.key())) {
-                    table.setEntry(cell, new Entry(flag.release(), PINNED));
-                  }
-                }
-                case KEEP ->
-                    Optional.ofNullable(before.findEntry(cell))
-                        .ifPresent(kept -> table.setEntry(cell, new Entry(kept.release(), PINNED)));
-                case UNBIND -> table.setEntry(cell, null);
-              }
-            });
+  /**
+   * Applies the flags of a command that deploys no JAR, and returns the cells that they decide.
+   * {@code keep} refers to {@code before}.
+   */
+  Set<Cell> applyFlags(BindingEditor table, BindingEditor before, Set<Cell> conflicts) {
+    Map<Cell, Flag> decisions = matchCells(table, List.of(), conflicts);
+    decisions
+        .entrySet()
+        .removeIf(
+            decision ->
+                decision.getValue().action() == Action.BIND
+                    && !code.hasCode(decision.getValue().release(), decision.getKey().key()));
+    decisions.forEach(
+        (cell, flag) -> {
+          switch (flag.action()) {
+            case BIND -> table.setEntry(cell, new Entry(flag.release(), PINNED));
+            case KEEP ->
+                Optional.ofNullable(before.findEntry(cell))
+                    .ifPresent(kept -> table.setEntry(cell, new Entry(kept.release(), PINNED)));
+            case UNBIND -> table.setEntry(cell, null);
+          }
+        });
+    return decisions.keySet();
   }
 
   private static Flag parseFlag(String text, Set<ByteString> releases) {

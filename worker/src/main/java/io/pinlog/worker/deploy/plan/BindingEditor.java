@@ -92,6 +92,10 @@ final class BindingEditor {
     }
   }
 
+  BindingEditor copy() {
+    return new BindingEditor(deployment, buildDeployment().getBindingTable());
+  }
+
   /** Returns the served and the suspended versions. */
   NavigableSet<Integer> listVersions(String streamType) {
     return versionsByType.getOrDefault(streamType, Collections.emptyNavigableSet());

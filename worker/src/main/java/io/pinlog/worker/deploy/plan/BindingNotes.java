@@ -3,8 +3,12 @@ package io.pinlog.worker.deploy.plan;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.BindingKeys;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.v1.BindingKey;
+import io.pinlog.api.v1.BindingKind;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ProjectionManifest;
+import io.pinlog.engine.check.DeployedLogic;
+import io.pinlog.engine.check.SchemaKey;
 import io.pinlog.worker.deploy.plan.BindingEditor.Entry;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -63,9 +67,35 @@ final class BindingNotes {
                                 ? "nested libraries"
                                 : "classes",
                             ReleaseCode.formatRelease(release)));
+                if (cell.key().getKind() == BindingKind.BINDING_UPCASTER) {
+                  describeOwnUpcasters(next, cell.key(), entry.release(), code, notes);
+                }
               }
             });
     return notes;
+  }
+
+  /** A logic's own upcaster is part of its replay, so only a takeover replaces it. */
+  private static void describeOwnUpcasters(
+      Deployment next, BindingKey key, ByteString bound, ReleaseCode code, Set<String> notes) {
+    List<DeployedLogic> versions =
+        DeployedLogic.listVersions(next, code::getManifest).stream()
+            .filter(version -> version.getStreamType().equals(key.getStreamType()))
+            .filter(
+                version ->
+                    version.logic().getUpcastersList().stream()
+                        .map(upcaster -> new SchemaKey(upcaster.getSource()))
+                        .anyMatch(ReleaseCode.getSchema(key)::equals))
+            .filter(version -> !code.haveSameCode(version.assignment().getRelease(), bound, key))
+            .toList();
+    if (!versions.isEmpty()) {
+      notes.add(
+          "%s%s: the streams of versions %.200s keep their logic's own upcaster until a takeover replaces it."
+              .formatted(
+                  versions.stream().anyMatch(DeployedLogic::isAboveStartVersion) ? "Warning: " : "",
+                  BindingKeys.formatCode(key),
+                  versions.stream().map(version -> version.logic().getLogicVersion()).toList()));
+    }
   }
 
   private static String formatProjection(ProjectionManifest projection) {

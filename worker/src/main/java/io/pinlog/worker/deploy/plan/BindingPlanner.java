@@ -3,10 +3,12 @@ package io.pinlog.worker.deploy.plan;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.BindingKeys;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.CodeHistory;
 import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.PatchOptions;
 import io.pinlog.api.v1.RetirementStep;
@@ -83,7 +85,7 @@ final class BindingPlanner {
     Deployment bound;
     if (request.hasDeploy()) {
       DeployBinder binder =
-          new DeployBinder(current, planned, request.getDeploy(), code, histories);
+          new DeployBinder(new DeployDraft(current, planned, request.getDeploy(), code, histories));
       bound = binder.bindRelease(flags);
       warnings.addAll(binder.listWarnings());
     } else if (request.hasRollback()) {
@@ -138,7 +140,8 @@ final class BindingPlanner {
             state.toBuilder().setDeployment(next).build(), options, code::getManifest);
     DeployBinder binder =
         new DeployBinder(
-            next, plan.deployment(), options, code, new CodeHistories(List.of(), code));
+            new DeployDraft(
+                next, plan.deployment(), options, code, new CodeHistories(List.of(), code)));
     return ProjectorBindings.declareProjections(next, binder.predictDeployment(), false, code);
   }
 
@@ -161,8 +164,51 @@ final class BindingPlanner {
     BindingEditor table =
         new RollbackBinder(planned, target, retainedReleases::contains, code)
             .restoreTable(isKept, options.getPark());
-    flags.applyFlags(table, new BindingEditor(planned, current.getBindingTable()), Set.of());
+    Set<Cell> stranded = listStrandedCells(planned, target, table, isKept);
+    Set<Cell> decided =
+        flags.applyFlags(table, new BindingEditor(planned, current.getBindingTable()), stranded);
+    stranded.removeAll(decided);
+    if (!stranded.isEmpty()) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Generation %d binds %s to a retired release, so the code that this rollback withdraws would keep running. Pass %s to choose other code, or %s."
+              .formatted(
+                  generation,
+                  String.join(", ", listKeyNames(stranded)),
+                  BindFlags.formatFlag("all", "RELEASE"),
+                  BindFlags.formatFlag("all", "keep")));
+    }
     return table.buildDeployment();
+  }
+
+  /** Returns the cells that stay on an undone deploy, because their earlier release is retired. */
+  private Set<Cell> listStrandedCells(
+      Deployment planned, Deployment target, BindingEditor table, BiPredicate<Cell, Entry> isKept) {
+    Set<ByteString> undoneReleases =
+        generations.stream()
+            .skip(target.getGeneration())
+            .map(generation -> generation.getRequest().getDeploy().getRelease())
+            .collect(Collectors.toSet());
+    Set<Cell> cells = new TreeSet<>(Cell.ORDER);
+    new BindingEditor(planned, target.getBindingTable())
+        .listEntries()
+        .forEach(
+            (cell, earlier) -> {
+              Entry entry = table.findEntry(cell);
+              if (!retainedReleases.contains(earlier.release())
+                  && entry != null
+                  && undoneReleases.contains(entry.release())
+                  && !isKept.test(cell, entry)
+                  && !cell.isPending()
+                  && (!cell.isHandler() || code.canSchedule(planned, cell))) {
+                cells.add(cell);
+              }
+            });
+    return cells;
+  }
+
+  private static List<String> listKeyNames(Set<Cell> cells) {
+    return cells.stream().map(cell -> BindingKeys.formatKey(cell.key())).distinct().toList();
   }
 
   /** Returns whether the last deploy has bound the entry, or the version only shares it. */
@@ -303,8 +349,7 @@ final class BindingPlanner {
     if (cells.isEmpty()) {
       return;
     }
-    List<String> names =
-        cells.stream().map(cell -> BindingKeys.formatKey(cell.key())).distinct().toList();
+    List<String> names = listKeyNames(cells);
     String target =
         names.size() == 1 && cells.stream().allMatch(cell -> cell.version() == 0)
             ? names.getFirst()

@@ -83,7 +83,7 @@ final class CodeHistories {
     for (Predecessor other : changed) {
       if (!isKnown || other.isReplaced()) {
         append(
-            BindingKeys.formatCode(key),
+            getName(key),
             getClasses(other.release(), key),
             getClasses(release, key),
             isKnown || other.isConcurrent());
@@ -141,8 +141,13 @@ final class CodeHistories {
     return reached.contains(later);
   }
 
+  /** A projector has one history for all its projection versions. */
+  static String getName(BindingKey key) {
+    return BindingKeys.formatCode(key.toBuilder().clearProjectionVersion().build());
+  }
+
   private List<Succession> getHistory(BindingKey key) {
-    return histories.getOrDefault(BindingKeys.formatCode(key), List.of());
+    return histories.getOrDefault(getName(key), List.of());
   }
 
   private long getClasses(ByteString release, BindingKey key) {

@@ -38,6 +38,9 @@ final class Conflicts {
     OMISSION(
         "the JAR omits it, and release %s has ramped other code than the start version's",
         "run the ramp's code"),
+    PROJECTION_VERSION(
+        "the JAR changes the projection's version, but may lack a fix in the projector of release %s, which is locked or later",
+        "build the projection with the JAR's code"),
     ROW_SHAPE(
         "release %s applies events that the JAR's projector lacks, to rows of another shape. Add those events to the projector",
         "");
@@ -65,12 +68,16 @@ final class Conflicts {
     return conflicts.keySet();
   }
 
-  /** Throws {@code RELEASE_REFUSED} if a conflict is not in {@code decidedCells}. */
-  void requireDecisions(Set<Cell> decidedCells, ByteString release) {
+  /** Throws {@code RELEASE_REFUSED} if {@code decisions} leave a conflict open. */
+  void requireDecisions(Map<Cell, BindFlags.Flag> decisions, ByteString release) {
     Map<Line, IntSummaryStatistics> versionsByLine = new LinkedHashMap<>();
     conflicts.forEach(
         (cell, conflict) -> {
-          if (!decidedCells.contains(cell)) {
+          BindFlags.Flag flag = decisions.get(cell);
+          // No other projection version can be kept under this key.
+          if (flag == null
+              || (conflict.reason() == Reason.PROJECTION_VERSION
+                  && flag.action() != BindFlags.Action.BIND)) {
             versionsByLine
                 .computeIfAbsent(
                     new Line(BindingKeys.formatCode(cell.key()), conflict),
@@ -101,7 +108,10 @@ final class Conflicts {
     String target = line.code() + BindingKeys.formatVersions(versions.getMin(), versions.getMax());
     Reason reason = line.conflict().reason();
     ByteString other = line.conflict().other();
-    String keep = BindFlags.formatFlag(target, "keep") + " to leave it as it is.";
+    String keep =
+        reason == Reason.PROJECTION_VERSION
+            ? "merge the fix first."
+            : BindFlags.formatFlag(target, "keep") + " to leave it as it is.";
     String choices =
         reason.effect.isEmpty()
             ? "Or pass " + keep

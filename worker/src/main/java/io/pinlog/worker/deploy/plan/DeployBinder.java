@@ -1,21 +1,21 @@
 package io.pinlog.worker.deploy.plan;
 
+import static io.pinlog.worker.deploy.plan.DeployDraft.getStartVersion;
+
 import com.google.protobuf.ByteString;
 import io.pinlog.api.BindingKeys;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.v1.BindingKey;
 import io.pinlog.api.v1.BindingKind;
 import io.pinlog.api.v1.BindingState;
-import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.EffectManifest;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.worker.deploy.plan.BindFlags.Flag;
 import io.pinlog.worker.deploy.plan.BindingEditor.Cell;
 import io.pinlog.worker.deploy.plan.BindingEditor.Entry;
-import io.pinlog.worker.deploy.plan.CodeHistories.Predecessor;
 import io.pinlog.worker.deploy.plan.Conflicts.Reason;
-import java.util.ArrayList;
+import io.pinlog.worker.deploy.plan.DeployDraft.Mode;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -32,73 +31,52 @@ import java.util.TreeSet;
  * flags. Fingerprints decide only whether that needs a flag, now or in a later deploy.
  */
 final class DeployBinder {
-  private enum Mode {
-    /** The JAR becomes the current release. */
-    FULL,
-    RAMP,
-    /** New streams of some type start on a higher version than the JAR has. */
-    OUTDATED
-  }
-
+  private final DeployDraft draft;
   private final Deployment current;
   private final Deployment planned;
   private final ByteString release;
   private final Mode mode;
   private final ReleaseCode code;
-  private final CodeHistories histories;
   private final BindingEditor table;
-  private final Conflicts conflicts = new Conflicts();
-  private final List<String> warnings = new ArrayList<>();
-
-  /** What the deploy does without flags. An empty value unbinds the cell. */
-  private final Map<Cell, Optional<Entry>> edits = new TreeMap<>(Cell.ORDER);
 
   /** By {@link BindingKeys#formatCode}: the lock of the code that a hotfix changes. */
   private final Map<String, Integer> hotfixLocks = new HashMap<>();
 
-  /** {@code planned} has the versions after the deploy, and the table of {@code current}. */
-  DeployBinder(
-      Deployment current,
-      Deployment planned,
-      DeployOptions options,
-      ReleaseCode code,
-      CodeHistories histories) {
-    this.current = current;
-    this.planned = planned;
-    this.code = code;
-    this.histories = histories;
-    release = options.getRelease();
-    table = new BindingEditor(planned, current.getBindingTable());
-    if (DeployPlanner.isRamp(options)) {
-      mode = Mode.RAMP;
-    } else {
-      mode = planned.getCurrentRelease().equals(release) ? Mode.FULL : Mode.OUTDATED;
-    }
+  DeployBinder(DeployDraft draft) {
+    this.draft = draft;
+    current = draft.current;
+    planned = draft.planned;
+    release = draft.release;
+    mode = draft.mode;
+    code = draft.code;
+    table = draft.table;
   }
 
   /** Returns the planned deployment, or refuses a conflict that {@code flags} do not decide. */
   Deployment bindRelease(BindFlags flags) {
     Set<BindingKey> keys = planEdits();
-    Map<Cell, Flag> decisions = flags.matchCells(table, keys, conflicts.listCells());
-    conflicts.requireDecisions(decisions.keySet(), release);
+    new ProjectorBinder(draft).checkProjectionVersions();
+    Map<Cell, Flag> decisions = flags.matchCells(table, keys, draft.conflicts.listCells());
+    draft.conflicts.requireDecisions(decisions, release);
     decisions.forEach(this::applyFlag);
-    return applyEdits();
+    return draft.applyEdits();
   }
 
   /** Returns the result if the JAR wins every conflict for a cell that it takes. */
   Deployment predictDeployment() {
     planEdits();
-    return applyEdits();
+    return draft.applyEdits();
   }
 
   List<String> listWarnings() {
-    return warnings;
+    return draft.warnings;
   }
 
   private Set<BindingKey> planEdits() {
     Set<BindingKey> keys = listDeclaredKeys();
     resumeReleases();
-    new InheritedHandlers(current, planned, code, table).bindNewVersions(release, keys, conflicts);
+    new InheritedHandlers(current, planned, code, table)
+        .bindNewVersions(release, keys, draft.conflicts);
     if (mode == Mode.RAMP && isRunningRamp()) {
       return keys;
     }
@@ -196,7 +174,8 @@ final class DeployBinder {
             entry == null || (mode == Mode.FULL && !hasHigherVersion)
                 ? 0
                 : entry.minLockedVersion();
-        edits.put(cell, Optional.of(new Entry(release, hotfixLocks.getOrDefault(name, lock))));
+        draft.edits.put(
+            cell, Optional.of(new Entry(release, hotfixLocks.getOrDefault(name, lock))));
         if (entry != null) {
           checkReplacement(cell, entry);
         }
@@ -218,7 +197,7 @@ final class DeployBinder {
     } else if (declaredKeys.contains(cell.key())) {
       planRemainingCell(cell, entry, isHotfix);
     } else if (cell.isProjector() && (mode == Mode.FULL || takesAllCells)) {
-      planDroppedEvent(cell, entry, isChanged);
+      new ProjectorBinder(draft).planDroppedEvent(cell, entry, isChanged);
     } else if (cell.isHandler()) {
       planDroppedRequest(cell, entry, isHotfix);
     }
@@ -285,44 +264,14 @@ final class DeployBinder {
         && code.getHighestVersion(entry.release(), cell.key().getStreamType()) < cell.version();
   }
 
-  private boolean isFromHigherVersion(Cell cell, Entry entry) {
-    return code.getHighestVersion(entry.release(), cell.key().getStreamType())
-        > getJarVersion(cell.key());
-  }
-
-  /** A JAR without logic of the key's type counts as one of the start version. */
-  private int getJarVersion(BindingKey key) {
-    int version = code.getHighestVersion(release, key.getStreamType());
-    return version > 0 ? version : getStartVersion(planned, key.getStreamType());
-  }
-
-  private boolean isLocked(Cell cell, Entry entry) {
-    return entry.minLockedVersion() > 0
-        && Math.max(getJarVersion(cell.key()), BindFlags.PINNED) >= entry.minLockedVersion();
-  }
-
   private void checkReplacement(Cell cell, Entry entry) {
     if (!entry.isActive() || code.haveSameCode(release, entry.release(), cell.key())) {
       return;
     }
-    checkLock(cell, entry);
-    checkStaleness(cell, entry);
-    if (isFromHigherVersion(cell, entry)) {
-      conflicts.addConflict(cell, Reason.HOTFIX, entry.release());
-    }
-  }
-
-  private void checkStaleness(Cell cell, Entry entry) {
-    if (histories.hasStaleClasses(release, entry.release(), cell.key())) {
-      conflicts.addConflict(cell, Reason.STALE, entry.release());
-    } else if (histories.hasOlderLibraries(release, entry.release(), cell.key())) {
-      conflicts.addConflict(cell, Reason.STALE_LIBRARIES, entry.release());
-    }
-  }
-
-  private void checkLock(Cell cell, Entry entry) {
-    if (isLocked(cell, entry) && !code.haveSameCode(release, entry.release(), cell.key())) {
-      conflicts.addConflict(cell, Reason.LOCK, entry.release());
+    draft.checkLock(cell, entry);
+    draft.checkStaleness(cell, entry);
+    if (draft.isFromHigherVersion(cell, entry)) {
+      draft.conflicts.addConflict(cell, Reason.HOTFIX, entry.release());
     }
   }
 
@@ -333,14 +282,14 @@ final class DeployBinder {
       return;
     }
     if (mode == Mode.OUTDATED && changesOutdatedCode(cell, entry)) {
-      conflicts.addConflict(cell, Reason.OUTDATED, entry.release());
+      draft.conflicts.addConflict(cell, Reason.OUTDATED, entry.release());
     } else if (mode == Mode.RAMP && !cell.isHandler()) {
-      recordPendingCode(cell, entry);
+      draft.recordPendingCode(cell, entry);
     } else if (isHotfix && isScheduled(cell)) {
       if (code.canReadResults(current, cell, release)) {
-        conflicts.addConflict(cell, Reason.HOTFIX, entry.release());
+        draft.conflicts.addConflict(cell, Reason.HOTFIX, entry.release());
       } else {
-        warnOfMissedChange(cell, entry);
+        draft.warnOfMissedChange(cell, entry);
       }
     }
   }
@@ -352,28 +301,15 @@ final class DeployBinder {
     VersionAssignment replaced = Deployments.findReplayAssignment(current, streamType, version);
     return cell.version() <= version
         && !code.haveSameClasses(release, entry.release(), cell.key())
-        && !histories.isKnown(release, cell.key())
+        && !draft.histories.isKnown(release, cell.key())
         && (replaced == null || !code.haveSameClasses(release, replaced.getRelease(), cell.key()));
-  }
-
-  /** Remembers a ramp's change, so that the deploy that ends the ramp cannot drop it unnoticed. */
-  private void recordPendingCode(Cell cell, Entry entry) {
-    String streamType = cell.key().getStreamType();
-    int version = code.getHighestVersion(release, streamType);
-    if (version > getStartVersion(planned, streamType)
-        && !histories.isIncluded(release, entry.release(), cell.key())) {
-      Entry earlier = table.findEntry(cell.withVersion(version));
-      if (earlier == null || !histories.hasStaleClasses(release, earlier.release(), cell.key())) {
-        edits.put(cell.withVersion(version), Optional.of(new Entry(release, 0)));
-      }
-    }
   }
 
   private void endPassedRamp(Cell cell, Entry entry, Set<BindingKey> declaredKeys) {
     if (mode == Mode.FULL && isPassed(cell)) {
-      edits.put(cell, Optional.empty());
+      draft.edits.put(cell, Optional.empty());
       if (declaredKeys.contains(cell.key())) {
-        checkStaleness(cell.withVersion(BindingKeys.ALL_VERSIONS), entry);
+        draft.checkStaleness(cell.withVersion(BindingKeys.ALL_VERSIONS), entry);
       }
     }
   }
@@ -381,15 +317,15 @@ final class DeployBinder {
   /** The handler no longer reads the request of {@code cell}, which stays on its release. */
   private void planDroppedRequest(Cell cell, Entry entry, boolean isHotfix) {
     if (isOwnVersion(cell)) {
-      checkLock(cell, entry);
+      draft.checkLock(cell, entry);
       if (entry.isActive() && isSucceeded(cell)) {
-        checkStaleness(cell, entry);
+        draft.checkStaleness(cell, entry);
       }
       if (mode == Mode.FULL && code.haveSameCode(release, entry.release(), cell.key())) {
-        edits.put(cell, Optional.of(entry.withLock(0)));
+        draft.edits.put(cell, Optional.of(entry.withLock(0)));
       }
     } else if (isHotfix && isScheduled(cell)) {
-      warnOfMissedChange(cell, entry);
+      draft.warnOfMissedChange(cell, entry);
     }
   }
 
@@ -400,41 +336,8 @@ final class DeployBinder {
     boolean isNew = Deployments.findReplayAssignment(current, streamType, cell.version()) == null;
     int version = isNew ? startVersion : cell.version();
     return version >= startVersion
-        && version < getJarVersion(cell.key())
+        && version < draft.getJarVersion(cell.key())
         && isScheduled(cell.withVersion(version));
-  }
-
-  /** The JAR's projector ignores on purpose what its logic stores, and what it used to read. */
-  private void planDroppedEvent(Cell cell, Entry entry, boolean isChanged) {
-    BindingKey key = cell.key();
-    Cell mainCell = new Cell(ReleaseCode.getMainKey(key), BindingKeys.ALL_VERSIONS);
-    Entry main = table.findEntry(mainCell);
-    boolean isSuspended = entry.state() == BindingState.BINDING_SUSPENDED;
-    boolean isKept;
-    if (mode != Mode.FULL) {
-      isKept = false;
-    } else if (code.storesEvent(release, key)) {
-      isKept = entry.isActive() && isFromHigherVersion(cell, entry);
-    } else if (isSuspended) {
-      isKept =
-          DeploymentEditor.getStreamType(planned, key.getStreamType()).getSuspendedVersionsCount()
-              > 0;
-    } else {
-      isKept =
-          isFromHigherVersion(cell, entry)
-              || !entry.isActive()
-              || main == null
-              || !main.release().equals(entry.release());
-    }
-    if (!isKept) {
-      edits.put(cell, Optional.empty());
-    } else if (isSuspended) {
-      return;
-    } else if (!code.getRowShape(release, key).equals(code.getRowShape(entry.release(), key))) {
-      conflicts.addConflict(cell, Reason.ROW_SHAPE, entry.release());
-    } else if (isChanged && isFromHigherVersion(cell, entry)) {
-      warnOfMissedChange(cell, entry);
-    }
   }
 
   /** Two projectors cannot share rows of different shapes, so the ramp's takes them all. */
@@ -451,13 +354,13 @@ final class DeployBinder {
   /** Checks a cell of a handler, converter or projector that the JAR lacks. */
   private void checkOmission(Cell cell, Entry entry) {
     if (cell.isPending() && mode == Mode.FULL && isPassed(cell)) {
-      edits.put(cell, Optional.empty());
+      draft.edits.put(cell, Optional.empty());
       Cell running = cell.withVersion(BindingKeys.ALL_VERSIONS);
       Entry bound = table.findEntry(running);
       if (!cell.isProjector()
           && bound != null
           && !code.haveSameCode(bound.release(), entry.release(), cell.key())) {
-        conflicts.addConflict(running, Reason.OMISSION, entry.release());
+        draft.conflicts.addConflict(running, Reason.OMISSION, entry.release());
       }
     }
   }
@@ -480,15 +383,6 @@ final class DeployBinder {
         && code.canSchedule(planned, cell);
   }
 
-  private void warnOfMissedChange(Cell cell, Entry entry) {
-    warnings.add(
-        "Warning: %s%s stays on release %s, because the JAR's code has other schemas. Merge the change into that version's JAR."
-            .formatted(
-                BindingKeys.formatKey(cell.key()),
-                BindingKeys.formatVersions(cell.version(), cell.version()),
-                ReleaseCode.formatRelease(entry.release())));
-  }
-
   /** Whatever a flag keeps from the JAR is locked, so that the next deploy asks again. */
   private void applyFlag(Cell cell, Flag flag) {
     Entry entry = table.findEntry(cell);
@@ -501,68 +395,21 @@ final class DeployBinder {
         return;
       }
       result =
-          entry != null && edits.containsKey(cell)
+          entry != null && draft.edits.containsKey(cell)
               ? new Entry(entry.release(), BindFlags.PINNED)
               : entry;
     } else if (code.hasCode(flag.release(), cell.key())) {
       int hotfixLock = hotfixLocks.getOrDefault(BindingKeys.formatCode(cell.key()), 0);
-      boolean isDefault = isJar && (mode == Mode.FULL || edits.containsKey(cell));
+      boolean isDefault = isJar && (mode == Mode.FULL || draft.edits.containsKey(cell));
       result = new Entry(flag.release(), isDefault ? hotfixLock : BindFlags.PINNED);
-    } else if (cell.isProjector() && (!isJar || conflicts.listCells().contains(cell))) {
+    } else if (cell.isProjector() && (!isJar || draft.conflicts.listCells().contains(cell))) {
       // The flag gives the projector to a release that does not read this event.
       result = null;
-    } else if (isJar && entry != null && !edits.containsKey(cell)) {
+    } else if (isJar && entry != null && !draft.edits.containsKey(cell)) {
       result = entry.withLock(0);
     } else {
       return;
     }
-    edits.put(cell, Optional.ofNullable(result));
-  }
-
-  private Deployment applyEdits() {
-    Map<String, Map<Cell, Entry>> entriesByCode = new HashMap<>();
-    table
-        .listEntries()
-        .forEach(
-            (cell, entry) ->
-                entriesByCode
-                    .computeIfAbsent(BindingKeys.formatCode(cell.key()), _ -> new LinkedHashMap<>())
-                    .put(cell, entry));
-    Map<String, BindingKey> boundCode = new TreeMap<>();
-    edits.keySet().stream()
-        .filter(this::isBoundToJar)
-        .forEach(cell -> boundCode.putIfAbsent(BindingKeys.formatCode(cell.key()), cell.key()));
-    boundCode.forEach(
-        (name, key) -> recordHistory(key, entriesByCode.getOrDefault(name, Map.of())));
-    edits.forEach((cell, edit) -> table.setEntry(cell, edit.orElse(null)));
-    return table.buildDeployment();
-  }
-
-  private void recordHistory(BindingKey key, Map<Cell, Entry> entries) {
-    int version = getJarVersion(key);
-    Set<Predecessor> predecessors = new LinkedHashSet<>();
-    entries.forEach(
-        (cell, entry) -> {
-          boolean isHigher = isFromHigherVersion(cell, entry);
-          // A new request, or a ramp's pending code, takes no cell from the code that it succeeds.
-          if (entry.isActive()
-              && (isBoundToJar(cell) || (cell.version() <= version && !isHigher))) {
-            predecessors.add(
-                new Predecessor(
-                    entry.release(), isBoundToJar(cell), isHigher || isLocked(cell, entry)));
-          }
-        });
-    histories.recordDeploy(release, key, predecessors);
-  }
-
-  private boolean isBoundToJar(Cell cell) {
-    return edits
-        .getOrDefault(cell, Optional.empty())
-        .filter(entry -> entry.release().equals(release))
-        .isPresent();
-  }
-
-  private static int getStartVersion(Deployment deployment, String streamType) {
-    return DeploymentEditor.getStreamType(deployment, streamType).getStartVersion();
+    draft.edits.put(cell, Optional.ofNullable(result));
   }
 }

@@ -199,6 +199,15 @@ public final class ProjectorBindings {
     }
   }
 
+  /** Finds the cell of the main projector of a projection's declared version. */
+  static Optional<Cell> findMainCell(Deployment deployment, String projectionName) {
+    return deployment.getProjectionsList().stream()
+        .filter(projection -> projection.getName().equals(projectionName))
+        .findAny()
+        .map(projection -> BindingKeys.createProjectorKey(projection, "", 0))
+        .map(key -> new Cell(key, BindingKeys.ALL_VERSIONS));
+  }
+
   /** Finds the release of the declared version of a projection. */
   static Optional<ByteString> findMainProjector(
       Deployment deployment, String projectionName, ReleaseCode code) {

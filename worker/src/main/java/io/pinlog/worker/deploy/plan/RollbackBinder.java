@@ -81,7 +81,7 @@ final class RollbackBinder {
         .forEach(
             (cell, entry) -> {
               if (isReverted.test(entry.release())) {
-                revertedCode.add(BindingKeys.formatCode(cell.key()));
+                revertedCode.add(CodeHistories.getName(cell.key()));
                 undoEntry(cell, entry, entry.state() == BindingState.BINDING_SUSPENDED);
               }
             });
@@ -90,7 +90,8 @@ final class RollbackBinder {
         .forEach(
             (cell, entry) -> {
               if (table.findEntry(cell) == null
-                  && revertedCode.contains(BindingKeys.formatCode(cell.key()))) {
+                  && (revertedCode.contains(CodeHistories.getName(cell.key()))
+                      || isRampedAgain(cell))) {
                 restoreCell(cell, entry, false);
               }
             });
@@ -116,6 +117,13 @@ final class RollbackBinder {
                 restored.setEntry(cell, null);
               }
             });
+  }
+
+  /** Returns whether the takeover had ended the ramp that {@code cell} is pending for. */
+  private boolean isRampedAgain(Cell cell) {
+    return cell.isPending()
+        && cell.version()
+            > DeploymentEditor.getStreamType(planned, cell.key().getStreamType()).getStartVersion();
   }
 
   private void undoEntry(Cell cell, Entry entry, boolean park) {

@@ -7,6 +7,7 @@ import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.BindingKey;
 import io.pinlog.api.v1.BindingKind;
 import io.pinlog.api.v1.BindingTable;
+import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.ProjectionManifest;
@@ -167,7 +168,7 @@ final class TableConversion {
       for (VersionAssignment assignment : Deployments.listAssignments(type)) {
         bindHandlers(suppliers, type.getStreamType(), assignment, keys, table);
       }
-      recordRamp(deployment, type, table);
+      recordRamps(deployment, type, table);
       lockHotfixes(deployment, type, table);
     }
     return replaceSuppliers(deployment, table.buildDeployment().getBindingTable());
@@ -224,22 +225,32 @@ final class TableConversion {
     }
   }
 
-  private void recordRamp(Deployment deployment, StreamTypeDeployment type, BindingEditor table) {
-    VersionAssignment ramp = Deployments.findAssignment(type, type.getRampVersion());
-    if (ramp == null) {
+  /** Records the pending code of the running ramp, and of the ramps that it has replaced. */
+  private void recordRamps(Deployment deployment, StreamTypeDeployment type, BindingEditor table) {
+    if (table.listVersions(type.getStreamType()).higher(type.getStartVersion()) == null) {
       return;
     }
-    listDeploys(deployment.getGeneration())
-        .map(deploy -> deploy.getRequest().getDeploy())
-        .filter(DeployPlanner::isRamp)
-        .findFirst()
-        .ifPresent(deploy -> table.setRampRelease(deploy.getRelease()));
-    for (BindingKey key : code.listKeys(ramp.getRelease())) {
-      Entry bound = table.findEntry(new Cell(key, BindingKeys.ALL_VERSIONS));
-      if (bound != null
-          && key.getStreamType().equals(type.getStreamType())
-          && !code.haveSameCode(ramp.getRelease(), bound.release(), key)) {
-        table.setEntry(new Cell(key, ramp.getLogicVersion()), new Entry(ramp.getRelease(), 0));
+    List<ByteString> ramps =
+        listDeploys(deployment.getGeneration())
+            .map(deploy -> deploy.getRequest().getDeploy())
+            .filter(DeployPlanner::isRamp)
+            .map(DeployOptions::getRelease)
+            .filter(retainedReleases::contains)
+            .toList();
+    for (ByteString ramp : ramps.reversed()) {
+      table.setRampRelease(ramp);
+      int version = code.getHighestVersion(ramp, type.getStreamType());
+      VersionAssignment assignment = Deployments.findAssignment(type, version);
+      if (assignment == null || version <= type.getStartVersion()) {
+        continue;
+      }
+      for (BindingKey key : code.listKeys(assignment.getRelease())) {
+        Entry bound = table.findEntry(new Cell(key, BindingKeys.ALL_VERSIONS));
+        if (bound != null
+            && key.getStreamType().equals(type.getStreamType())
+            && !code.haveSameCode(assignment.getRelease(), bound.release(), key)) {
+          table.setEntry(new Cell(key, version), new Entry(assignment.getRelease(), 0));
+        }
       }
     }
   }

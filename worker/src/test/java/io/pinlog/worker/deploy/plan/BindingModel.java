@@ -10,7 +10,6 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.Binding;
 import io.pinlog.api.v1.BindingKey;
 import io.pinlog.api.v1.BindingState;
-import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
 import java.util.ArrayList;
@@ -36,7 +35,9 @@ final class BindingModel {
   enum Kind {
     HANDLER,
     CONVERTER,
-    PROJECTOR
+    PROJECTOR,
+    /** Its new schema comes with a new projection version. */
+    RAISED_PROJECTOR
   }
 
   /**
@@ -159,12 +160,15 @@ final class BindingModel {
       for (boolean keeps : List.of(true, false)) {
         List<String> chosen =
             flags.stream().filter(flag -> flag.endsWith("keep") == keeps).toList();
-        addSuccessors(command + " " + String.join(" ", chosen), successors, counts);
+        assertThat(flags).isNotEmpty();
+        if (!chosen.isEmpty()) {
+          addSuccessors(command + " " + String.join(" ", chosen), successors, counts);
+        }
       }
     } else {
       assertThat(refusal)
           .as(next.describeState())
-          .containsAnyOf("cannot be retired", "needs a retired release", "no earlier deploy");
+          .containsAnyOf("cannot be retired", "a retired release", "no earlier deploy");
     }
   }
 
@@ -185,7 +189,7 @@ final class BindingModel {
         candidates.add(new Jar(version, fixes));
       }
       // A missing projection needs its own flag.
-      if (configuration.kind() != Kind.PROJECTOR
+      if (configuration.kind().compareTo(Kind.PROJECTOR) < 0
           && !hasNewRequest(Math.max(version, startVersion))) {
         candidates.add(new Jar(version, OMITTED));
       }
@@ -300,6 +304,8 @@ final class BindingModel {
             .anyMatch(assignment -> assignment.getLogicVersion() > version);
     if (!isRamp && hasHigherVersion) {
       hotfixesByVersion.merge(version, newFixes, (a, b) -> a | b);
+    } else if (!isRamp && !command.contains("keep")) {
+      hotfixesByVersion.remove(version);
     }
     for (int other = 1; other <= MAX_VERSION; other++) {
       int fixes = 0;
@@ -358,7 +364,11 @@ final class BindingModel {
         new ReleaseCode(runner.application::getManifest, runner.application::getManifest);
     for (Binding binding : runner.getDeployment().getBindingTable().getBindingsList()) {
       assertThat(retained).contains(binding.getRelease());
-      assertThat(code.hasCode(binding.getRelease(), binding.getKey())).isTrue();
+      // The pending code of a projector may have another projection version.
+      assertThat(
+              code.hasCode(binding.getRelease(), binding.getKey())
+                  || (configuration.kind() == Kind.RAISED_PROJECTOR && binding.getMaxVersion() > 0))
+          .isTrue();
     }
     for (VersionAssignment assignment : getType().getVersionsList()) {
       int version = assignment.getLogicVersion();
@@ -398,15 +408,8 @@ final class BindingModel {
       case HANDLER ->
           BindingKeys.createHandlerKey("claim", "pay", "Pay", hasNewRequest(version) ? 2 : 1);
       case CONVERTER -> BindingKeys.createConverterKey(true, "claim", "In", 1);
-      case PROJECTOR ->
-          BindingKeys.createProjectorKey(
-              ProjectionManifest.newBuilder()
-                  .setName("totals")
-                  .setStreamType("claim")
-                  .setVersion(1)
-                  .build(),
-              "Done",
-              1);
+      case PROJECTOR, RAISED_PROJECTOR ->
+          BindingKeys.createProjectorKey(runner.getDeployment().getProjections(0), "", 0);
     };
   }
 
@@ -429,6 +432,7 @@ final class BindingModel {
         switch (configuration.kind()) {
           case HANDLER -> "handler=" + fingerprint + (isNew ? " requests=Pay2 schedules=Pay2" : "");
           case CONVERTER -> "up=In1>In%d:%s".formatted(isNew ? 3 : 2, fingerprint);
+          case RAISED_PROJECTOR -> "projector=" + fingerprint + (isNew ? " projection=2" : "");
           case PROJECTOR ->
               "projector=" + fingerprint + (isNew ? " events=Done1,Fee1 emits=Fee1" : "");
         };

@@ -22,11 +22,12 @@ final class BindingModelTest {
 
   static List<Configuration> listConfigurations() {
     List<Configuration> configurations = new ArrayList<>();
-    for (Kind kind : Kind.values()) {
+    for (Kind kind : List.of(Kind.HANDLER, Kind.CONVERTER, Kind.PROJECTOR)) {
       configurations.add(new Configuration(kind, false, false));
       configurations.add(new Configuration(kind, true, false));
       configurations.add(new Configuration(kind, false, true));
     }
+    configurations.add(new Configuration(Kind.RAISED_PROJECTOR, false, true));
     return configurations;
   }
 

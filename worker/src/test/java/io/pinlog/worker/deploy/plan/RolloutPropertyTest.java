@@ -125,7 +125,7 @@ class RolloutPropertyTest {
         }
       } catch (PinlogException e) {
         assertThat(e.getMessage())
-            .containsAnyOf("cannot be retired", "needs a retired release", "no earlier deploy");
+            .containsAnyOf("cannot be retired", "a retired release", "no earlier deploy");
       }
     }
 
