@@ -2,12 +2,10 @@ package io.pinlog.worker.projection;
 
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.Lists;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.engine.SqlStatement;
 import io.pinlog.worker.environment.NodeSecrets;
-import java.net.SocketTimeoutException;
 import java.sql.Connection;
 import java.sql.Driver;
 import java.sql.DriverManager;
@@ -21,7 +19,6 @@ import java.util.Properties;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.logging.Level;
 import java.util.logging.Logger;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -33,7 +30,6 @@ import org.slf4j.LoggerFactory;
 final class JdbcSession implements AutoCloseable {
   private static final String APPLICATION_NAME = "pinlog-projection";
   static final String LOCK_NOT_AVAILABLE = "55P03";
-  private static final int PIPELINE_STATEMENT_COUNT = 32;
 
   /** How long a transaction may wait for its worker before the database ends it. */
   private static final String IDLE_TIMEOUT = "10s";
@@ -82,8 +78,7 @@ final class JdbcSession implements AutoCloseable {
   private volatile boolean closed;
   private volatile long statisticsResetTimeMs;
 
-  /** The socket timeout covers a whole pipeline, so slow statements lower this. Guarded by lock. */
-  private int pipelineStatementCount = PIPELINE_STATEMENT_COUNT;
+  private final StatementExecutor executor = new StatementExecutor(this);
 
   JdbcSession(String secretName) {
     this.secretName = secretName;
@@ -145,11 +140,7 @@ final class JdbcSession implements AutoCloseable {
 
   /** Returns the count of changed rows, or -1 for a query. */
   int executeSql(String sql, Object... parameters) throws SQLException {
-    return executeSql(sql, Arrays.asList(parameters));
-  }
-
-  private int executeSql(String sql, List<?> parameters) throws SQLException {
-    try (PreparedStatement statement = prepareStatement(sql, parameters)) {
+    try (PreparedStatement statement = prepareStatement(sql, Arrays.asList(parameters))) {
       statement.execute();
       return statement.getUpdateCount();
     }
@@ -170,45 +161,10 @@ final class JdbcSession implements AutoCloseable {
     return queryRows(row -> row.getLong(1), sql, parameters);
   }
 
-  /** Executes a projector's statements in {@code schema}, several per round trip. */
+  /** Executes a projector's statements in {@code schema}. */
   void executeStatements(long buildId, String schema, List<SqlStatement> statements)
       throws SQLException {
-    if (statements.isEmpty()) {
-      return;
-    }
-    // The driver caches statements by their text, with the parameter types of the tables that they
-    // first met. Another session may have given the schema's name to other tables since.
-    String prefix = "/* build " + buildId + " */ ";
-    // The driver sets the session's time zone to the node's.
-    executeSql(
-        "SET LOCAL TIME ZONE 'UTC'; SET LOCAL search_path = " + schema + "; SAVEPOINT projector");
-    try {
-      for (List<SqlStatement> pipeline : Lists.partition(statements, pipelineStatementCount)) {
-        List<@Nullable Object> parameters = new ArrayList<>();
-        pipeline.forEach(statement -> parameters.addAll(statement.parameters()));
-        executeSql(
-            pipeline.stream().map(SqlStatement::sql).collect(Collectors.joining("\n;", prefix, "")),
-            parameters);
-      }
-    } catch (SQLException pipelineError) {
-      if (pipelineError.getCause() instanceof SocketTimeoutException) {
-        pipelineStatementCount = 1;
-      }
-      // The error does not identify the statement, so they execute again one at a time.
-      try {
-        executeSql("ROLLBACK TO projector");
-      } catch (SQLException e) {
-        pipelineError.addSuppressed(e);
-        throw pipelineError;
-      }
-      for (SqlStatement statement : statements) {
-        try {
-          executeSql(prefix + statement.sql(), statement.parameters());
-        } catch (SQLException e) {
-          throw new SQLException(statement.origin() + ": " + e.getMessage(), e.getSQLState(), e);
-        }
-      }
-    }
+    executor.executeStatements(buildId, schema, statements);
   }
 
   @Override
@@ -217,7 +173,7 @@ final class JdbcSession implements AutoCloseable {
     abortConnection();
   }
 
-  private PreparedStatement prepareStatement(String sql, List<?> parameters) throws SQLException {
+  PreparedStatement prepareStatement(String sql, List<?> parameters) throws SQLException {
     PreparedStatement statement = getConnection().prepareStatement(sql);
     for (int index = 0; index < parameters.size(); index++) {
       statement.setObject(index + 1, parameters.get(index));
@@ -243,8 +199,6 @@ final class JdbcSession implements AutoCloseable {
     defaults.setProperty("socketTimeout", "60");
     // Lets a String parameter fill a jsonb or enum column.
     defaults.setProperty("stringtype", "unspecified");
-    // A statement that the server keeps would convert such a parameter to a column's former type.
-    defaults.setProperty("prepareThreshold", "0");
     try {
       connection = driver.connect(url, defaults);
     } catch (SQLException | RuntimeException e) {
@@ -256,6 +210,9 @@ final class JdbcSession implements AutoCloseable {
         """
         SET application_name = '%s';
         SET idle_in_transaction_session_timeout = '%s';
+        SET tcp_keepalives_idle = 10;
+        SET tcp_keepalives_interval = 5;
+        SET tcp_keepalives_count = 3;
         SET lock_timeout = '5s';
         SET statement_timeout = '50s';
         SET default_transaction_isolation = 'read committed';
