@@ -7,6 +7,7 @@ import io.pinlog.server.http.ApiJson;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.ServiceLoader;
 import org.slf4j.LoggerFactory;
@@ -62,9 +63,19 @@ public final class Main {
         .sorted(Comparator.comparing(CommandLine::getCommandName))
         .forEach(commandLine::addSubcommand);
     return commandLine
+        .registerConverter(Path.class, Main::parsePath)
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler(Main::reportFailure);
+  }
+
+  /** {@link Path#of} would take the scheme of a URL for the name of a local directory. */
+  static Path parsePath(String text) {
+    if (text.matches("(?s)[A-Za-z][A-Za-z0-9+.-]*://.*")) {
+      throw new CommandLine.TypeConversionException(
+          "expected a local path, found the URL " + text.replaceFirst("//.*@", "//"));
+    }
+    return Path.of(text);
   }
 
   private static int reportFailure(Exception error, CommandLine command, ParseResult parsed) {
