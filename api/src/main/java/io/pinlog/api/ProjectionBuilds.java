@@ -39,7 +39,7 @@ public final class ProjectionBuilds {
 
   /** Explains why a build of {@code manifest} that lacks deleted streams does not go live. */
   public static String describeRefusal(ProjectionManifest manifest) {
-    return "Projection %s keeps its rows, because a new build would omit the deleted streams of type %s. %s"
+    return "Projection %s keeps its rows, because a new build would omit the deleted streams of type %s that are not archived. %s"
         .formatted(manifest.getName(), manifest.getStreamType(), FORGETTING_ADVICE);
   }
 

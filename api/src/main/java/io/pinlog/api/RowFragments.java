@@ -2,8 +2,10 @@ package io.pinlog.api;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.KeyValue;
+import io.pinlog.api.v1.ProjectionBuildOrBuilder;
 import io.pinlog.api.v1.ReadRowsQuery;
 import io.pinlog.api.v1.RowFragment;
+import io.pinlog.api.v1.RowSet;
 import io.pinlog.api.v1.RowsQuery;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.WriteRowsCommand;
@@ -25,6 +27,13 @@ public final class RowFragments {
   public static int computeSlot(String streamId, boolean isDivided, SlotRange partitionSlots) {
     int slot = isDivided ? Slots.computeSlot(streamId) : 0;
     return Math.max(partitionSlots.getStart(), slot - slot % Splits.MIN_SLOT_COUNT);
+  }
+
+  public static RowSet getRowSet(ProjectionBuildOrBuilder build) {
+    return RowSet.newBuilder()
+        .setBuildId(build.getBuildId())
+        .setIsDivided(build.getIsDivided())
+        .build();
   }
 
   public static String getUndividedTable(String projection) {
@@ -66,6 +75,8 @@ public final class RowFragments {
       ReadRowsQuery read = query.getReadRows();
       validateFragments(read.getProjection(), read.getLookupsList())
           .checkNotNegative("max_key_count", read.getMaxKeyCount());
+    } else if (query.hasListArchivedStreams()) {
+      StreamIds.validateName("stream type", query.getListArchivedStreams().getStreamType());
     } else {
       StreamIds.validateName("application", query.getListProjections());
     }

@@ -16,7 +16,7 @@ public final class Splits {
 
   /** Why a partition cancels a requested split. */
   public static final String CANCELLATION_CAUSES =
-      "it is being restored, is a single bucket of an import that has not completed, or has deleted streams of a keyed projection that does not declare forgetsDeletedStreams";
+      "it is being restored, is a single bucket of an import that has not completed, or has deleted streams of a keyed projection whose rows precede feature level 4, which `pinlog projection rebuild` replaces";
 
   private Splits() {}
 

@@ -65,6 +65,7 @@ public final class BackupDirectory {
     for (PartitionBackup partition : manifest.getPartitionsList()) {
       files.addAll(partition.getRecordFilesList());
       files.add(partition.getStateFile());
+      partition.getRowsList().forEach(rows -> files.add(rows.getFile()));
       files.add(partition.getCatalogFile());
     }
     return files;

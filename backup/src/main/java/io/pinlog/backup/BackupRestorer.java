@@ -22,6 +22,7 @@ import io.pinlog.api.v1.MetadataEntry;
 import io.pinlog.api.v1.PartitionBackup;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RestoreCommand;
+import io.pinlog.api.v1.RowsBackup;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StoredCatalog;
 import io.pinlog.client.ClusterClient;
@@ -96,6 +97,9 @@ public final class BackupRestorer {
             executeFile(partition, file);
           }
           executeFile(partition, partition.getStateFile());
+          for (RowsBackup rows : partition.getRowsList()) {
+            executeFile(partition, rows.getFile());
+          }
         });
     // After the records, which can take longer than a node keeps an unreferenced JAR.
     progress.accept("Restoring releases");

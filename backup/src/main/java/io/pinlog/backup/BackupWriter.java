@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
@@ -23,6 +24,7 @@ import io.pinlog.api.v1.MetadataEntry;
 import io.pinlog.api.v1.PartitionBackup;
 import io.pinlog.api.v1.RestoreBatch;
 import io.pinlog.api.v1.RestoreCommand;
+import io.pinlog.api.v1.RowsBackup;
 import io.pinlog.api.v1.TableEntry;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.PinlogClient;
@@ -30,6 +32,7 @@ import io.pinlog.client.ReleaseClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -153,6 +156,12 @@ public final class BackupWriter {
       throw new PinlogException(ErrorCode.CONFLICT, "The cluster has an unfinished restore");
     }
     List<BackupFile> stateFiles = Parallel.mapAll(partitions, this::writeState);
+    List<List<RowsBackup>> rows =
+        reader.readFeatureLevel(partitions) < FeatureLevels.FOURTH_LEVEL
+            ? Collections.nCopies(partitions.size(), List.of())
+            : Parallel.mapAll(
+                listPartitionIndexes(),
+                index -> writeRows(partitions.get(index), initial.get(index)));
     // The cluster's state at an instant between the first two rounds is a consistent cut. The third
     // round covers everything on which a record in the second can depend.
     List<BackupResponse> low = reader.readCatalogs(partitions);
@@ -180,6 +189,8 @@ public final class BackupWriter {
                       cut,
                       initial.get(index).getLastDeletionIndex())
                   .setStateFile(stateFiles.get(index))
+                  .clearRows()
+                  .addAllRows(rows.get(index))
                   .build();
             });
     roundNumber++;
@@ -224,6 +235,18 @@ public final class BackupWriter {
                 writeBatch(output, RestoreBatch.newBuilder().addAllImportEntries(page));
               });
         });
+  }
+
+  private List<RowsBackup> writeRows(GroupInfo partition, BackupResponse catalog)
+      throws IOException {
+    return new RowBackups(reader, directory, partition)
+        .writeRows(
+            catalog.getCatalog(),
+            copiedPartitions.stream()
+                .filter(earlier -> earlier.getSlots().equals(partition.getSlots()))
+                .flatMap(earlier -> earlier.getRowsList().stream())
+                .toList(),
+            formatFileName(partition, "rows-"));
   }
 
   /** A full copy takes the deletions up to {@code deletionIndex} from the tombstones. */

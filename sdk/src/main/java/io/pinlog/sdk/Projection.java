@@ -23,9 +23,9 @@ public @interface Projection {
   String jdbcSecret() default "";
 
   /**
-   * Declares that the rows need not include deleted streams. A rebuild has only the remaining
-   * records, so without this, the projection is not rebuilt once a stream of the type has been
-   * deleted. A split rebuilds keyed rows too, so that stream's partition then never splits.
+   * Declares that the rows need not include deleted streams. A rebuild has only the remaining and
+   * the archived histories, so without this, the projection is not rebuilt once a stream of the
+   * type has been deleted without an archived copy.
    */
   boolean forgetsDeletedStreams() default false;
 }

@@ -3,8 +3,8 @@ package io.pinlog.sdk;
 import java.util.Optional;
 
 /**
- * Folds the records of a stream type into keyed rows, declared with {@link Projection}. Each
- * partition keeps its own rows, and a read merges the rows that have the same key. One stream's
+ * Folds the records of a stream type into keyed rows, declared with {@link Projection}. Each small
+ * range of slots has its own rows, and a read merges the rows that have the same key. One stream's
  * events arrive in order; there is no order between streams.
  *
  * @param <E> the inputs and emitted events to receive, after upcasting; others are skipped

@@ -2,7 +2,7 @@ package io.pinlog.sdk;
 
 import java.util.Optional;
 
-/** One partition's rows of a projection. */
+/** The rows that a record's stream shares with those of three neighboring slots. */
 public interface Rows<R> {
   Optional<R> findRow(String key);
 

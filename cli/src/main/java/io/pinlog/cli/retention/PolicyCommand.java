@@ -80,7 +80,9 @@ public final class PolicyCommand implements TopLevelCommand {
               .setNoticePeriodMs(noticePeriod.toMillis())
               .build();
       RetentionClient retention = new RetentionClient(client);
-      warnOfKeyedProjections(client);
+      if (policy.getArchiveUrl().isEmpty()) {
+        warnOfProjections(client);
+      }
       if (dryRun) {
         RetentionPreview preview = await(retention.previewPolicy(policy));
         printResult(
@@ -110,18 +112,17 @@ public final class PolicyCommand implements TopLevelCommand {
       return archive.startsWith("/") ? Path.of(archive).toUri().toString() : archive;
     }
 
-    private void warnOfKeyedProjections(PinlogClient client) {
+    private void warnOfProjections(PinlogClient client) {
       await(new DeployClient(client).listApplications()).stream()
           .flatMap(application -> application.getDeployment().getProjectionsList().stream())
           .filter(
               projection ->
                   projection.getStreamType().equals(streamType)
-                      && projection.getJdbcSecret().isEmpty()
                       && !projection.getForgetsDeletedStreams())
           .forEach(
               projection ->
                   printProgress(
-                      "A rebuild of projection %s will omit expired workflows. Partitions that have deleted one no longer split, unless it declares forgetsDeletedStreams."
+                      "Without --archive, a rebuild or a new version of projection %s will lack the expired workflows, and need forgetsDeletedStreams."
                           .formatted(projection.getName())));
     }
   }

@@ -81,12 +81,23 @@ final class KeyedRows {
     }
   }
 
-  static RowsResponse answerQuery(HistoryReader reader, SlotRange slots, RowsQuery query) {
+  static RowsResponse answerQuery(
+      HistoryReader reader, Catalog catalog, SlotRange slots, RowsQuery query) {
     RowsResponse.Builder response = RowsResponse.newBuilder();
-    if (!query.hasReadRows()) {
-      return response.addAllProjections(listNames(reader, query.getListProjections())).build();
-    }
-    ReadRowsQuery read = query.getReadRows();
+    return switch (query.getOperationCase()) {
+      case READ_ROWS -> readRows(reader, slots, query.getReadRows());
+      case LIST_ARCHIVED_STREAMS ->
+          response
+              .setArchivedStreams(
+                  ArchivedStreams.readPage(reader, catalog, query.getListArchivedStreams()))
+              .build();
+      case LIST_PROJECTIONS, OPERATION_NOT_SET ->
+          response.addAllProjections(listNames(reader, query.getListProjections())).build();
+    };
+  }
+
+  static RowsResponse readRows(HistoryReader reader, SlotRange slots, ReadRowsQuery read) {
+    RowsResponse.Builder response = RowsResponse.newBuilder();
     response.setCheckpoint(readCheckpoint(reader, slots, read.getProjection()));
     RowLayout layout = new RowLayout(read.getProjection(), read.getRows(), slots);
     if (read.getLookupsCount() > 0) {
@@ -97,7 +108,9 @@ final class KeyedRows {
     return response.build();
   }
 
-  /** Returns false if a split would separate undivided rows from their streams, or lose some. */
+  /**
+   * Returns false if a split would lose what deleted streams have contributed to undivided rows.
+   */
   static boolean canSplit(HistoryReader reader, Catalog catalog) {
     return catalog.getStored().getApplicationsList().stream()
         .flatMap(
@@ -107,12 +120,11 @@ final class KeyedRows {
   }
 
   private static boolean canSplit(HistoryReader reader, ProjectionManifest projection) {
-    if (findSharedCheckpoint(reader, projection.getName()) != null) {
-      return !hasUndividedRows(reader, projection.getName());
-    }
-    // Feature level 3 computes the rows of both halves again, from the remaining records.
+    // Both halves compute undivided rows again, from the remaining records.
     return projection.getForgetsDeletedStreams()
-        || RetentionTables.getType(reader, projection.getStreamType()).getLastDeletionIndex() == 0;
+        || RetentionTables.getType(reader, projection.getStreamType()).getLastDeletionIndex() == 0
+        || (findSharedCheckpoint(reader, projection.getName()) != null
+            && !hasUndividedRows(reader, projection.getName()));
   }
 
   private static boolean hasUndividedRows(HistoryReader reader, String projection) {

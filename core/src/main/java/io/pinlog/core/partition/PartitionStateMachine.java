@@ -388,7 +388,8 @@ public final class PartitionStateMachine extends HistoryStateMachine {
       case LIST_DELIVERIES ->
           response.setListDeliveries(
               new DeliveryListing(query.getListDeliveries()).readPage(view, slots));
-      case ROWS -> response.setRows(KeyedRows.answerQuery(view, slots, query.getRows()));
+      case ROWS ->
+          response.setRows(KeyedRows.answerQuery(view, loadCatalog(view), slots, query.getRows()));
       case READ_VALUES ->
           response.setReadValues(Values.readValues(view, slots, query.getReadValues()));
       case READ_CHANGES ->
@@ -417,6 +418,10 @@ public final class PartitionStateMachine extends HistoryStateMachine {
               .setCatalog(catalog.getStored())
               .setLogIndex(catalog.toLogIndex(view.getAppliedIndex()))
               .setLastDeletionIndex(DeletionNotices.getLastDeletionIndex(view))
+              .build();
+      case READ_ROWS ->
+          BackupResponse.newBuilder()
+              .setRows(KeyedRows.readRows(view, readSlots(view), query.getReadRows()))
               .build();
       case READ_DELETION_ENTRIES ->
           TableBackup.readEntries(

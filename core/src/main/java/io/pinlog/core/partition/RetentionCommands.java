@@ -5,7 +5,6 @@ import static io.pinlog.core.partition.Refusals.createRefusal;
 import io.pinlog.api.RetentionPolicies;
 import io.pinlog.api.v1.ArchiveLocation;
 import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.RetentionCommand;
 import io.pinlog.api.v1.RetentionPolicy;
 import io.pinlog.api.v1.RetentionQuery;
@@ -92,16 +91,6 @@ final class RetentionCommands {
     return RetentionPolicies.createArchiveKey(policy.getStreamType(), policy.getArchiveUrl());
   }
 
-  private static List<ProjectionManifest> listRowRetainingProjections(Catalog catalog) {
-    return catalog.getStored().getApplicationsList().stream()
-        .flatMap(
-            application -> application.getDeploymentsList().getLast().getProjectionsList().stream())
-        .filter(
-            projection ->
-                projection.getJdbcSecret().isEmpty() && !projection.getForgetsDeletedStreams())
-        .toList();
-  }
-
   private static void setPolicy(CommandContext context, RetentionPolicy policy) {
     String type = policy.getStreamType();
     RetentionPolicy stored = getPolicy(context.getCatalog(), type);
@@ -155,8 +144,7 @@ final class RetentionCommands {
             .setConfigurationIndex(stored.getConfigurationIndex())
             .setRestored(stored.getLogIndexGapsCount() > 0)
             .addAllArchives(stored.getArchivesList())
-            .addAllReadOnlyArchives(stored.getReadOnlyArchivesList())
-            .addAllRowRetainingProjections(listRowRetainingProjections(catalog));
+            .addAllReadOnlyArchives(stored.getReadOnlyArchivesList());
     Map<String, StoredRetention> types = RetentionTables.readTypes(view);
     stored
         .getRetentionPoliciesList()

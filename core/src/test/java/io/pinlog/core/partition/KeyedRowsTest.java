@@ -6,6 +6,8 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.RowFragments;
 import io.pinlog.api.Slots;
+import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ReadRowsQuery;
 import io.pinlog.api.v1.Request;
@@ -23,6 +25,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class KeyedRowsTest extends PartitionFixture {
   private static final int UPPER_SLOT = Slots.COUNT - 4;
 
+  private long epoch;
+
   @BeforeEach
   void deployProjection() {
     featureLevel = FeatureLevels.THIRD_LEVEL;
@@ -36,7 +40,7 @@ class KeyedRowsTest extends PartitionFixture {
         .setStreamType("claim")
         .setVersion(1);
     applySuccessfully(installation.build());
-    handOff(createApplicationHandoff("worker", 0, 1));
+    epoch = handOff(createApplicationHandoff("worker", 0, 1));
   }
 
   /** Stores a fragment, whose value is its key, for each key and slot. */
@@ -119,6 +123,8 @@ class KeyedRowsTest extends PartitionFixture {
 
     featureLevel = FeatureLevels.FOURTH_LEVEL;
     applySuccessfully(write);
+    assertThat(machine.canSplit(2)).isTrue();
+    deleteClaim();
     assertThat(machine.canSplit(2)).isFalse();
 
     Request.Builder deletion = createWrite("first", "second", false, List.of("a"), 0).toBuilder();
@@ -133,6 +139,19 @@ class KeyedRowsTest extends PartitionFixture {
     Request.Builder write = createWrite("", "first", true, List.of("a"), 0).toBuilder();
     write.getStoreCommandBuilder().getWriteRowsBuilder().setOwner("former");
     assertRefused(ErrorCode.STALE_EPOCH, write.build());
+  }
+
+  private void deleteClaim() {
+    Decision completion = createDecision(DecisionKind.COMPLETE_WORKFLOW, "", 0);
+    applySuccessfully(createAppend(CLAIM, epoch, 0, createStep("a", completion)));
+    StoreCommand.Builder command = StoreCommand.newBuilder();
+    command
+        .getRetentionBuilder()
+        .getDeleteStreamsBuilder()
+        .addTargetsBuilder()
+        .setStreamId(CLAIM)
+        .setRecordCount(1);
+    applySuccessfully(createRequest(command));
   }
 
   private static ReadRowsQuery.Builder createQuery(boolean isDivided) {

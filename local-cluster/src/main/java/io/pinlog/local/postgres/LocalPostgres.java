@@ -212,6 +212,14 @@ public final class LocalPostgres implements AutoCloseable {
         "localedef", List.of("localedef", "-i", name, "-f", "UTF-8", "locales/" + name + ".UTF-8"));
   }
 
+  /** Stops the server cleanly, and promotes it as a standby, which is what a switchover does. */
+  public void restartByPromotion() throws IOException {
+    runProgram("pg_ctl", "stop", "--pgdata=data", "--mode=fast", "--wait");
+    setServerOwner(Files.createFile(getDataDirectory().resolve("standby.signal")));
+    startServer();
+    runProgram("pg_ctl", "promote", "--pgdata=data", "--wait");
+  }
+
   public void startServer() throws IOException {
     try {
       runProgram("pg_ctl", "start", "--pgdata=data", "--log=server.log", "--wait");

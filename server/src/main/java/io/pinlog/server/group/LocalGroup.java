@@ -25,7 +25,9 @@ public interface LocalGroup {
     return switch (query.getStoreQuery().getOperationCase()) {
       case READ_HISTORIES, LIST_STREAMS, LIST_DELIVERIES, READ_CHANGES, LIST_UNUSED_SNAPSHOTS ->
           true;
-      case ROWS -> query.getStoreQuery().getRows().getReadRows().hasRows();
+      case ROWS ->
+          query.getStoreQuery().getRows().getReadRows().hasRows()
+              || query.getStoreQuery().getRows().hasListArchivedStreams();
       case RETENTION -> query.getStoreQuery().getRetention().hasListClosedStreams();
       default -> query.hasBackupQuery();
     };

@@ -236,6 +236,7 @@ final class AccessPolicy {
       case GET_ROW, LIST_ROWS, MERGE_ROWS, OPERATION_NOT_SET ->
           forProjection(ROLE_READ, request.getName());
       case REBUILD -> forProjection(ROLE_DEPLOY, request.getName());
+      case PAUSE_MS -> forCluster(ROLE_ADMIN);
       default -> NODE_ONLY;
     };
   }

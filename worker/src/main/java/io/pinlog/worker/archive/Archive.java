@@ -9,6 +9,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RetentionPolicies;
 import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.ArchiveLocation;
 import io.pinlog.api.v1.ArchivePart;
 import io.pinlog.api.v1.ErrorCode;
 import java.io.ByteArrayInputStream;
@@ -58,6 +59,10 @@ public final class Archive {
         s3.matches()
             ? new S3Store(s3.group(1), (s3.group(2) + "/").substring(1), variables)
             : new DirectoryStore(parseDirectory(url));
+  }
+
+  public static Archive openLocation(ArchiveLocation location) {
+    return new Archive(location.getUrl(), location.getClusterId(), System.getenv());
   }
 
   /** Returns whether both URLs name one directory, or one bucket and prefix. */
@@ -110,7 +115,22 @@ public final class Archive {
   }
 
   ArchivePart readPart(String streamId, ByteString hash) {
-    String name = getPartName(streamId, hash);
+    return readNamedPart(getPartName(streamId, hash), hash);
+  }
+
+  /** Like {@link #readPart}, for a stream of which only the start of the ID's hash is known. */
+  ArchivePart readPartByIdHash(String streamType, ByteString idHashPrefix, ByteString hash) {
+    String prefix = getHistoryPrefix(streamType, idHashPrefix);
+    String suffix = getPartSuffix(hash);
+    return readNamedPart(
+        callStore(() -> store.listObjects(prefix)).stream()
+            .filter(name -> name.endsWith(suffix))
+            .findAny()
+            .orElse(prefix + "*" + suffix),
+        hash);
+  }
+
+  private ArchivePart readNamedPart(String name, ByteString hash) {
     byte[] compressed = readObject(name);
     try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(compressed))) {
       byte[] content = input.readNBytes(Protocol.MAX_MESSAGE_BYTES);
@@ -170,13 +190,21 @@ public final class Archive {
 
   /** Returns the prefix of the names of the stream's objects. */
   public String getHistoryPrefix(String streamId) {
-    String hash = Hashes.formatHex(Hashes.computeSha256(streamId.getBytes(UTF_8)));
-    return String.join(
-        "/", clusterId, "streams", StreamIds.getType(streamId), hash.substring(0, 3), hash);
+    return getHistoryPrefix(
+        StreamIds.getType(streamId), Hashes.computeSha256(streamId.getBytes(UTF_8)));
+  }
+
+  private String getHistoryPrefix(String streamType, ByteString idHash) {
+    String hash = Hashes.formatHex(idHash);
+    return String.join("/", clusterId, "streams", streamType, hash.substring(0, 3), hash);
   }
 
   private String getPartName(String streamId, ByteString hash) {
-    return getHistoryPrefix(streamId) + "." + Hashes.formatHex(hash) + ".gz";
+    return getHistoryPrefix(streamId) + getPartSuffix(hash);
+  }
+
+  private static String getPartSuffix(ByteString hash) {
+    return "." + Hashes.formatHex(hash) + ".gz";
   }
 
   private String getReleaseName(ByteString release) {

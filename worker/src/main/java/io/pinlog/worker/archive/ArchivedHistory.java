@@ -6,6 +6,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ArchivePart;
 import io.pinlog.api.v1.ArchiveReference;
+import io.pinlog.api.v1.ArchivedStream;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.ReadStreamResponse;
@@ -34,9 +35,23 @@ public final class ArchivedHistory {
   private final ArchivePart lastPart;
 
   public ArchivedHistory(Archive archive, String streamId, Tombstone tombstone) {
+    this(archive, archive.readPart(streamId, tombstone.getArchiveHash()));
+  }
+
+  private ArchivedHistory(Archive archive, ArchivePart lastPart) {
     this.archive = archive;
-    this.streamId = streamId;
-    lastPart = archive.readPart(streamId, tombstone.getArchiveHash());
+    this.lastPart = lastPart;
+    streamId = lastPart.getHead().getStreamId();
+  }
+
+  /** A tombstone has only a hash of the stream's ID, which the history then gives. */
+  public static ArchivedHistory openByTombstone(Archive archive, ArchivedStream stream) {
+    return new ArchivedHistory(
+        archive,
+        archive.readPartByIdHash(
+            stream.getArchive().getStreamType(),
+            stream.getKey().substring(Short.BYTES),
+            stream.getTombstone().getArchiveHash()));
   }
 
   /** A page ends with its part. */

@@ -61,6 +61,13 @@ record DirectoryStore(Path root) implements ObjectStore {
   }
 
   @Override
+  public List<String> listObjects(String namePrefix) throws IOException {
+    return listFiles(root.resolve(namePrefix)).stream()
+        .map(file -> root.relativize(file).toString())
+        .toList();
+  }
+
+  @Override
   public boolean hasObjects(String namePrefix) throws IOException {
     return !listFiles(root.resolve(namePrefix)).isEmpty();
   }

@@ -1,6 +1,7 @@
 package io.pinlog.worker.archive;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 
 /** Named objects under one URL. A name is a relative path. Thread-safe; every method blocks. */
@@ -12,6 +13,9 @@ interface ObjectStore {
   void syncObject(String name) throws IOException;
 
   Optional<byte[]> findObject(String name) throws IOException;
+
+  /** Returns the names in one directory that start with {@code namePrefix}. */
+  List<String> listObjects(String namePrefix) throws IOException;
 
   /** Returns whether {@link #deleteObjects} would delete anything. */
   boolean hasObjects(String namePrefix) throws IOException;

@@ -87,6 +87,13 @@ final class S3Store implements ObjectStore {
   }
 
   @Override
+  public List<String> listObjects(String namePrefix) throws IOException {
+    return listVersions(namePrefix).stream()
+        .map(version -> version.content("Key").substring(keyPrefix.length()))
+        .toList();
+  }
+
+  @Override
   public boolean hasObjects(String namePrefix) throws IOException {
     return !listVersions(namePrefix).isEmpty();
   }

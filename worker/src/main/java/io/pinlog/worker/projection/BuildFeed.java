@@ -6,6 +6,7 @@ import com.google.common.primitives.Longs;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RetentionPolicies;
 import io.pinlog.api.v1.ProjectionBuild;
+import io.pinlog.api.v1.ProjectionBuildOrBuilder;
 import io.pinlog.api.v1.ReadChangesRequest;
 import io.pinlog.api.v1.ReadChangesResponse;
 import io.pinlog.api.v1.RecordKind;
@@ -42,11 +43,11 @@ final class BuildFeed {
    *     notices do not say which records they have removed
    */
   Page readPage(ProjectionBuild.Builder build, int maxRecordCount, BooleanSupplier wasAwaited) {
-    SubscriptionCursor cursor = build.getCursor();
+    boolean isFirstPage = hasReadNothing(build);
     long readTimeMs = environment.getTimeMs();
     ReadChangesResponse page = readSkippingMissedDeletions(build, Long.MAX_VALUE, maxRecordCount);
     List<StreamChange> changes = page.getChangesList();
-    if (isAtStart(cursor)) {
+    if (isFirstPage) {
       // The build has applied no record yet, so a stream that is already deleted is unknown to it.
       build.setOmitsDeletedStreams(page.getCursor().getDeletionIndex() > 0);
       changes = changes.stream().filter(change -> !isDeletion(change)).toList();
@@ -84,7 +85,10 @@ final class BuildFeed {
   long readLagMs(ProjectionBuild build) {
     ProjectionBuild.Builder probe = build.toBuilder();
     ReadChangesResponse page = readSkippingMissedDeletions(probe, Long.MAX_VALUE, 1);
-    return page.getChangesCount() == 0 && page.getCaughtUp() && probe.build().equals(build)
+    return page.getChangesCount() == 0
+            && page.getCaughtUp()
+            && !ArchiveFeed.isReading(build)
+            && probe.build().equals(build)
         ? 0
         : Math.max(1, environment.getTimeMs() - build.getWatermarkTimeMs());
   }
@@ -127,8 +131,10 @@ final class BuildFeed {
     return change.getRecord().getKind() == RecordKind.DELETED;
   }
 
-  private static boolean isAtStart(SubscriptionCursor cursor) {
-    return cursor.getLowIndex() == 0 && cursor.getLastKey().isEmpty();
+  static boolean hasReadNothing(ProjectionBuildOrBuilder build) {
+    return !build.hasArchiveCursor()
+        && build.getCursor().getLowIndex() == 0
+        && build.getCursor().getLastKey().isEmpty();
   }
 
   /** Returns the highest log index of which {@code cursor} may have delivered a record. */

@@ -82,6 +82,10 @@ record BuildTargets(Deployment deployment, ProjectionManifest declared) {
       cause =
           "it had UNLOGGED tables or sequences when database %s crashed or failed over. Run `pinlog projection rebuild %s`."
               .formatted(declared.getJdbcSecret(), name);
+    } else if (stored.getStateChangeSearch().getHasMissedRecord()) {
+      cause =
+          "a release before 0.4.0 did not give it a migration or a cancellation. Deploy it with applyCancellation, and run `pinlog projection rebuild %s`."
+              .formatted(name);
     } else if (stored.getHasMissedDeletions()) {
       cause =
           "it has missed deletions whose notice period has ended, and may still have the rows of those streams. Run `pinlog projection rebuild %s`."

@@ -380,26 +380,26 @@ final class JdbcCatalog {
         .orElse("");
   }
 
-  /** Marks {@code build} if the database may have reset its unlogged tables since its last page. */
-  void detectUnloggedReset(ProjectionBuild.Builder build) {
-    long resetTimeMs = session.getStatisticsResetTimeMs();
-    if (build.getStatisticsResetTimeMs() != 0 && build.getStatisticsResetTimeMs() != resetTimeMs) {
-      runFenced(
-          () -> {
-            boolean isLive = listBuildIds("live").contains(build.getBuildId());
-            if (JdbcSchemas.hasUnloggedTables(
-                session, isLive ? quoteLiveSchema() : schema.getBuildSchema(build.getBuildId()))) {
-              build.setHasLostUnloggedRows(true);
-            }
-          });
+  /** Marks {@code build} if the database has emptied its unlogged tables since its last page. */
+  private ProjectionBuild detectUnloggedReset(ProjectionBuild build) throws SQLException {
+    String token = UnloggedTables.readToken(schema, name);
+    ProjectionBuild.Builder checked = build.toBuilder().setUnloggedToken(token);
+    if (!build.getUnloggedToken().isEmpty() && !build.getUnloggedToken().equals(token)) {
+      boolean isLive = listBuildIds("live").contains(build.getBuildId());
+      if (JdbcSchemas.hasUnloggedTables(
+          session, isLive ? quoteLiveSchema() : schema.getBuildSchema(build.getBuildId()))) {
+        checked.setHasLostUnloggedRows(true);
+      }
     }
-    build.setStatisticsResetTimeMs(resetTimeMs);
+    return checked.build();
   }
 
   /** Executes {@code statements} and replaces the checkpoint, if it is still {@code expected}. */
-  void commitPage(ProjectionBuild expected, ProjectionBuild next, List<SqlStatement> statements) {
+  void commitPage(
+      ProjectionBuild expected, ProjectionBuild advanced, List<SqlStatement> statements) {
     runFenced(
         () -> {
+          ProjectionBuild next = detectUnloggedReset(advanced);
           long watermark = next.getCursor().getLowIndex();
           List<String> states =
               schema.queryRows(

@@ -96,6 +96,7 @@ final class JdbcCatalogSchema {
           suffix = selectSuffix(projectionName, liveSchema);
           session.executeSql("CREATE SCHEMA IF NOT EXISTS " + SHARED_NAME + suffix);
           executeSql(CATALOG_DDL);
+          executeSql(UnloggedTables.MARKER_DDL);
         });
   }
 

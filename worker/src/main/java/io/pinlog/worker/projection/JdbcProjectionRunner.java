@@ -20,6 +20,7 @@ import io.pinlog.api.v1.SubscriptionCursor;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.internal.MetadataClient;
+import io.pinlog.engine.ProjectionStep;
 import io.pinlog.engine.SqlStatement;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.ownership.OwnedApplication;
@@ -172,6 +173,11 @@ final class JdbcProjectionRunner extends ProjectionRunner {
       response.setError(
           ProjectionBuilds.describeRefusal(targets.getLiveBuild().getManifest())
               + " The database has only tables of another build, which do not advance.");
+    } else if (served.getHasLostUnloggedRows()
+        && progress.getError().isEmpty()
+        && response.getBuildsCount() == 1) {
+      // The lost records wait for a rebuild, since a time that is unknown.
+      response.setError(response.getIncompleteReason()).setLagMs(Math.max(1, progress.getLagMs()));
     }
     return response
         .setRebuilding(response.getBuildsCount() > 1 || !isPublished || code.isWithdrawn(served))
@@ -361,7 +367,6 @@ final class JdbcProjectionRunner extends ProjectionRunner {
    */
   private BuildFeed.Page applyPage(Role role, ProjectionBuild stored, int pageRecordCount) {
     ProjectionBuild.Builder next = stored.toBuilder();
-    catalog.detectUnloggedReset(next);
     // A deletion may have relied on commits that the database has lost.
     BuildFeed.Page page =
         readPage(
@@ -387,6 +392,11 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     catalog.commitPage(stored, next.build(), statements);
     refreshBuilds();
     return page;
+  }
+
+  @Override
+  boolean usesRows(List<ProjectionStep> steps) {
+    return !projector.createStatements(steps).isEmpty();
   }
 
   @Override

@@ -49,10 +49,6 @@ final class JdbcSession implements AutoCloseable {
           OR current_setting('is_superuser')::boolean)
       """;
 
-  /** Reads {@code pg_stat_archiver} without needing a privilege on that view. */
-  private static final String STATISTICS_RESET_SQL =
-      "SELECT (extract(epoch FROM stats_reset) * 1000)::bigint FROM pg_stat_get_archiver()";
-
   /** The driver logs malformed URLs and their parts. The field keeps the level from being reset. */
   private static final Logger DRIVER_LOGGER = Logger.getLogger("org.postgresql");
 
@@ -76,20 +72,11 @@ final class JdbcSession implements AutoCloseable {
   private final ReentrantLock lock = new ReentrantLock(true);
   private volatile @Nullable Connection connection;
   private volatile boolean closed;
-  private volatile long statisticsResetTimeMs;
 
   private final StatementExecutor executor = new StatementExecutor(this);
 
   JdbcSession(String secretName) {
     this.secretName = secretName;
-  }
-
-  /**
-   * Returns when the server of the last connection reset its statistics, or 0. Every recovery that
-   * resets unlogged tables also resets the statistics, and no connection survives it.
-   */
-  long getStatisticsResetTimeMs() {
-    return statisticsResetTimeMs;
   }
 
   /** After a failure, the transaction may or may not have committed. */
@@ -220,7 +207,6 @@ final class JdbcSession implements AutoCloseable {
         WHERE current_setting('synchronous_commit') = 'off'
         """
             .formatted(APPLICATION_NAME, IDLE_TIMEOUT));
-    statisticsResetTimeMs = queryLongs(STATISTICS_RESET_SQL).getFirst();
     getConnection().setAutoCommit(false);
   }
 

@@ -13,6 +13,7 @@ import io.pinlog.api.v1.ProjectionRequest;
 import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.internal.Partitions;
+import io.pinlog.engine.ProjectionStep;
 import io.pinlog.worker.deploy.BackgroundLoop;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.ownership.OwnedApplication;
@@ -39,6 +40,7 @@ abstract class ProjectionRunner implements AutoCloseable {
   final ProjectionManifest manifest;
   final BuildTargets targets;
   final BuildFeed feed;
+  private final ArchiveFeed archive;
   final BuildCode code;
   final BackgroundLoop loop;
 
@@ -59,6 +61,7 @@ abstract class ProjectionRunner implements AutoCloseable {
     store = new StoreClient(Partitions.requireSlots(context.getExecutor(), ownership.slots()));
     targets = new BuildTargets(ownership.deployment(), manifest);
     feed = new BuildFeed(store, context.getEnvironment());
+    archive = new ArchiveFeed(store, ownership.groupId(), context.getEnvironment());
     code = new BuildCode(context, targets);
     String name = "projection-" + manifest.getName() + "-" + ownership.groupId();
     loading = new RetryingStep(context.getEnvironment(), name, this::loadBuilds);
@@ -80,6 +83,9 @@ abstract class ProjectionRunner implements AutoCloseable {
 
   /** Does the work on which no read depends, such as deleting rows. */
   abstract void cleanUp();
+
+  /** Returns whether any of {@code steps} would read or write a row. It changes none. */
+  abstract boolean usesRows(List<ProjectionStep> steps);
 
   @Override
   public void close() {
@@ -111,12 +117,28 @@ abstract class ProjectionRunner implements AutoCloseable {
       Role role, ProjectionBuild.Builder build, int maxRecordCount, BooleanSupplier wasAwaited) {
     code.assignRelease(role, build);
     boolean isAwaited = isAwaited(role, build);
+    boolean isSearching = false;
+    // A runner of release 0.3.0 may continue a build until the generation names it.
+    if (targets.findDeployed().isPresent()) {
+      isSearching =
+          build.getDeployedId() == 0
+              && !new MissedStateChanges(store, ownership.groupId(), code, this::usesRows)
+                  .searchPage(build);
+      if (BuildFeed.hasReadNothing(build)) {
+        archive.startReading(build);
+      }
+    }
     BuildFeed.Page page =
-        feed.readPage(build, maxRecordCount, () -> isAwaited && wasAwaited.getAsBoolean());
+        ArchiveFeed.isReading(build)
+            ? new BuildFeed.Page(
+                archive.readPage(
+                    build, maxRecordCount, targets.getManifest(build).getForgetsDeletedStreams()),
+                /* isLast= */ false)
+            : feed.readPage(build, maxRecordCount, () -> isAwaited && wasAwaited.getAsBoolean());
     if (role == Role.PENDING && build.getDeployedId() == 0 && page.isLast()) {
       build.setHasCaughtUp(true);
     }
-    hasBacklog = !page.isLast();
+    hasBacklog = !page.isLast() || isSearching;
     if (!page.changes().isEmpty()) {
       pollInterval = MIN_POLL_INTERVAL;
     }

@@ -114,6 +114,28 @@ final class RowBatch {
     return changedRows;
   }
 
+  /** Returns whether any of {@code steps} reads or writes a row. */
+  static boolean usesRows(WorkerContext context, List<ProjectionStep> steps) {
+    Set<RowKey> readKeys = new HashSet<>();
+    RowReader recorder =
+        new RowReader() {
+          @Override
+          public int computeSlot(String streamId) {
+            return 0;
+          }
+
+          @Override
+          public void readFragments(Set<RowKey> keys, BiConsumer<RowKey, ByteString> visitor) {
+            readKeys.addAll(keys);
+          }
+        };
+    return steps.stream()
+        .anyMatch(
+            step ->
+                !new RowBatch(context, List.of(step), recorder).applySteps().isEmpty()
+                    || !readKeys.isEmpty());
+  }
+
   /** Returns whether a page of twice the size would probably fit. */
   boolean isSmall() {
     return changedBytes < TARGET_COMMIT_BYTES / 2 && readBytes < MAX_READ_BYTES / 2;

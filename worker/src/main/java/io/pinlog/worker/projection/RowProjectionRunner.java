@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.ProjectionBuilds;
+import io.pinlog.api.RowFragments;
 import io.pinlog.api.v1.BuildProgress;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ProjectionBuild;
@@ -15,6 +16,7 @@ import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.api.v1.ProjectionRow;
 import io.pinlog.api.v1.RowSet;
 import io.pinlog.engine.ProjectionDefinition;
+import io.pinlog.engine.ProjectionStep;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.ownership.OwnedApplication;
 import io.pinlog.worker.projection.BuildTargets.Role;
@@ -42,6 +44,8 @@ final class RowProjectionRunner extends ProjectionRunner {
   /** How long a status waits for a build that has just gone live to pass the previous one. */
   private static final Duration SWITCH_TIMEOUT = Duration.ofSeconds(10);
 
+  private static final long MAX_PAUSE_MS = 60_000;
+
   private final long startNanos = context.getEnvironment().getNanoTime();
   private final RowTables tables;
 
@@ -60,6 +64,9 @@ final class RowProjectionRunner extends ProjectionRunner {
   /** Maps a stored build to its advanced copy, from which a read computes the lag. */
   private volatile Map<ProjectionBuild, ProjectionBuild> scannedBuilds = Map.of();
 
+  /** Until then, a backup is copying the rows. */
+  private volatile long resumeNanos = startNanos;
+
   RowProjectionRunner(
       WorkerContext context, OwnedApplication ownership, ProjectionManifest manifest) {
     super(context, ownership, manifest);
@@ -70,6 +77,12 @@ final class RowProjectionRunner extends ProjectionRunner {
   ProjectionResponse handleRequest(ProjectionRequest request) {
     if (request.hasRebuild()) {
       throw createError(ErrorCode.INVALID_ARGUMENT, "has keyed rows, and no tables to replace");
+    } else if (request.hasPauseMs()) {
+      resumeNanos =
+          context.getEnvironment().getNanoTime()
+              + Math.clamp(request.getPauseMs(), 0, MAX_PAUSE_MS) * 1_000_000;
+      loop.wakeUp();
+      return ProjectionResponse.getDefaultInstance();
     }
     // The watermark is read before the rows, so the rows can only be ahead of it.
     ProjectionCheckpoint current = assignBuilds(tables.readCheckpoint());
@@ -146,7 +159,7 @@ final class RowProjectionRunner extends ProjectionRunner {
 
   private void addRows(
       ProjectionRequest request, ProjectionBuild live, ProjectionResponse.Builder response) {
-    RowSet rows = RowTables.getRowSet(live);
+    RowSet rows = RowFragments.getRowSet(live);
     RowTables.RowPage page =
         request.hasGetRow()
             ? tables.getRow(rows, request.getGetRow(), createMerger(live))
@@ -214,7 +227,7 @@ final class RowProjectionRunner extends ProjectionRunner {
 
   @Override
   void advanceBuild(Role role) {
-    if (role == Role.PENDING && !hasPendingBuild(checkpoint)) {
+    if (isPaused() || (role == Role.PENDING && !hasPendingBuild(checkpoint))) {
       return;
     }
     ProjectionCheckpoint.Builder next = checkpoint.toBuilder();
@@ -235,7 +248,7 @@ final class RowProjectionRunner extends ProjectionRunner {
               stored.getLive(), checkpoint.getLive(), stored.getPending(), checkpoint.getPending());
       return;
     }
-    RowSet rowSet = RowTables.getRowSet(build);
+    RowSet rowSet = RowFragments.getRowSet(build);
     RowBatch batch =
         new RowBatch(context, code.createSteps(build, page.changes()), tables.createReader(rowSet));
     Map<RowKey, Optional<ByteString>> rows;
@@ -266,9 +279,18 @@ final class RowProjectionRunner extends ProjectionRunner {
     }
   }
 
+  private boolean isPaused() {
+    return resumeNanos - context.getEnvironment().getNanoTime() > 0;
+  }
+
+  @Override
+  boolean usesRows(List<ProjectionStep> steps) {
+    return RowBatch.usesRows(context, steps);
+  }
+
   @Override
   void cleanUp() {
-    if (storedCheckpoint != null && checkpoint.getObsoleteBuildIdsCount() > 0) {
+    if (!isPaused() && storedCheckpoint != null && checkpoint.getObsoleteBuildIdsCount() > 0) {
       ProjectionCheckpoint.Builder next = checkpoint.toBuilder();
       RowTables.DeletionPage page = RowCleaner.planDeletion(tables, next);
       commitRows(next, page.rowSet(), page.rows());

@@ -11,7 +11,6 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.KeyValue;
 import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.ListRowsRequest;
-import io.pinlog.api.v1.ProjectionBuildOrBuilder;
 import io.pinlog.api.v1.ProjectionCheckpoint;
 import io.pinlog.api.v1.ProjectionRow;
 import io.pinlog.api.v1.ReadRowsQuery;
@@ -98,13 +97,6 @@ final class RowTables {
             ownership,
             RowsQuery.newBuilder().setListProjections(ownership.deployment().getApplication()))
         .getProjectionsList();
-  }
-
-  static RowSet getRowSet(ProjectionBuildOrBuilder build) {
-    return RowSet.newBuilder()
-        .setBuildId(build.getBuildId())
-        .setIsDivided(build.getIsDivided())
-        .build();
   }
 
   /** Returns whether a build that starts now must be divided. */

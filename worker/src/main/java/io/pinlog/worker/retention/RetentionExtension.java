@@ -68,7 +68,7 @@ public final class RetentionExtension implements WorkerExtension {
   }
 
   static Archive openArchive(ArchiveLocation location) {
-    return new Archive(location.getUrl(), location.getClusterId(), System.getenv());
+    return Archive.openLocation(location);
   }
 
   private static Archive openArchive(String url) {

@@ -250,7 +250,7 @@ class JdbcProjectionTest {
         "?",
         "sql.addStatement(\"UPDATE public.price SET amount = ?\", \"1234567.89\");");
     // The driver prepares a statement on the server from its fifth execution.
-    IntStream.range(0, 8).forEach(_ -> sendAndAwait("a", 1));
+    IntStream.range(0, 12).forEach(_ -> sendAndAwait("a", 1));
 
     ledger.queryColumn("ALTER TABLE public.price ALTER amount TYPE numeric");
     sendAndAwait("a", 1);

@@ -122,6 +122,16 @@ class JdbcRestartTest {
   }
 
   @Test
+  void switchoverThatEmptiesAnUnloggedTableIsReported() throws IOException {
+    startProjection("switched");
+    ledger.queryColumn("ALTER TABLE switched.entries SET UNLOGGED");
+
+    POSTGRES.restartByPromotion();
+
+    waitForStatus(status -> status.getError().contains("UNLOGGED") && status.getLagMs() > 0);
+  }
+
+  @Test
   void onlyACrashWithAnUnloggedTableIsReportedUntilARebuild() throws IOException {
     startProjection("crashed");
     POSTGRES.crashServer();

@@ -1,0 +1,85 @@
+package io.pinlog.worker.projection;
+
+import static io.pinlog.client.Futures.await;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ListStreamsRequest;
+import io.pinlog.api.v1.ListStreamsResponse;
+import io.pinlog.api.v1.ProjectionBuild;
+import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.StateChangeSearch;
+import io.pinlog.api.v1.StreamChange;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.client.StoreClient;
+import io.pinlog.engine.ProjectionStep;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Searches once, a page at a time, for a migration or a cancellation that a build of release 0.3.0
+ * has passed without delivering it, although its projector mirrors state. Blocks.
+ *
+ * @param usesRows whether any of the steps reads or writes a row
+ */
+record MissedStateChanges(
+    StoreClient store, int groupId, BuildCode code, Predicate<List<ProjectionStep>> usesRows) {
+  private static final int PAGE_STREAM_COUNT = 256;
+
+  /** Advances the search that {@code build} holds. Returns whether it has finished. */
+  boolean searchPage(ProjectionBuild.Builder build) {
+    if (!build.hasStateChangeSearch()) {
+      long passedIndex = BuildFeed.getHighestIndex(build.getCursor());
+      build
+          .getStateChangeSearchBuilder()
+          .setMaxLogIndex(passedIndex)
+          .setIsFinished(passedIndex == 0 || !code.getDefinition(build.build()).mirrorsState());
+    }
+    StateChangeSearch.Builder search = build.getStateChangeSearchBuilder();
+    if (search.getIsFinished()) {
+      return true;
+    }
+    ListStreamsResponse page =
+        await(
+            store.listStreams(
+                groupId,
+                ListStreamsRequest.newBuilder()
+                    .setStreamType(build.getStreamType())
+                    .setCursor(search.getCursor())
+                    .setMaxStreamCount(PAGE_STREAM_COUNT)
+                    .build()));
+    boolean hasMissed =
+        page.getHeadsList().stream()
+            .filter(head -> head.getMigrated() || head.getStatus() == StreamStatus.STREAM_CANCELLED)
+            .anyMatch(head -> hasMissedRecord(build, head));
+    search
+        .setCursor(page.getCursor())
+        .setHasMissedRecord(hasMissed)
+        .setIsFinished(hasMissed || page.getCursor().isEmpty());
+    return search.getIsFinished();
+  }
+
+  private boolean hasMissedRecord(ProjectionBuild.Builder build, StreamHead head) {
+    StreamChange.Builder change = StreamChange.newBuilder().setStreamId(head.getStreamId());
+    try {
+      List<StreamChange> passed =
+          store
+              .scanRecords(head.getStreamId(), 0)
+              .takeWhile(
+                  record -> record.getLogIndex() <= build.getStateChangeSearch().getMaxLogIndex())
+              .filter(
+                  record ->
+                      record.getKind() == RecordKind.MIGRATED
+                          || record.getKind() == RecordKind.CANCELLED)
+              .map(record -> change.setRecord(record).build())
+              .toList();
+      return usesRows.test(code.createSteps(build, passed));
+    } catch (PinlogException e) {
+      if (e.getCode() != ErrorCode.LOGIC_FAILED) {
+        throw e;
+      }
+      return true;
+    }
+  }
+}
