@@ -12,6 +12,7 @@ import io.pinlog.api.v1.StateChangeSearch;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.api.v1.SubscriptionCursor;
 import io.pinlog.client.StoreClient;
 import io.pinlog.engine.ProjectionStep;
 import java.util.List;
@@ -27,17 +28,38 @@ record MissedStateChanges(
     StoreClient store, int groupId, BuildCode code, Predicate<List<ProjectionStep>> usesRows) {
   private static final int PAGE_STREAM_COUNT = 256;
 
-  /** Advances the search that {@code build} holds. Returns whether it has finished. */
-  boolean searchPage(ProjectionBuild.Builder build) {
-    if (!build.hasStateChangeSearch()) {
-      long passedIndex = BuildFeed.getHighestIndex(build.getCursor());
-      build
-          .getStateChangeSearchBuilder()
-          .setMaxLogIndex(passedIndex)
-          .setIsFinished(passedIndex == 0 || !code.getDefinition(build.build()).mirrorsState());
+  /** Must precede each page. Notes how far a runner of release 0.3.0 has advanced {@code build}. */
+  static void startPage(ProjectionBuild.Builder build) {
+    StateChangeSearch.Builder search = build.getStateChangeSearchBuilder();
+    SubscriptionCursor cursor = build.getCursor();
+    if (!search.getIsFinished()
+        && (search.getLowIndex() != cursor.getLowIndex()
+            || !search.getLastKey().equals(cursor.getLastKey()))) {
+      search.setMaxLogIndex(BuildFeed.getHighestIndex(cursor));
     }
+  }
+
+  /** Must follow each page, which has moved the cursor of {@code build} past {@code changes}. */
+  void finishPage(ProjectionBuild.Builder build, List<StreamChange> changes) {
     StateChangeSearch.Builder search = build.getStateChangeSearchBuilder();
     if (search.getIsFinished()) {
+      return;
+    }
+    search.setLowIndex(build.getCursor().getLowIndex()).setLastKey(build.getCursor().getLastKey());
+    // Below feature level 4, such a projector skips the record.
+    if (changes.stream().anyMatch(change -> change.getRecord().getKind() == RecordKind.CANCELLED)
+        && code.getDefinition(build.build()).missesCancellations()) {
+      search.setMaxLogIndex(BuildFeed.getHighestIndex(build.getCursor()));
+    }
+  }
+
+  /** Advances the search that {@code build} holds. Returns whether it has finished. */
+  boolean searchPage(ProjectionBuild.Builder build) {
+    StateChangeSearch.Builder search = build.getStateChangeSearchBuilder();
+    if (search.getIsFinished()
+        || search.getMaxLogIndex() == 0
+        || !code.getDefinition(build.build()).mirrorsState()) {
+      search.setIsFinished(true);
       return true;
     }
     ListStreamsResponse page =

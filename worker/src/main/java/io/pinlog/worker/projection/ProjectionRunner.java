@@ -41,6 +41,7 @@ abstract class ProjectionRunner implements AutoCloseable {
   final BuildTargets targets;
   final BuildFeed feed;
   private final ArchiveFeed archive;
+  private final MissedStateChanges missedChanges;
   final BuildCode code;
   final BackgroundLoop loop;
 
@@ -63,6 +64,7 @@ abstract class ProjectionRunner implements AutoCloseable {
     feed = new BuildFeed(store, context.getEnvironment());
     archive = new ArchiveFeed(store, ownership.groupId(), context.getEnvironment());
     code = new BuildCode(context, targets);
+    missedChanges = new MissedStateChanges(store, ownership.groupId(), code, this::usesRows);
     String name = "projection-" + manifest.getName() + "-" + ownership.groupId();
     loading = new RetryingStep(context.getEnvironment(), name, this::loadBuilds);
     liveStep = new RetryingStep(context.getEnvironment(), name, () -> runBuild(Role.LIVE));
@@ -117,16 +119,15 @@ abstract class ProjectionRunner implements AutoCloseable {
       Role role, ProjectionBuild.Builder build, int maxRecordCount, BooleanSupplier wasAwaited) {
     code.assignRelease(role, build);
     boolean isAwaited = isAwaited(role, build);
-    boolean isSearching = false;
     // A runner of release 0.3.0 may continue a build until the generation names it.
-    if (targets.findDeployed().isPresent()) {
-      isSearching =
-          build.getDeployedId() == 0
-              && !new MissedStateChanges(store, ownership.groupId(), code, this::usesRows)
-                  .searchPage(build);
-      if (BuildFeed.hasReadNothing(build)) {
-        archive.startReading(build);
-      }
+    boolean isNamed = targets.findDeployed().isPresent();
+    boolean isSearching = false;
+    if (build.getDeployedId() == 0) {
+      MissedStateChanges.startPage(build);
+      isSearching = isNamed && !missedChanges.searchPage(build);
+    }
+    if (isNamed && BuildFeed.hasReadNothing(build)) {
+      archive.startReading(build);
     }
     BuildFeed.Page page =
         ArchiveFeed.isReading(build)
@@ -135,6 +136,9 @@ abstract class ProjectionRunner implements AutoCloseable {
                     build, maxRecordCount, targets.getManifest(build).getForgetsDeletedStreams()),
                 /* isLast= */ false)
             : feed.readPage(build, maxRecordCount, () -> isAwaited && wasAwaited.getAsBoolean());
+    if (build.getDeployedId() == 0) {
+      missedChanges.finishPage(build, page.changes());
+    }
     if (role == Role.PENDING && build.getDeployedId() == 0 && page.isLast()) {
       build.setHasCaughtUp(true);
     }

@@ -19,8 +19,11 @@ import io.pinlog.api.v1.ProjectionCheckpoint;
 import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.RowSet;
+import io.pinlog.client.ProjectionClient;
 import io.pinlog.worker.projection.LifecycleModel.Action;
+import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.EnumSet;
 import java.util.HashSet;
@@ -175,6 +178,36 @@ class LifecycleTest {
     assertThat(model.checkRead()).isTrue();
     assertThat(model.readStatus(ModelRelease.NAME).getPartitionsList())
         .noneMatch(ProjectionResponse::getRebuilding);
+  }
+
+  @Test
+  void rowsThatPassedACancellationUnderTheEarlierReleaseFailReadsUntilARebuild() {
+    model = new LifecycleModel(FeatureLevels.THIRD_LEVEL);
+    applyActions(WRITE_HISTORIES);
+    model.checkConvergence();
+    // A runner of release 0.3.0 advances a cursor, but not this field.
+    for (int groupId : model.cluster.listGroupIds()) {
+      RowTables tables = model.cluster.createTables(groupId);
+      ProjectionCheckpoint stored = tables.readCheckpoint();
+      ProjectionCheckpoint.Builder earlier = stored.toBuilder();
+      earlier.getLiveBuilder().clearStateChangeSearch();
+      tables.commitRows(stored, earlier.build(), RowSet.getDefaultInstance(), Map.of());
+    }
+
+    finalizeUpgrade(ModelRelease.FIXED);
+    Runnable advance =
+        () ->
+            Collections.nCopies(8, List.of(ADVANCE_LOWER, ADVANCE_UPPER, Action.POLL_COORDINATOR))
+                .forEach(round -> round.forEach(model::applyAction));
+    advance.run();
+
+    assertThat(new ProjectionClient(model.cluster).listRows(ModelRelease.NAME, null, 1))
+        .failsWithin(Duration.ZERO)
+        .withThrowableThat()
+        .withMessageContaining("a migration or a cancellation");
+    model.applyAction(Action.REBUILD);
+    advance.run();
+    assertThat(model.checkRead()).isTrue();
   }
 
   private void finalizeUpgrade(ModelRelease current) {
