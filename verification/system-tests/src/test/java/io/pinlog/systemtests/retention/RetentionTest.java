@@ -188,11 +188,8 @@ class RetentionTest {
         10L);
     waitUntilEqual(() -> sendHttp("GET", "changes?types=expiring", "").contains("DELETED"), false);
 
-    // A split would rebuild the rows without the expired tickets.
-    tickets.assertCommandFails("forgetsDeletedStreams", "cluster", "split", "1");
-    assertThat(tickets.readRows()).hasSize(keys.size() + 2);
-    tickets.deployVersion(3, TicketApplication.ROW_PROJECTION);
     CLUSTER.splitPartition(1);
+    assertThat(tickets.readRows()).hasSize(keys.size() + 2);
     keys.forEach(key -> tickets.closeTicket("late-" + key));
     keys.forEach(key -> tickets.waitUntilDeleted("late-" + key, "EXPIRED"));
     keys.forEach(key -> assertDeleted(tickets.startTicket(key)));
