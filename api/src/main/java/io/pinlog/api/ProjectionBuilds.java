@@ -21,7 +21,7 @@ public final class ProjectionBuilds {
   public static final String INCOMPLETE_PHRASE = "may be incomplete";
 
   public static final String FORGETTING_ADVICE =
-      "To accept that, deploy it with @Projection(forgetsDeletedStreams = true).";
+      "To accept their loss, deploy it with @Projection(forgetsDeletedStreams = true).";
 
   private ProjectionBuilds() {}
 

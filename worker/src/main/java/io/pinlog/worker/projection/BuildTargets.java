@@ -93,7 +93,8 @@ record BuildTargets(Deployment deployment, ProjectionManifest declared) {
     } else if ((stored.getOmitsDeletedStreams() || stored.getHasLostDeletedStreams())
         && !getManifest(stored).getForgetsDeletedStreams()) {
       cause =
-          "streams were deleted before it applied their records. "
+          "streams were deleted before it applied their records. If all are archived, `pinlog projection rebuild %s` reads them. "
+                  .formatted(name)
               + ProjectionBuilds.FORGETTING_ADVICE;
     } else {
       return "";

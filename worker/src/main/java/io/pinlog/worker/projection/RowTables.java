@@ -45,7 +45,7 @@ final class RowTables {
   private static final int MAX_PAGE_BYTES = 1 << 20;
 
   /** A listing reads no further store page once it has merged this many fragments. */
-  private static final int MAX_FRAGMENT_COUNT = 100_000;
+  private static final int MAX_FRAGMENT_COUNT = 500_000;
 
   /** Merged rows in key order, and the checkpoint that was stored when the last one was read. */
   record RowPage(List<ProjectionRow> rows, boolean hasMore, ProjectionCheckpoint checkpoint) {}

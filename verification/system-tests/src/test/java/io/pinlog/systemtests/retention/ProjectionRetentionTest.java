@@ -144,7 +144,7 @@ class ProjectionRetentionTest {
     tickets.waitUntilDeleted(String.valueOf(nextKey), "ARCHIVED");
     loadLock.lock();
     try {
-      long noteCount = LONG_HISTORY_NOTE_COUNT + ticketCount.get();
+      long noteCount = (long) LONG_HISTORY_NOTE_COUNT + ticketCount.get();
       assertThat(readCurrentRows(source, projection))
           .containsEntry("notes", noteCount)
           .containsEntry("closed-notes", closedFactor * (noteCount - OPEN_TICKET_COUNT))
