@@ -49,21 +49,15 @@ public final class BackgroundReplay {
   /** The percentage of the node's cores for the replay. 0 disables it. */
   public static final int CPU_PERCENT = Integer.getInteger("pinlog.backgroundReplayPercent", 2);
 
-  /** The share of the time in which the one thread works, or waits for the store to work. */
-  private static final double DUTY_CYCLE =
-      Math.min(1, CPU_PERCENT / 100.0 * Runtime.getRuntime().availableProcessors());
-
-  private static final Duration MIN_WORK_DURATION = Duration.ofMillis(2);
-
-  /** A slow release or a pause of this process must not suspend the check for longer. */
-  private static final Duration MAX_SLEEP_DURATION = Duration.ofMinutes(1);
-
   /** A partition that is further behind is skipped, so that new records are always sampled. */
   private static final Duration MAX_LAG = Duration.ofSeconds(30);
 
+  /** The rest of a page is skipped after this, so that every partition has its turn. */
+  private static final Duration MAX_PAGE_DURATION = Duration.ofSeconds(5);
+
   private static final Duration REPORT_INTERVAL = Duration.ofMinutes(1);
-  private static final int PAGE_RECORD_COUNT = 512;
-  private static final int BATCH_STREAM_COUNT = 32;
+  private static final int PAGE_RECORD_COUNT = 2_048;
+  private static final int BATCH_STREAM_COUNT = 256;
 
   /** A new cursor starts this far before the applied index. */
   private static final long LOOKBACK_ENTRY_COUNT = 128;
@@ -77,12 +71,13 @@ public final class BackgroundReplay {
   private final WorkerEnvironment environment;
   private final ReplayMismatches mismatches;
   private final StreamVerifier verifier;
+  private final DutyCycle dutyCycle;
   private final Random random;
   private final Map<Integer, Progress> progressByGroupId = new HashMap<>();
   private final Map<LogicKey, Long> reportNanosByLogic = new HashMap<>();
   private final List<LogicKey> unstoredMismatches = new ArrayList<>();
   private final ReplayCounts.Builder counts = ReplayCounts.newBuilder();
-  private long workStartNanos;
+  private String nodeAddress = "";
 
   public BackgroundReplay(
       StoreLink link,
@@ -95,12 +90,14 @@ public final class BackgroundReplay {
     this.environment = environment;
     mismatches = new ReplayMismatches(cluster, environment);
     verifier = new StreamVerifier(releases, watchdog, cacheBytes, new Results());
+    dutyCycle = new DutyCycle(environment, CPU_PERCENT / 100.0 * Runtime.getRuntime().availableProcessors());
     random = new Random(environment.createUniqueId().getLeastSignificantBits());
   }
 
   /** Verifies a page of each partition of {@code node}, and returns the delay of the next round. */
   public Duration runRound(NodeStatus node) {
-    workStartNanos = environment.getNanoTime();
+    dutyCycle.startWork();
+    nodeAddress = node.getNode().getAddress();
     List<ReplicaReport> replicas =
         new ArrayList<>(
             node.getReplicasList().stream().filter(BackgroundReplay::isFollowed).toList());
@@ -112,13 +109,9 @@ public final class BackgroundReplay {
     boolean isCaughtUp = true;
     for (ReplicaReport replica : streamTypes.isEmpty() ? List.<ReplicaReport>of() : replicas) {
       isCaughtUp &= followPartition(replica, streamTypes);
-      limitDutyCycle();
+      dutyCycle.pauseIfDue();
     }
-    if (counts.getRecordCount() + counts.getSkipCount() > 0) {
-      link.sendReplayCounts(counts.build());
-      counts.clear();
-    }
-    storeMismatches(node);
+    reportResults();
     return isCaughtUp ? ROUND_INTERVAL : Duration.ZERO;
   }
 
@@ -138,7 +131,7 @@ public final class BackgroundReplay {
     }
     progressByGroupId.put(
         replica.getGroupId(),
-        new Progress(progress.cursor(), progress.appliedIndex(), workStartNanos));
+        new Progress(progress.cursor(), progress.appliedIndex(), environment.getNanoTime()));
     return true;
   }
 
@@ -173,13 +166,18 @@ public final class BackgroundReplay {
             : new Progress(page.getCursor(), -1, progress.caughtUpNanos()));
     for (List<StreamVerifier.Change> batch :
         Lists.partition(listChanges(page), BATCH_STREAM_COUNT)) {
+      if (environment.getNanoTime() - nowNanos > MAX_PAGE_DURATION.toNanos()) {
+        countSkip();
+        break;
+      }
       try {
-        verifier.verifyChanges(store, batch, this::limitDutyCycle);
+        verifier.verifyChanges(store, batch, dutyCycle);
       } catch (PinlogException e) {
         // One of the streams may have been deleted.
         LOG.debug("Partition {}: skipping {} streams", replica.getGroupId(), batch.size(), e);
         countSkip();
       }
+      reportResults();
     }
     return page.getCaughtUp();
   }
@@ -225,26 +223,12 @@ public final class BackgroundReplay {
         .toList();
   }
 
-  /** Sleeps in proportion to the time since the last sleep. */
-  private void limitDutyCycle() {
-    long workNanos = environment.getNanoTime() - workStartNanos;
-    if (workNanos < MIN_WORK_DURATION.toNanos()) {
-      return;
+  /** If the metadata group is unavailable, the next call stores the remaining mismatches. */
+  private void reportResults() {
+    if (counts.getRecordCount() + counts.getSkipCount() > 0) {
+      link.sendReplayCounts(counts.build());
+      counts.clear();
     }
-    try {
-      environment.sleepFor(
-          Duration.ofNanos(
-              Math.min(
-                  MAX_SLEEP_DURATION.toNanos(), Math.round(workNanos * (1 / DUTY_CYCLE - 1)))));
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw new PinlogException(ErrorCode.UNAVAILABLE, "The background replay was stopped", e);
-    }
-    workStartNanos = environment.getNanoTime();
-  }
-
-  /** If the metadata group is unavailable, the next round stores the rest. */
-  private void storeMismatches(NodeStatus node) {
     while (!unstoredMismatches.isEmpty()) {
       LogicKey logic = unstoredMismatches.getLast();
       mismatches.putMismatch(
@@ -252,7 +236,7 @@ public final class BackgroundReplay {
               .setStreamType(logic.streamType())
               .setLogicVersion(logic.logicVersion())
               .setRelease(logic.release())
-              .setNodeAddress(node.getNode().getAddress())
+              .setNodeAddress(nodeAddress)
               .setTimeMs(environment.getTimeMs())
               .build());
       unstoredMismatches.removeLast();

@@ -1,5 +1,9 @@
 package io.pinlog.worker.replay;
 
+import io.pinlog.worker.logic.LogicRunner;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.Optional;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
@@ -56,6 +60,17 @@ public final class StreamVerifier {
     }
   }
 
+  /** Limits the CPU time. */
+  public interface Pacer {
+    boolean isPauseDue();
+
+    /** Blocks if a pause is due. */
+    void pauseIfDue();
+  }
+
+  /** The records of {@code page} follow its snapshot, and end with the change. */
+  private record Verification(Change change, FirstPage page) {}
+
   public interface Listener {
     void onVerified(long recordCount);
 
@@ -84,11 +99,9 @@ public final class StreamVerifier {
             .build();
   }
 
-  /** {@code afterStream} runs between the streams, and may block. */
-  public void verifyChanges(StoreClient replica, List<Change> changes, Runnable afterStream) {
+  public void verifyChanges(StoreClient replica, List<Change> changes, Pacer pacer) {
     snapshotsByStreamId.cleanUp();
-    HistoryReplayer replayer =
-        new HistoryReplayer(replica, releases, watchdog, 1, 1, Runnable::run);
+    HistoryReplayer replayer = new HistoryReplayer(replica, releases, watchdog, 1, 1, Runnable::run);
     List<Change> fromStart = new ArrayList<>();
     for (int index = 0; index < changes.size(); ) {
       List<Change> remaining = changes.subList(index, changes.size());
@@ -99,12 +112,13 @@ public final class StreamVerifier {
         starts.add(createStart(change, cached.getLast()));
       }
       List<HistoryPage> pages = Futures.await(replica.readHistories(starts));
+      Queue<Verification> verifications = new ArrayDeque<>();
       for (int offset = 0; offset < pages.size(); offset++, index++) {
         FirstPage page = FirstPage.from(pages.get(offset));
         Change change = remaining.get(offset);
         Snapshot stored = page.snapshot();
         if (stored == null || stored.getPosition() < change.startPosition()) {
-          verifyPage(replayer, change, page, stored == null ? cached.get(offset) : stored);
+          createVerification(change, page, stored == null ? cached.get(offset) : stored).ifPresent(verifications::add);
         } else if (change.endPosition() <= MAX_REPLAYED_RECORD_COUNT) {
           fromStart.add(
               new Change(
@@ -118,11 +132,21 @@ public final class StreamVerifier {
           cacheSnapshot(stored);
           listener.onSkipped();
         }
-        afterStream.run();
+      }
+      while (!verifications.isEmpty()) {
+        // A thread for each stream would cost more than its replay.
+        watchdog.runCalls(
+            runner -> {
+              do {
+                verifyPage(replayer, verifications.remove(), runner);
+              } while (!verifications.isEmpty() && !pacer.isPauseDue());
+              return verifications;
+            });
+        pacer.pauseIfDue();
       }
     }
     if (!fromStart.isEmpty()) {
-      verifyChanges(replica, fromStart, afterStream);
+      verifyChanges(replica, fromStart, pacer);
     }
   }
 
@@ -146,15 +170,14 @@ public final class StreamVerifier {
     return start.build();
   }
 
-  private void verifyPage(
-      HistoryReplayer replayer, Change change, FirstPage page, @Nullable Snapshot snapshot) {
+  private static Optional<Verification> createVerification(Change change, FirstPage page, @Nullable Snapshot snapshot) {
     StreamHead head = page.head();
     // Later records may be those of another release, or of another logic version. The outcomes of
     // a closed workflow's tasks name a release that need not be able to replay it.
     if (head.getNextPosition() < change.endPosition()
         || head.getPinPosition() >= change.endPosition()
         || (head.getStatus() != StreamStatus.STREAM_OPEN && !change.completes())) {
-      return;
+      return Optional.empty();
     }
     FirstPage prefix =
         new FirstPage(
@@ -163,25 +186,27 @@ public final class StreamVerifier {
             page.records().stream()
                 .filter(record -> record.getPosition() < change.endPosition())
                 .toList());
+    return Optional.of(new Verification(change, prefix));
+  }
+
+  private void verifyPage(HistoryReplayer replayer, Verification verification, LogicRunner runner) {
+    Change change = verification.change();
+    FirstPage page = verification.page();
     WorkflowInstance instance;
     try {
-      instance =
-          watchdog
-              .runCalls(runner -> replayer.startRehydration(prefix, change.release(), runner))
-              .replayToHead()
-              .getInstance();
+      instance = replayer.startRehydration(page, change.release(), runner).replayToHead().getInstance();
     } catch (PinlogException e) {
       snapshotsByStreamId.invalidate(change.streamId());
       if (isMismatch(e)) {
-        listener.onMismatch(head, change.release(), e);
+        listener.onMismatch(page.head(), change.release(), e);
       } else {
         listener.onSkipped();
       }
       return;
     }
-    listener.onVerified(prefix.getTailRecordCount());
+    listener.onVerified(page.getTailRecordCount());
     if (instance.hasDefinition() && !change.completes()) {
-      tryCacheState(instance);
+      tryCacheState(instance, change.release(), runner);
     }
   }
 
@@ -193,9 +218,9 @@ public final class StreamVerifier {
             && !(error.getCause() instanceof PinlogException));
   }
 
-  private void tryCacheState(WorkflowInstance instance) {
+  private void tryCacheState(WorkflowInstance instance, ByteString release, LogicRunner runner) {
     try {
-      cacheSnapshot(watchdog.runLogic(instance::createSnapshot));
+      cacheSnapshot(runner.runLogic(new LogicRunner.CallKey(LogicRunner.CallKind.SNAPSHOT, release), instance::createSnapshot));
     } catch (PinlogException e) {
       // The owner reports a state without a snapshot.
       snapshotsByStreamId.invalidate(instance.getStreamId());
