@@ -78,6 +78,8 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [Retiring, collecting and upgrading](release-lifecycle.md) | Holds |
 | [Coordinating a takeover](takeover.md) | Amended by [standby](standby.md) and [rollback](rollback.md) |
 | [One route for each schema](conversion-routes.md) | Holds |
+| [Background replay and state checksums](background-replay.md) | Holds |
+| [Deploys that a pipeline can trust](pipeline-deploys.md) | Holds |
 | [Migrations name what they change](named-migrations.md) | Holds |
 | [Standby execution for takeovers](standby.md) | Holds |
 | [Rollbacks that stay, and checks of the state](rollback.md) | Holds |

@@ -166,10 +166,27 @@ public final class DeployClient {
     return Futures.await(runRollout(request.build(), rollout -> {}));
   }
 
+  private static boolean hasCondition(RolloutRequest request) {
+    return request.getDeploy().getFailOnWarning()
+        || request.getDeploy().hasExpectedGeneration()
+        || request.getRollback().hasExpectedGeneration()
+        || request.getRollback().getUndoGeneration() != 0;
+  }
+
+  private void requireFourthLevel(String operation) {
+    FeatureLevels.requireFourthLevel(
+        FeatureLevels.getActiveLevel(Futures.await(new ClusterClient(client).getClusterMap())),
+        operation);
+  }
+
   /** Starts a rollout, or attaches to the one that has the same request ID. */
   public CompletableFuture<Rollout> runRollout(RolloutRequest request, Consumer<Rollout> listener) {
     return runOnThread(
         () -> {
+          if (hasCondition(request)) {
+            // A coordinator of release 0.3.0 would ignore it.
+            requireFourthLevel("A rollout with a condition");
+          }
           while (true) {
             Rollout rollout =
                 Futures.await(callCoordinator(DeployRequest.newBuilder().setRollout(request)))
@@ -265,10 +282,7 @@ public final class DeployClient {
         () -> {
           if (job.hasMigration()) {
             // A worker of release 0.3.0 would accept changes that the job does not name.
-            FeatureLevels.requireFourthLevel(
-                FeatureLevels.getActiveLevel(
-                    Futures.await(new ClusterClient(client).getClusterMap())),
-                "A migration");
+            requireFourthLevel("A migration");
           }
 
           List<GroupInfo> partitions =

@@ -227,6 +227,11 @@ public final class WorkflowDefinition {
         .setLogicVersion(pin.getLogicVersion())
         .setSchemaVersion(pin.getSchemaVersion())
         .addAllEvents(eventReader.describeSchemas())
+        .addAllInternalEvents(
+            eventReader.listCodecs().stream()
+                .filter(codec -> codec.type().isAnnotationPresent(Internal.class))
+                .map(codec -> codec.describeSchema().toBuilder().clearShape().build())
+                .toList())
         .addAllDowncasters(downcasters.createManifests())
         .addAllUpcasters(Manifests.describeUpcasters(codecs, upcasters, eventReader))
         .build();

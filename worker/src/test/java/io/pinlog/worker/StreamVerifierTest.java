@@ -123,11 +123,17 @@ class StreamVerifierTest extends WorkerTestBase {
   private void verifyRecords(StreamVerifier verifier, int startPosition, int endPosition) {
     List<StreamRecord> records = partition.readRecords(STREAM).subList(startPosition, endPosition);
     verifier.verifyChanges(
-        partition.store, List.of(StreamVerifier.Change.fromRecords(STREAM, records)), new StreamVerifier.Pacer() {
-  @Override public boolean isPauseDue() { return true; }
+        partition.store,
+        List.of(StreamVerifier.Change.fromRecords(STREAM, records)),
+        new StreamVerifier.Pacer() {
+          @Override
+          public boolean isPauseDue() {
+            return true;
+          }
 
-  @Override public void pauseIfDue() {}
-});
+          @Override
+          public void pauseIfDue() {}
+        });
   }
 
   private StreamVerifier createVerifier() {

@@ -55,20 +55,30 @@ public final class DeployCommand extends ProgressCommand implements TopLevelComm
 
   @Mixin private BindOption bindOption = new BindOption();
 
+  @Option(names = "--fail-on-warning", description = "Refuse the deploy if its plan has a warning.")
+  private boolean failOnWarning;
+
+  @Mixin private ExpectedGeneration expectedGeneration = new ExpectedGeneration();
+
   @Override
   protected void runCommand(PinlogClient client) {
-    DeployOptions options =
+    DeployOptions.Builder options =
         DeployOptions.newBuilder()
             .setTakeover(takeover)
             .setRampPercent(rampPercent)
             .addAllRemoveProjections(removedProjections)
             .addAllContinueBuilds(continuedBuilds)
             .addAllBinds(bindOption.values)
-            .build();
+            .setFailOnWarning(failOnWarning);
+    expectedGeneration.value.ifPresent(options::setExpectedGeneration);
     printRollout(
         await(
             new DeployClient(client)
                 .deployRelease(
-                    jar, options, acceptedFields.paths, dryRun, this::printRolloutProgress)));
+                    jar,
+                    options.build(),
+                    acceptedFields.paths,
+                    dryRun,
+                    this::printRolloutProgress)));
   }
 }

@@ -43,18 +43,29 @@ public final class RollbackCommand extends ProgressCommand implements TopLevelCo
   @Option(names = "--dry-run", description = "Show the result, but change nothing.")
   private boolean dryRun;
 
+  @Option(
+      names = "--undo",
+      paramLabel = "GENERATION",
+      description =
+          "The deploy to undo, which must be the last in effect. Required after a rollback.")
+  private long undoGeneration;
+
+  @Mixin private ExpectedGeneration expectedGeneration = new ExpectedGeneration();
+
   @Override
   protected void runCommand(PinlogClient client) {
-    RollbackOptions options =
+    RollbackOptions.Builder options =
         RollbackOptions.newBuilder()
             .setToGeneration(generation)
             .setPark(park)
             .setKeep(keep)
             .addAllBinds(bindOption.values)
-            .build();
+            .setUndoGeneration(undoGeneration);
+    expectedGeneration.value.ifPresent(options::setExpectedGeneration);
     printRollout(
         await(
             new DeployClient(client)
-                .rollBackApplication(application, options, dryRun, this::printRolloutProgress)));
+                .rollBackApplication(
+                    application, options.build(), dryRun, this::printRolloutProgress)));
   }
 }

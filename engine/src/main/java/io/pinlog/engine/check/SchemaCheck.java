@@ -6,22 +6,18 @@ import io.pinlog.api.v1.BindingState;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.EffectManifest;
-import io.pinlog.api.v1.EventSchema;
 import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.OutputManifest;
 import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.ProjectorManifest;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.VersionCount;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** Checks that every consumer in a generation can read what the generation's producers write. */
 public final class SchemaCheck {
@@ -34,6 +30,8 @@ public final class SchemaCheck {
 
     /** Returns the logic on which the streams of other applications start. */
     List<LogicManifest> listForeignLogic();
+
+    List<Deployment> listForeignDeployments();
   }
 
   private final Deployment deployment;
@@ -51,7 +49,8 @@ public final class SchemaCheck {
   public static Findings checkDeployment(Deployment deployment, Environment environment) {
     SchemaCheck check = new SchemaCheck(deployment, environment);
     check.versions.stream().filter(DeployedLogic::isServed).forEach(check::checkEffects);
-    check.checkSignals();
+    new SignalCheck(deployment, environment, check.versions, check::isLive, check.findings)
+        .checkSignals();
     deployment.getProjectionsList().forEach(check::checkProjection);
     DowncastCheck.checkDowncasters(
         new Bindings(deployment, environment::getManifest),
@@ -193,130 +192,6 @@ public final class SchemaCheck {
     return handler.getResultsList().stream()
         .map(SchemaKey::new)
         .filter(result -> !canReceive(version, result))
-        .findFirst();
-  }
-
-  private void checkSignals() {
-    Map<OutputManifest, List<DeployedLogic>> sendersBySignal = new LinkedHashMap<>();
-    Map<String, Set<String>> typesByInputName = new HashMap<>();
-    for (DeployedLogic version : versions) {
-      if (version.isServed()) {
-        for (OutputManifest signal : version.listOutputs(DecisionKind.SEND_SIGNAL)) {
-          sendersBySignal.computeIfAbsent(signal, key -> new ArrayList<>()).add(version);
-        }
-        version.inputs().stream()
-            .map(SchemaKey::name)
-            .distinct()
-            .forEach(
-                name ->
-                    typesByInputName
-                        .computeIfAbsent(name, key -> new HashSet<>())
-                        .add(version.getStreamType()));
-      }
-    }
-    sendersBySignal.forEach(
-        (signal, senders) -> {
-          List<DeployedLogic> receivers = listFailingReceivers(signal, typesByInputName);
-          if (!receivers.isEmpty()) {
-            senders.stream()
-                .filter(this::isLive)
-                .findFirst()
-                .ifPresent(
-                    sender ->
-                        reportSignal(
-                            sender.logic(),
-                            signal,
-                            receivers,
-                            isReceiverKnown(signal, typesByInputName)));
-          }
-        });
-    for (LogicManifest sender : environment.listForeignLogic()) {
-      for (OutputManifest signal : sender.getOutputsList()) {
-        if (signal.getKind() == DecisionKind.SEND_SIGNAL
-            && (!signal.getTarget().isEmpty()
-                || !sender.getEventsList().contains(signal.getSchema()))) {
-          reportSignal(sender, signal, listFailingReceivers(signal, typesByInputName), false);
-        }
-      }
-    }
-  }
-
-  private List<DeployedLogic> listFailingReceivers(
-      OutputManifest signal, Map<String, Set<String>> typesByInputName) {
-    SchemaKey schema = new SchemaKey(signal.getSchema());
-    Set<String> receiverTypes =
-        signal.getTarget().isEmpty()
-            ? typesByInputName.getOrDefault(schema.name(), Set.of())
-            : Set.of(signal.getTarget());
-    return versions.stream()
-        .filter(receiver -> receiverTypes.contains(receiver.getStreamType()) && receiver.isServed())
-        .filter(
-            receiver ->
-                !canReceive(receiver, schema)
-                    || findMismatch(receiver, signal.getSchema()).isPresent())
-        .toList();
-  }
-
-  /** Returns whether the signal is sure to be sent, and only one stream type can be meant. */
-  private boolean isReceiverKnown(
-      OutputManifest signal, Map<String, Set<String>> typesByInputName) {
-    String name = signal.getSchema().getType();
-    Stream<String> receiverTypes =
-        Stream.concat(
-            typesByInputName.getOrDefault(name, Set.of()).stream(),
-            environment.listForeignLogic().stream()
-                .filter(logic -> logic.getEventsList().contains(signal.getSchema()))
-                .map(LogicManifest::getStreamType));
-    return !signal.getUncertain()
-        && (!signal.getTarget().isEmpty() || receiverTypes.distinct().count() == 1);
-  }
-
-  private void reportSignal(
-      LogicManifest sender,
-      OutputManifest signal,
-      List<DeployedLogic> receivers,
-      boolean isReceiverKnown) {
-    SchemaKey schema = new SchemaKey(signal.getSchema());
-    for (DeployedLogic receiver : receivers) {
-      if (!isLive(receiver)) {
-        continue;
-      }
-      String cause =
-          "Signal %s from %s to %s"
-              .formatted(schema, sender.getStreamType(), receiver.getStreamType());
-      Optional<String> expectedShape = findMismatch(receiver, signal.getSchema());
-      if (expectedShape.isPresent()) {
-        findings.addFinding(
-            isReceiverKnown && !signal.getTarget().isEmpty(),
-            cause,
-            " has the wrong shape: expected %s, found %s."
-                .formatted(expectedShape.get(), signal.getSchema().getShape()));
-        continue;
-      }
-      boolean needsUpcaster =
-          receiver.inputs().stream()
-              .anyMatch(
-                  input ->
-                      input.name().equals(schema.name()) && input.version() > schema.version());
-      // A sender can avoid the streams that are older than itself, but not those that start later.
-      findings.addFinding(
-          isReceiverKnown && needsUpcaster && receiver.getsNewStreams(),
-          cause,
-          ": version %d sends it, and %s cannot read it, so its delivery would stay pending. Add %s."
-              .formatted(
-                  sender.getLogicVersion(),
-                  receiver,
-                  needsUpcaster ? "an upcaster" : "a downcaster"));
-    }
-  }
-
-  /** Returns the receiver's shape of the signal, if it cannot decode the sender's. */
-  private static Optional<String> findMismatch(DeployedLogic receiver, EventSchema signal) {
-    return receiver.logic().getEventsList().stream()
-        .filter(
-            event -> new SchemaKey(event).equals(new SchemaKey(signal)) && !event.equals(signal))
-        .map(EventSchema::getShape)
-        .filter(shape -> Shapes.hasFieldMismatch(signal.getShape(), shape))
         .findFirst();
   }
 

@@ -57,6 +57,8 @@ final class AdminRoutes {
         "acceptChanges",
         "dryRun",
         "ramp",
+        "failOnWarning",
+        "expectedGeneration",
         "removeProjections",
         "binds",
         "continueBuilds");
@@ -77,6 +79,10 @@ final class AdminRoutes {
     RolloutRequest.Builder request = createRequest(query);
     DeployOptions.Builder options =
         DeployOptions.newBuilder().setTakeover(query.getFlag("takeover"));
+    options.setFailOnWarning(query.getFlag("failOnWarning"));
+    if (query.hasField("expectedGeneration")) {
+      options.setExpectedGeneration(query.getLong("expectedGeneration", 0));
+    }
     if (query.hasField("ramp")) {
       options.setRampPercent(query.getInt("ramp"));
     }
@@ -101,13 +107,25 @@ final class AdminRoutes {
 
   private static JsonNode rollBackApplication(HttpCall call) {
     InputFields body =
-        call.parseBody("requestId", "toGeneration", "park", "keep", "binds", "dryRun");
+        call.parseBody(
+            "requestId",
+            "toGeneration",
+            "undoGeneration",
+            "expectedGeneration",
+            "park",
+            "keep",
+            "binds",
+            "dryRun");
     RollbackOptions.Builder options =
         RollbackOptions.newBuilder()
             .setToGeneration(body.getLong("toGeneration", 0))
+            .setUndoGeneration(body.getLong("undoGeneration", 0))
             .setPark(body.getFlag("park"))
             .setKeep(body.getFlag("keep"))
             .addAllBinds(splitList(body, "binds"));
+    if (body.hasField("expectedGeneration")) {
+      options.setExpectedGeneration(body.getLong("expectedGeneration", 0));
+    }
     return runRollout(call, call.getPathValue(1), createRequest(body).setRollback(options));
   }
 

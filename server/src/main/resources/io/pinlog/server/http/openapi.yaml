@@ -418,6 +418,8 @@ paths:
         - $ref: "#/components/parameters/dryRun"
         - $ref: "#/components/parameters/ramp"
         - $ref: "#/components/parameters/removeProjections"
+        - $ref: "#/components/parameters/failOnWarning"
+        - $ref: "#/components/parameters/expectedGeneration"
         - $ref: "#/components/parameters/binds"
       requestBody:
         required: true
@@ -599,6 +601,8 @@ components:
     dryRun: {name: dryRun, in: query, description: Run every check and change nothing., schema: {type: boolean}}
     binds: {name: binds, in: query, description: "Decisions as KEY[@VERSIONS]=RELEASE, separated by commas.", schema: {type: string}}
     removeProjections: {name: removeProjections, in: query, description: "The deployed projections that the release may remove, separated by commas.", schema: {type: string}}
+    failOnWarning: {name: failOnWarning, in: query, description: Refuses the deploy if its plan has a warning., schema: {type: boolean}}
+    expectedGeneration: {name: expectedGeneration, in: query, description: Refuses the deploy if the application's code has changed since this generation., schema: {type: integer, format: int64}}
     ramp: {name: ramp, in: query, description: The percentage of new streams that start on the new versions., schema: {type: integer, format: int32}}
   schemas:
     Status: {type: string, enum: [OPEN, PARKED, COMPLETED, CANCELLED]}
@@ -954,6 +958,8 @@ components:
       type: object
       properties:
         toGeneration: {type: integer, format: int64}
+        undoGeneration: {type: integer, format: int64, description: The deploy to undo. Required after a rollback.}
+        expectedGeneration: {type: integer, format: int64}
         park: {type: boolean}
         keep: {type: boolean}
         binds: {type: string, description: "Decisions as KEY[@VERSIONS]=RELEASE, separated by commas."}

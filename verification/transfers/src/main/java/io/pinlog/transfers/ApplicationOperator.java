@@ -252,6 +252,9 @@ final class ApplicationOperator {
 
   private void rollBack(RollbackOptions.Builder options) {
     ApplicationState before = readState();
+    if (options.getToGeneration() == 0 && !before.hasRollout()) {
+      options.setUndoGeneration(before.getParentGeneration() + 1);
+    }
     Rollout rollout =
         runRollout(
             "roll back to " + options.getToGeneration() + (options.getPark() ? ", park" : ""),

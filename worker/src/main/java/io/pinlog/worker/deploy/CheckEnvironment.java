@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.StreamTypeDeployment;
@@ -26,6 +27,7 @@ final class CheckEnvironment implements SchemaCheck.Environment {
   private final Map<ByteString, ReleaseManifest> manifests = new HashMap<>();
   private @Nullable VersionCounts counts;
   private @Nullable List<LogicManifest> foreignLogic;
+  private @Nullable List<Deployment> foreignDeployments;
 
   CheckEnvironment(
       String application,
@@ -55,14 +57,24 @@ final class CheckEnvironment implements SchemaCheck.Environment {
   public List<LogicManifest> listForeignLogic() {
     if (foreignLogic == null) {
       foreignLogic =
-          repository.listStates().stream()
-              .map(ApplicationState::getDeployment)
-              .filter(deployment -> !deployment.getApplication().equals(application))
+          listForeignDeployments().stream()
               .flatMap(deployment -> deployment.getStreamTypesList().stream())
               .flatMap(this::listStartLogic)
               .toList();
     }
     return foreignLogic;
+  }
+
+  @Override
+  public List<Deployment> listForeignDeployments() {
+    if (foreignDeployments == null) {
+      foreignDeployments =
+          repository.listStates().stream()
+              .map(ApplicationState::getDeployment)
+              .filter(deployment -> !deployment.getApplication().equals(application))
+              .toList();
+    }
+    return foreignDeployments;
   }
 
   private Stream<LogicManifest> listStartLogic(StreamTypeDeployment type) {

@@ -28,11 +28,13 @@ import io.pinlog.worker.deploy.plan.PlanChecker;
 import io.pinlog.worker.deploy.plan.ProjectorBindings;
 import io.pinlog.worker.deploy.plan.RetirementPlanner;
 import io.pinlog.worker.deploy.plan.RollbackPlanner;
+import io.pinlog.worker.deploy.plan.RolloutConditions;
 import io.pinlog.worker.deploy.plan.RolloutTransitions;
 import io.pinlog.worker.deploy.plan.Transition;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Gathers the inputs of a rollout's plan, and stores its start. Thread-safe; blocks. */
@@ -123,13 +125,14 @@ final class RolloutStarter {
     int featureLevel = readFeatureLevel(state);
     try {
       FeatureLevels.requireFourthLevel(featureLevel, "A rollout");
+      Supplier<List<GenerationRecord>> generations =
+          () -> repository.listGenerations(request.getApplication());
+      RolloutConditions.checkRollback(state, request, generations);
       PlanChecker.CheckedPlan checked = createCheckedPlan(state, request);
+      Plan plan = planBuilds(state, request, checked.plan());
+      RolloutConditions.checkPlan(state, request, plan, generations);
       Transition transition =
-          RolloutTransitions.startRollout(
-              checked.state(),
-              request,
-              planBuilds(state, request, checked.plan()),
-              environment.getTimeMs());
+          RolloutTransitions.startRollout(checked.state(), request, plan, environment.getTimeMs());
       if (!request.getDryRun()) {
         listNewReleases(request).forEach(this::storeRelease);
       }

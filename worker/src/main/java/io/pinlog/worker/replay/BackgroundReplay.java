@@ -8,7 +8,6 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.StreamIds;
-import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.PartitionState;
 import io.pinlog.api.v1.ReadChangesRequest;
@@ -90,7 +89,9 @@ public final class BackgroundReplay {
     this.environment = environment;
     mismatches = new ReplayMismatches(cluster, environment);
     verifier = new StreamVerifier(releases, watchdog, cacheBytes, new Results());
-    dutyCycle = new DutyCycle(environment, CPU_PERCENT / 100.0 * Runtime.getRuntime().availableProcessors());
+    dutyCycle =
+        new DutyCycle(
+            environment, CPU_PERCENT / 100.0 * Runtime.getRuntime().availableProcessors());
     random = new Random(environment.createUniqueId().getLeastSignificantBits());
   }
 

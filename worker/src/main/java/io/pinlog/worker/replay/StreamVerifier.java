@@ -1,9 +1,5 @@
 package io.pinlog.worker.replay;
 
-import io.pinlog.worker.logic.LogicRunner;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.Optional;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
@@ -21,11 +17,15 @@ import io.pinlog.client.StoreClient;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.logic.FirstPage;
 import io.pinlog.worker.logic.HistoryReplayer;
+import io.pinlog.worker.logic.LogicRunner;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ReleaseCache;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -101,7 +101,8 @@ public final class StreamVerifier {
 
   public void verifyChanges(StoreClient replica, List<Change> changes, Pacer pacer) {
     snapshotsByStreamId.cleanUp();
-    HistoryReplayer replayer = new HistoryReplayer(replica, releases, watchdog, 1, 1, Runnable::run);
+    HistoryReplayer replayer =
+        new HistoryReplayer(replica, releases, watchdog, 1, 1, Runnable::run);
     List<Change> fromStart = new ArrayList<>();
     for (int index = 0; index < changes.size(); ) {
       List<Change> remaining = changes.subList(index, changes.size());
@@ -118,7 +119,8 @@ public final class StreamVerifier {
         Change change = remaining.get(offset);
         Snapshot stored = page.snapshot();
         if (stored == null || stored.getPosition() < change.startPosition()) {
-          createVerification(change, page, stored == null ? cached.get(offset) : stored).ifPresent(verifications::add);
+          createVerification(change, page, stored == null ? cached.get(offset) : stored)
+              .ifPresent(verifications::add);
         } else if (change.endPosition() <= MAX_REPLAYED_RECORD_COUNT) {
           fromStart.add(
               new Change(
@@ -170,7 +172,8 @@ public final class StreamVerifier {
     return start.build();
   }
 
-  private static Optional<Verification> createVerification(Change change, FirstPage page, @Nullable Snapshot snapshot) {
+  private static Optional<Verification> createVerification(
+      Change change, FirstPage page, @Nullable Snapshot snapshot) {
     StreamHead head = page.head();
     // Later records may be those of another release, or of another logic version. The outcomes of
     // a closed workflow's tasks name a release that need not be able to replay it.
@@ -194,7 +197,8 @@ public final class StreamVerifier {
     FirstPage page = verification.page();
     WorkflowInstance instance;
     try {
-      instance = replayer.startRehydration(page, change.release(), runner).replayToHead().getInstance();
+      instance =
+          replayer.startRehydration(page, change.release(), runner).replayToHead().getInstance();
     } catch (PinlogException e) {
       snapshotsByStreamId.invalidate(change.streamId());
       if (isMismatch(e)) {
@@ -220,7 +224,10 @@ public final class StreamVerifier {
 
   private void tryCacheState(WorkflowInstance instance, ByteString release, LogicRunner runner) {
     try {
-      cacheSnapshot(runner.runLogic(new LogicRunner.CallKey(LogicRunner.CallKind.SNAPSHOT, release), instance::createSnapshot));
+      cacheSnapshot(
+          runner.runLogic(
+              new LogicRunner.CallKey(LogicRunner.CallKind.SNAPSHOT, release),
+              instance::createSnapshot));
     } catch (PinlogException e) {
       // The owner reports a state without a snapshot.
       snapshotsByStreamId.invalidate(instance.getStreamId());

@@ -290,7 +290,7 @@ class ProjectionExactnessTest {
 
     RollbackOptions.Builder options = RollbackOptions.newBuilder();
     await(deploys.rollBackApplication(name, options.setPark(true).build(), false, _ -> {}));
-    await(deploys.rollBackApplication(name, options.setPark(true).build(), false, _ -> {}));
+    await(deploys.rollBackApplication(name, options.setUndoGeneration(2).build(), false, _ -> {}));
     await(projections.startRebuild(name));
     waitForPendingError("suspended");
     await(deploys.deployRelease(third));

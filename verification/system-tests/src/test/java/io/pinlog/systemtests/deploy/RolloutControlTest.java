@@ -49,9 +49,29 @@ class RolloutControlTest {
     assertStartVersions(application, "complete-", Slots.COUNT);
     await(deploys.rollBackApplication("ramp"));
     assertStartVersions(application, "ramping-again-", Slots.COUNT / 4);
-    await(deploys.rollBackApplication("ramp"));
+    assertThat(CLUSTER.runCommand("rollback", "ramp").errorOutput()).contains("pass --undo 2");
+    assertThat(
+            CLUSTER
+                .runCommand("deploy", second.toString(), "--expected-generation", "3")
+                .errorOutput())
+        .contains("expected generation 3, found 4");
+    CLUSTER
+        .runCommand("rollback", "ramp", "--undo", "2", "--expected-generation", "4")
+        .requireSuccess();
     assertStartVersions(application, "withdrawn-", 0);
     assertStartVersions(application, "ramping-", Slots.COUNT / 4);
+  }
+
+  @Test
+  void failOnWarningRefusesAPlanWithAWarning() {
+    SampleApplication application = new SampleApplication(CLUSTER, "warned");
+    String jar = application.buildReleaseWithSignal("missing/1").toString();
+
+    assertThat(CLUSTER.runCommand("deploy", jar, "--fail-on-warning").errorOutput())
+        .contains("RELEASE_REFUSED", "no application has that stream type");
+    assertThat(
+            CLUSTER.runCommand("deploy", jar, "--expected-generation=0").requireSuccess().output())
+        .contains("generation 1", "Warning");
   }
 
   @Test
@@ -104,7 +124,8 @@ class RolloutControlTest {
 
     assertThat(await(deploys.rollBackApplication("preparing")).getUnchanged()).isTrue();
     assertThatThrownBy(() -> await(takeover)).hasMessageContaining("aborted by a rollback");
-    assertThat(application.readState()).isEqualTo(original);
+    assertThat(application.readState())
+        .isEqualTo(original.toBuilder().setAbortGeneration(1).build());
 
     application.setFlag(true);
     assertThat(await(deploys.deployTakeover(blocking)).getGeneration()).isEqualTo(2);

@@ -138,6 +138,11 @@ final class SampleApplication {
     return writeJar(formatLogic(1, totalExpression).replace("context.emitEvent(next);", ""));
   }
 
+  Path buildReleaseWithSignal(String receiverId) {
+    return writeJar(
+        formatLogic(1, ORIGINAL).replace("emitEvent(", "sendSignal(\"" + receiverId + "\", "));
+  }
+
   /** Builds a release whose projection sums an expression of {@code amount}. */
   Path buildProjectionRelease(int projectionVersion, String expression) {
     return writeJar(

@@ -58,6 +58,11 @@ public final class PlanChecker {
     public List<LogicManifest> listForeignLogic() {
       return delegate.listForeignLogic();
     }
+
+    @Override
+    public List<Deployment> listForeignDeployments() {
+      return delegate.listForeignDeployments();
+    }
   }
 
   private final ApplicationState state;

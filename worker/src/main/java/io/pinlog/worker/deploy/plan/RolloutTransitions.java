@@ -112,6 +112,10 @@ public final class RolloutTransitions {
             .setRollout(rollout)
             .setPlannedDeployment(QueryChecks.addChecks(plan, request))
             .setPlannedParentGeneration(plan.parentGeneration())
+            .setAbortGeneration(
+                request.hasRollback() && isAbortable(state)
+                    ? state.getDeployment().getGeneration()
+                    : state.getAbortGeneration())
             .build();
     Transition transition = enterPhase(started, RolloutPhase.ROLLOUT_PREPARING, nowMs);
     return new Transition(transition.state(), replaced, transition.generation());

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Failures;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.DeployOptions;
+import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GenerationRecord;
@@ -49,6 +50,7 @@ final class ApplicationModel implements SchemaCheck.Environment {
   final List<Rollout> finishedRollouts = new ArrayList<>();
   ApplicationState state = RolloutTransitions.createInitialState("freight");
   final List<LogicManifest> foreignLogic = new ArrayList<>();
+  final List<Deployment> foreignDeployments = new ArrayList<>();
   int openCountPerVersion = 1;
   private int requestCount;
 
@@ -208,6 +210,11 @@ final class ApplicationModel implements SchemaCheck.Environment {
   @Override
   public List<LogicManifest> listForeignLogic() {
     return foreignLogic;
+  }
+
+  @Override
+  public List<Deployment> listForeignDeployments() {
+    return foreignDeployments;
   }
 
   private ApplicationModel startRollout(RolloutRequest.Builder request, Plan plan) {

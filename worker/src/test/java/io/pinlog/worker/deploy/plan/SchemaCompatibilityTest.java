@@ -14,6 +14,7 @@ import io.pinlog.testkit.ReleaseCompiler;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plans rollouts of compiled releases. */
@@ -283,6 +284,109 @@ class SchemaCompatibilityTest {
             compileRelease(2, classes, "", UPCASTER), DeployOptions.newBuilder().setRampPercent(10))
         .completeJobs();
     assertThat(getBoundRelease("projector/totals")).isEqualTo(third.getRelease());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          record Done(long cents) {}                           | record Done(long cents) {}                    | ''
+          record Done(int cents) {}                            | record Done(long cents, Optional<String> note) {} | ''
+          record Done(Set<UUID> ids) {}                        | record Done(List<String> ids) {}              | ''
+          record Done(Map<Long, Long> sums) {}                 | record Done(Map<String, Long> sums) {}        | ''
+          record Done(long paidCents) {}                       | record Done(long cents) {}                    | REFUSED has the wrong shape:
+          record Done(String cents) {}                         | record Done(long cents) {}                    | REFUSED has the wrong shape:
+          record Done(Sum sum) {} record Sum(long a) {}        | record Done(Sum sum) {} record Sum(long b) {} | REFUSED has the wrong shape:
+          record Done(Kind kind) {} enum Kind {A, B}           | record Done(Kind kind) {} enum Kind {C}       | REFUSED has the wrong shape:
+          record Done() {}                                     | @Internal record Done() {}                    | REFUSED is @Internal
+          record Done(Kind kind) {} enum Kind {A, B}           | record Done(Kind kind) {} enum Kind {A}       | has the wrong shape for some values
+          record Done(Optional<Long> tip) {}                   | record Done() {}                              | has the wrong shape for some values
+          record Done(Optional<Long> tip) {}                   | record Done(long tip) {}                      | has the wrong shape for some values
+          record Done(List<Long> ids) {}                       | record Done(List<String> ids) {}              | has the wrong shape for some values
+          @Schema(version = 2) record Done() {}                | record Done() {}                              | Add a downcaster
+          record Done() {}                                     | @Schema(version = 2) record Done() {}         | Add an upcaster
+          record Done() {}                                     | @Schema(name = "Finished") record Done() {}   | would stay pending
+          """)
+  void checksASignalToAnotherApplication(
+      String sentClass, String receivedClass, String expectedText) {
+    ReleaseManifest.Builder sender =
+        compileRelease(
+            1,
+            sentClass.replaceFirst(" \\{}", " implements Event {}"),
+            "if (event instanceof Done done) context.sendSignal(\"order/\" + context.getKey(), done);",
+            "");
+    ApplicationModel receiver = new ApplicationModel();
+    receiver
+        .startDeploy(
+            ReleaseChecks.createManifest(
+                Release.load(
+                    ReleaseCompiler.compileRelease(
+                        """
+                            import io.pinlog.sdk.*;
+                            import java.util.*;
+                            %s
+                            @Workflow(type = "order", application = "freight", version = 1, startsOn = Done.class)
+                            class OrderLogic implements Logic<String, Done> {
+                              public String applyEvent(String state, Done done, Context context) { return ""; }
+                            }
+                            """
+                            .formatted(receivedClass))))
+                .toBuilder())
+        .completeJobs();
+    model.manifests.putAll(receiver.manifests);
+    model.foreignDeployments.add(receiver.state.getDeployment());
+
+    if (expectedText.startsWith("REFUSED ")) {
+      assertRefused(sender, "from claim to order " + expectedText.substring("REFUSED ".length()));
+    } else if (expectedText.isEmpty()) {
+      assertThat(deployRelease(sender)).doesNotContain("Warning");
+    } else {
+      assertThat(deployRelease(sender)).contains("Warning: Signal Done", expectedText);
+    }
+  }
+
+  @Test
+  void warnsOfASignalToAStreamTypeThatNoApplicationHas() {
+    assertThat(
+            deployRelease(
+                compileRelease(1, PAID_V1, "context.sendSignal(\"ordr/1\", new Paid(1));", "")))
+        .contains("from claim to ordr: no application has that stream type");
+  }
+
+  @Test
+  void warnsOfADowncasterWhoseResultALogicWouldUpcast() {
+    deployRelease(compileRelease(1, PAID_V2, "", UPCASTER));
+    String third = PAID_V1 + "@Schema(name = \"Paid\", version = 3) record PaidV3() {}";
+    assertThat(
+            deployRelease(
+                compileRelease(
+                    2,
+                    third,
+                    "",
+                    "@Downcaster static Paid downcast(PaidV3 paid) { return new Paid(1); }")))
+        .contains("Paid (schema version 3) cannot be delivered to claim version 1");
+  }
+
+  @Test
+  void refusesAProjectorThatWouldUpcastTheResultOfADowncaster() {
+    String classes =
+        PAID_V1
+            + "@Schema(name = \"Paid\", version = 2) record PaidV2() {} record Entry() {}"
+            + PROJECTOR
+                .replace("<Paid,", "<Entry,")
+                .replace("public void applyEvent(Paid", "%s public void applyEvent(Entry");
+    String upcaster = "@Upcaster static Entry upcast(Paid paid) { return new Entry(); }";
+    String downcaster = "@Downcaster static Paid downcast(PaidV2 paid) { return new Paid(1); }";
+    assertRefused(
+        compileRelease(1, classes.replace("%s", upcaster), "", downcaster),
+        "Projection totals cannot read Paid (schema version 2)");
+    deployRelease(
+        compileRelease(
+            1,
+            classes.replace("%s", upcaster + upcaster.replace("Paid ", "PaidV2 ")),
+            "",
+            downcaster));
   }
 
   private ByteString getBoundRelease(String keyPrefix) {
