@@ -1,5 +1,6 @@
 package io.pinlog.server.http;
 
+import java.util.HexFormat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
@@ -121,6 +122,11 @@ public final class ApiJson {
     if (record.getKind() == RecordKind.DELETED) {
       json.put("expired", record.getTombstone().getExpired())
           .put("archived", record.getTombstone().getArchiveNumber() > 0);
+    }
+    if (record.hasStateSample()) {
+      json.putObject("stateSample")
+          .put("checksum", HexFormat.of().toHexDigits(record.getStateSample().getChecksum()))
+          .put("runtimeId", HexFormat.of().toHexDigits(record.getStateSample().getRuntimeId()));
     }
     if (record.hasReset()) {
       json.set("reset", RepairJson.formatSummary(record.getReset()));

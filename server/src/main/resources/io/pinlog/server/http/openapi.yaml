@@ -828,6 +828,12 @@ components:
         sender: {type: string}
         deliveryId: {type: string}
         delivered: {$ref: "#/components/schemas/Payload"}
+        stateSample:
+          type: object
+          description: In some steps, the checksum of the new state and the writer's runtime, in hexadecimal.
+          properties:
+            checksum: {type: string}
+            runtimeId: {type: string}
         events:
           type: array
           description: With upcast, the input in its current shape.

@@ -1,5 +1,6 @@
 package io.pinlog.audit.clients;
 
+import java.util.HexFormat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -92,6 +93,12 @@ record HttpExecutor(HttpClient http, String address, Duration timeout) implement
       record.setDeliveryId(
           Deliveries.parseId(
               json.required("sender").asText(), json.required("deliveryId").asText()));
+    }
+    if (json.has("stateSample")) {
+      record
+          .getStateSampleBuilder()
+          .setChecksum(HexFormat.fromHexDigits(json.requiredAt("/stateSample/checksum").asText()))
+          .setRuntimeId(HexFormat.fromHexDigits(json.requiredAt("/stateSample/runtimeId").asText()));
     }
     return record
         .setPosition(json.required("position").longValue())
