@@ -418,6 +418,7 @@ paths:
         - $ref: "#/components/parameters/dryRun"
         - $ref: "#/components/parameters/ramp"
         - $ref: "#/components/parameters/removeProjections"
+        - $ref: "#/components/parameters/continueBuilds"
         - $ref: "#/components/parameters/failOnWarning"
         - $ref: "#/components/parameters/expectedGeneration"
         - $ref: "#/components/parameters/binds"
@@ -601,6 +602,7 @@ components:
     dryRun: {name: dryRun, in: query, description: Run every check and change nothing., schema: {type: boolean}}
     binds: {name: binds, in: query, description: "Decisions as KEY[@VERSIONS]=RELEASE, separated by commas.", schema: {type: string}}
     removeProjections: {name: removeProjections, in: query, description: "The deployed projections that the release may remove, separated by commas.", schema: {type: string}}
+    continueBuilds: {name: continueBuilds, in: query, description: "The projections whose pending builds keep their rows, separated by commas.", schema: {type: string}}
     failOnWarning: {name: failOnWarning, in: query, description: Refuses the deploy if its plan has a warning., schema: {type: boolean}}
     expectedGeneration: {name: expectedGeneration, in: query, description: Refuses the deploy if the application's code has changed since this generation., schema: {type: integer, format: int64}}
     ramp: {name: ramp, in: query, description: The percentage of new streams that start on the new versions., schema: {type: integer, format: int32}}

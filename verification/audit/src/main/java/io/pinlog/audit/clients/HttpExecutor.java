@@ -1,6 +1,5 @@
 package io.pinlog.audit.clients;
 
-import java.util.HexFormat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -31,6 +30,7 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -98,7 +98,8 @@ record HttpExecutor(HttpClient http, String address, Duration timeout) implement
       record
           .getStateSampleBuilder()
           .setChecksum(HexFormat.fromHexDigits(json.requiredAt("/stateSample/checksum").asText()))
-          .setRuntimeId(HexFormat.fromHexDigits(json.requiredAt("/stateSample/runtimeId").asText()));
+          .setRuntimeId(
+              HexFormat.fromHexDigits(json.requiredAt("/stateSample/runtimeId").asText()));
     }
     return record
         .setPosition(json.required("position").longValue())
