@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 final class InvoiceClient {
   private static final int RESET_COUNT = 4;
   private static final List<String> SIGNAL_TYPES =
-      List.of("Bill", "Bill", "Bill", "Schedule", "Schedule", "Hold", "Hold", "Resume");
+      List.of("Bill", "Bill", "Bill", "Schedule", "Schedule", "Unschedule", "Hold", "Hold", "Resume");
 
   private final RunContext context;
   private final RequestExecutor executor;
@@ -51,6 +51,13 @@ final class InvoiceClient {
             random,
             invoiceId,
             random.nextInt(20) == 0 ? "Close" : RunContext.drawElement(random, SIGNAL_TYPES));
+      }
+      if (random.nextInt(8) == 0) {
+        // An undo of Unschedule then finds the first timer overdue at the last signal.
+        sendSignal(random, invoiceId, "Schedule");
+        sendSignal(random, invoiceId, "Unschedule");
+        context.environment.sleepFor(1_000);
+        sendSignal(random, invoiceId, "Schedule");
       }
       context.environment.sleepFor(random.nextLong(1_000));
       resetInvoice(random, invoiceId);

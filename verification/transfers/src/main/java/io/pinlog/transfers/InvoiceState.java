@@ -68,6 +68,7 @@ final class InvoiceState {
       case "Schedule" ->
           timer =
               Optional.of(new Timer(id, record.getTimeMs() + json.required("delayMs").asLong()));
+      case "Unschedule" -> timer = Optional.empty();
       case "Due" -> {
         timer = Optional.empty();
         decidePayment(id, record);
