@@ -382,6 +382,29 @@ class TaskTest extends WorkerTestBase {
   }
 
   @Test
+  void effectRunsAgainIfAMigrationMakesItsRunningAttemptsResultUnreadable() throws IOException {
+    ByteString secondSchema =
+        AccountReleases.compileRelease(
+            AccountReleases.SOURCE
+                .replace("version = 1", "version = 2")
+                .replace(
+                    "public record Deposit(",
+                    "@io.pinlog.sdk.Schema(name = \"Deposit\", version = 2) public record Deposit(")
+                .replace(
+                    "// MIGRATION",
+                    "@Migration(from = 1) static State migrateState(JsonValue old) { return new State(0); }"));
+    Futures.await(startCall(STREAM, "retried", "block"));
+    waitUntil(() -> readLog("block").size() == 1);
+    partition.deployVersions(assignVersion(1, ORIGINAL), assignVersion(2, secondSchema));
+    worker.runtime.getContext().migrateStream(STREAM, "migration", Set.of(1), 2, false, _ -> {});
+
+    unblockEffects();
+
+    waitForBalance(STREAM, 100);
+    assertThat(readLog("block")).hasSize(2);
+  }
+
+  @Test
   void keptResultSurvivesAFixThatAddsAnEventToItsSealedInterface() throws IOException {
     deployFailingLogic();
     Futures.await(startCall(STREAM, "retried", "succeed"));

@@ -21,7 +21,8 @@ import java.util.stream.IntStream;
 final class InvoiceClient {
   private static final int RESET_COUNT = 4;
   private static final List<String> SIGNAL_TYPES =
-      List.of("Bill", "Bill", "Bill", "Schedule", "Schedule", "Unschedule", "Hold", "Hold", "Resume");
+      List.of(
+          "Bill", "Bill", "Bill", "Schedule", "Schedule", "Unschedule", "Hold", "Hold", "Resume");
 
   private final RunContext context;
   private final RequestExecutor executor;

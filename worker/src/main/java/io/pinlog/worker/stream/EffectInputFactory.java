@@ -1,5 +1,6 @@
 package io.pinlog.worker.stream;
 
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.RecordAttemptsRequest;
 import io.pinlog.api.v1.StreamRecord;
@@ -17,6 +18,20 @@ public record EffectInputFactory(
     Function<Failure, RecordAttemptsRequest> keptResultFactory,
     LongFunction<StreamRecord> delegate)
     implements LongFunction<StreamRecord> {
+  private static final String OTHER_VERSION_REASON = "RESULT_FOR_OTHER_VERSION";
+
+  /** Marks the refusal by a stream that has changed its logic version since the attempt began. */
+  static Failure markOtherVersion(Failure failure) {
+    return failure.getCode() == ErrorCode.UNKNOWN_VERSION
+        ? failure.toBuilder().setReason(OTHER_VERSION_REASON).build()
+        : failure;
+  }
+
+  /** Returns whether the result has a schema that only the stream's former logic version reads. */
+  public static boolean isForOtherVersion(Failure failure) {
+    return failure.getReason().equals(OTHER_VERSION_REASON);
+  }
+
   @Override
   public StreamRecord apply(long timeMs) {
     return delegate.apply(timeMs);

@@ -315,6 +315,10 @@ final class TaskRunner {
                 keptResultFactory.andThen(this::createRequest),
                 inputFactory));
       } catch (PinlogException e) {
+        if (EffectInputFactory.isForOtherVersion(e.getFailure())) {
+          // Keeping it would park the stream. The new version's handler repeats the attempt.
+          throw e;
+        }
         // A step that a rollout or a migration has overtaken is refused without parking its stream.
         // The store ignores the attempts if a parking has stored them.
         if (e.getCode() == ErrorCode.STREAM_PARKED
