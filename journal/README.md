@@ -20,6 +20,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [The store's stalls](store-stalls.md) | Holds |
 | [Scrubbing, replica comparison, and full and slow disks](disk-faults.md) | Holds |
 | [Replicas compare the hashes of their writes](write-hashes.md) | Holds |
+| [A late upload has no key](archive-keys.md) | Holds |
 | [Backup and restore](backup.md) | Holds |
 | [A build implements two feature levels](feature-levels.md) | Holds |
 

@@ -19,4 +19,4 @@ Found by a model tester of S3 archives.
 
 Neither would cover a directory.
 
-**Test.** `ErasureTest.uploadThatIsStoredAfterTheDeletionIsRemovedOnlyFromThisClustersLocation`. `verification/known-issues/retention/late-upload-survives-deletion.py` now restarts the node, and is expected to fail.
+[Keys for each upload](../archive-keys.md) have replaced the searches.

@@ -4,11 +4,13 @@ import static io.pinlog.client.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Digests;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.AcquireBucketRequest;
 import io.pinlog.api.v1.AppendFeedRequest;
+import io.pinlog.api.v1.ArchivePart;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.Deployment;
@@ -27,11 +29,12 @@ import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StreamInspection;
 import io.pinlog.worker.archive.Archive;
 import io.pinlog.worker.retention.RetentionExtension;
-import java.io.IOException;
+import java.io.ByteArrayInputStream;
+import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -39,13 +42,15 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.zip.GZIPInputStream;
+import javax.crypto.Cipher;
+import javax.crypto.spec.GCMParameterSpec;
+import javax.crypto.spec.SecretKeySpec;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a deletion removes besides the stream: quarantined changes and archived copies. */
 class ErasureTest extends WorkerTestBase {
@@ -183,50 +188,42 @@ class ErasureTest extends WorkerTestBase {
     assertThat(archive.hasHistory(STREAM)).isFalse();
   }
 
-  @ParameterizedTest
-  @ValueSource(booleans = {true, false})
-  void uploadThatIsStoredAfterTheDeletionIsRemovedOnlyFromThisClustersLocation(
-      boolean isAvailableDuringDeletion, @TempDir Path parentDirectory) throws IOException {
-    Path directory = Files.createDirectory(parentDirectory.resolve("archive"));
-    String url = directory.toUri().toString();
-    // The first is the location of a restored cluster's original.
-    List<String> clusterIds = List.of("original", CLUSTER_ID);
-    List<Path> parts = new ArrayList<>();
-    for (String clusterId : clusterIds) {
-      Archive archive = new Archive(url, clusterId, Map.of());
-      archive.createMarker();
-      parts.add(directory.resolve(archive.getHistoryPrefix(STREAM) + ".00.gz"));
-      Files.createDirectories(parts.getLast().getParent());
-      Request.Builder request = Request.newBuilder().setSlot(0);
-      request
-          .getStoreCommandBuilder()
-          .getRetentionBuilder()
-          .getAddArchiveBuilder()
-          .setStreamType("account")
-          .setUrl(url)
-          .setClusterId(clusterId);
-      await(partition.execute(request.build()));
-    }
+  @Test
+  void publishedKeyDecryptsAnExpiredHistoryWithoutTheCluster(@TempDir Path directory)
+      throws Exception {
+    new Archive(directory.toUri().toString(), CLUSTER_ID, Map.of()).createMarker();
     worker.sendDeposit(STREAM, 1);
     worker.sendSignal(STREAM, "Close", "{}");
-    // A sweep starts by reading the cluster ID.
-    CompletableFuture<Response> clusterMap = new CompletableFuture<>();
-    worker.network = request -> request.hasCluster() ? clusterMap : partition.execute(request);
+    Response.Builder clusterMap = Response.newBuilder();
+    clusterMap.getClusterBuilder().getClusterMapBuilder().setClusterId(CLUSTER_ID);
+    worker.network =
+        request ->
+            request.hasCluster()
+                ? CompletableFuture.completedFuture(clusterMap.build())
+                : partition.execute(request);
+    setPolicy(1000, directory.toUri().toString());
     startJobs(Slots.ALL);
-    Path movedDirectory = isAvailableDuringDeletion ? directory : parentDirectory.resolve("moved");
-    Files.move(directory, movedDirectory);
-    deleteWorkflow(STREAM);
-    Files.move(movedDirectory, directory);
 
-    for (Path part : parts) {
-      Files.createFile(part);
-    }
-    Response.Builder response = Response.newBuilder();
-    response.getClusterBuilder().getClusterMapBuilder().setClusterId(CLUSTER_ID);
-    clusterMap.complete(response.build());
+    File keyDirectory = directory.resolve(CLUSTER_ID + "/keys").toFile();
+    File[] keyFiles =
+        Awaitility.await()
+            .atMost(Duration.ofMinutes(1))
+            .until(
+                () -> keyDirectory.listFiles((_, name) -> name.endsWith(".txt")),
+                files -> files != null && files.length > 0);
 
-    waitUntil(() -> Files.notExists(parts.getLast()));
-    assertThat(parts.getFirst()).exists();
+    List<String> fields =
+        Splitter.on(' ').splitToList(Files.readString(keyFiles[0].toPath()).strip());
+    Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
+    cipher.init(
+        Cipher.DECRYPT_MODE,
+        new SecretKeySpec(HexFormat.of().parseHex(fields.get(1)), "AES"),
+        new GCMParameterSpec(128, new byte[12]));
+    byte[] compressed = cipher.doFinal(Files.readAllBytes(directory.resolve(fields.get(0))));
+    assertThat(
+            ArchivePart.parseFrom(new GZIPInputStream(new ByteArrayInputStream(compressed)))
+                .getRecordsCount())
+        .isEqualTo(2);
   }
 
   @Test

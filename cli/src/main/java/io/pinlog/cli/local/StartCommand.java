@@ -1,5 +1,7 @@
 package io.pinlog.cli.local;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
@@ -72,6 +74,11 @@ public final class StartCommand implements Callable<Integer> {
             .setPartitionCount(partitionCount)
             .setBasePort(basePort)
             .setSmallJvms(SmallJvms.isRecommended(nodeCount));
+    options.addJavaOptions(
+        Splitter.on(CharMatcher.whitespace())
+            .omitEmptyStrings()
+            .splitToList(System.getenv().getOrDefault("PINLOG_JAVA_OPTIONS", ""))
+            .toArray(String[]::new));
     configureSecurity(options);
     LocalCluster.start(options).detach();
     ClusterFile clusterFile = ClusterFile.readFrom(directory);

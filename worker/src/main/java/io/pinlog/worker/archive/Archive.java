@@ -22,21 +22,30 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One cluster's histories and releases under an archive URL; docs/formats/archive.md has the
- * format. Every object is named after its hash, read back when it is written, and checked when it
- * is read. Thread-safe; every method blocks.
+ * format. Every object is read back when it is written, and checked when it is read. Thread-safe;
+ * every method blocks.
+ *
+ * <p>No store fences an upload, so one can be stored after its stream's deletion. Each upload of a
+ * part therefore has a key of its own, which is discarded unless that upload is acknowledged.
  */
 public final class Archive {
   static final int FORMAT_VERSION = 1;
 
+  private static final Logger LOG = LoggerFactory.getLogger(Archive.class);
+
+  private static final int MAX_UPLOAD_COUNT = 3;
   private static final String MARKER_NAME = "pinlog-archive";
   private static final String MARKER = "Pinlog archive, format version " + FORMAT_VERSION;
   private static final Pattern S3_URL =
@@ -105,36 +114,72 @@ public final class Archive {
         });
   }
 
-  /** Returns the part's hash. */
+  /** Returns the part's key. */
   ByteString writePart(ArchivePart part) {
-    byte[] content = part.toByteArray();
-    ByteString hash = computePartHash(content);
-    writeObject(
-        getPartName(part.getHead().getStreamId(), hash), callStore(() -> compressBytes(content)));
-    return hash;
+    byte[] compressed = callStore(() -> compressBytes(part.toByteArray()));
+    return retryUpload(
+        () -> {
+          ByteString key = PartCipher.createKey();
+          uploadObject(
+              getHistoryPrefix(part.getHead().getStreamId()) + getEncryptedSuffix(key),
+              PartCipher.encryptBytes(key, compressed));
+          return key;
+        });
   }
 
-  ArchivePart readPart(String streamId, ByteString hash) {
-    return readNamedPart(getPartName(streamId, hash), hash);
+  /**
+   * Makes histories readable without their cluster. Only the keys in tombstones may be written,
+   * because a deletion is certain to find their parts.
+   */
+  void writeKeys(Map<String, ByteString> keysByStreamId) {
+    StringBuilder lines = new StringBuilder();
+    keysByStreamId.forEach(
+        (streamId, key) ->
+            lines.append(
+                getHistoryPrefix(streamId)
+                    + getEncryptedSuffix(key)
+                    + " "
+                    + Hashes.formatHex(key)
+                    + "\n"));
+    byte[] content = lines.toString().getBytes(UTF_8);
+    writeObject(
+        clusterId + "/keys/" + Hashes.formatHex(Hashes.computeSha256(content)) + ".txt", content);
+  }
+
+  /** {@code key} is the hash of a part that was written below feature level 4. */
+  ArchivePart readPart(String streamId, ByteString key) {
+    return readPrefixedPart(getHistoryPrefix(streamId), key);
   }
 
   /** Like {@link #readPart}, for a stream of which only the start of the ID's hash is known. */
-  ArchivePart readPartByIdHash(String streamType, ByteString idHashPrefix, ByteString hash) {
+  ArchivePart readPartByIdHash(String streamType, ByteString idHashPrefix, ByteString key) {
     String prefix = getHistoryPrefix(streamType, idHashPrefix);
-    String suffix = getPartSuffix(hash);
-    return readNamedPart(
+    return readPrefixedPart(
         callStore(() -> store.listObjects(prefix)).stream()
-            .filter(name -> name.endsWith(suffix))
+            .map(name -> name.substring(0, name.indexOf('.', prefix.length())))
             .findAny()
-            .orElse(prefix + "*" + suffix),
-        hash);
+            .orElse(prefix + "*"),
+        key);
   }
 
-  private ArchivePart readNamedPart(String name, ByteString hash) {
-    byte[] compressed = readObject(name);
-    try (InputStream input = new GZIPInputStream(new ByteArrayInputStream(compressed))) {
+  private ArchivePart readPrefixedPart(String historyPrefix, ByteString key) {
+    String encryptedName = historyPrefix + getEncryptedSuffix(key);
+    String plainName = historyPrefix + "." + Hashes.formatHex(key) + ".gz";
+    Optional<byte[]> encrypted = callStore(() -> store.findObject(encryptedName));
+    String name = encrypted.isPresent() ? encryptedName : plainName;
+    byte[] stored =
+        encrypted
+            .or(() -> callStore(() -> store.findObject(plainName)))
+            .orElseThrow(
+                () -> createError("expected the object " + encryptedName + ", found none", null));
+    try (InputStream input =
+        new GZIPInputStream(
+            new ByteArrayInputStream(
+                encrypted.isPresent() ? PartCipher.decryptBytes(key, stored) : stored))) {
       byte[] content = input.readNBytes(Protocol.MAX_MESSAGE_BYTES);
-      checkHash(name, hash, computePartHash(content));
+      if (encrypted.isEmpty()) {
+        checkHash(name, key, computeShortHash(content));
+      }
       return ArchivePart.parseFrom(content);
     } catch (IOException e) {
       throw createError(name + " is damaged: " + e.getMessage(), e);
@@ -164,11 +209,26 @@ public final class Archive {
   }
 
   private void writeObject(String name, byte[] content) {
-    callStore(
+    retryUpload(
         () -> {
-          store.putObject(name, content);
+          uploadObject(name, content);
           return true;
         });
+  }
+
+  private <T> T retryUpload(StoreCall<T> upload) {
+    for (int uploadCount = 1; uploadCount < MAX_UPLOAD_COUNT; uploadCount++) {
+      try {
+        return upload.call();
+      } catch (IOException e) {
+        LOG.debug("Archive {}: repeating an upload after {}", url, e.toString());
+      }
+    }
+    return callStore(upload);
+  }
+
+  private void uploadObject(String name, byte[] content) throws IOException {
+    store.putObject(name, content);
     if (!Arrays.equals(readObject(name), content)) {
       throw createError(name + " differs from what was just written", null);
     }
@@ -199,12 +259,8 @@ public final class Archive {
     return String.join("/", clusterId, "streams", streamType, hash.substring(0, 3), hash);
   }
 
-  private String getPartName(String streamId, ByteString hash) {
-    return getHistoryPrefix(streamId) + getPartSuffix(hash);
-  }
-
-  private static String getPartSuffix(ByteString hash) {
-    return "." + Hashes.formatHex(hash) + ".gz";
+  private static String getEncryptedSuffix(ByteString key) {
+    return "." + Hashes.formatHex(computeShortHash(key.toByteArray())) + ".gz.aes";
   }
 
   private String getReleaseName(ByteString release) {
@@ -221,13 +277,13 @@ public final class Archive {
   }
 
   /**
-   * Not retryable, so that a client learns the cause at once. The S3 client has retried already.
+   * Not retryable, so that a client learns the cause at once. The request has been retried already.
    */
   private PinlogException createError(String problem, @Nullable Throwable cause) {
     return new PinlogException(ErrorCode.CONFLICT, "Archive " + url + ": " + problem, cause);
   }
 
-  private static ByteString computePartHash(byte[] content) {
+  private static ByteString computeShortHash(byte[] content) {
     return Hashes.computeSha256(content).substring(0, RetentionPolicies.ARCHIVE_HASH_BYTES);
   }
 

@@ -16,6 +16,7 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.logic.FirstPage;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -37,6 +38,7 @@ public final class HistoryArchiver {
 
   private final WorkerContext context;
   private final Archive archive;
+  private final Map<String, ByteString> unpublishedKeys = new HashMap<>();
   private final Set<ByteString> archivedReleases = new HashSet<>();
 
   public HistoryArchiver(WorkerContext context, Archive archive) {
@@ -45,7 +47,7 @@ public final class HistoryArchiver {
   }
 
   /**
-   * Returns the hash of each history's last part, by stream ID, when all are durable and verified.
+   * Returns the key of each history's last part, by stream ID, when all are durable and verified.
    *
    * @param unreplayable gets, from any thread, the ID and the problem of each history that no
    *     release replays, and that is therefore omitted
@@ -53,14 +55,14 @@ public final class HistoryArchiver {
   public Map<String, ByteString> archiveHistories(
       List<StreamHead> heads, Deployment deployment, BiConsumer<String, String> unreplayable) {
     archive.checkMarker();
-    Map<String, ByteString> hashes = new ConcurrentHashMap<>();
+    Map<String, ByteString> keys = new ConcurrentHashMap<>();
     Queue<StreamHead> queue = new ConcurrentLinkedQueue<>(heads);
     Runnable drainQueue =
         () -> {
           for (StreamHead head = queue.poll(); head != null; head = queue.poll()) {
             try {
               try {
-                hashes.put(head.getStreamId(), archiveHistory(head, deployment));
+                keys.put(head.getStreamId(), archiveHistory(head, deployment));
               } finally {
                 // A later leader that deleted the stream during the upload has missed its parts,
                 // and a failed upload can have written some.
@@ -85,7 +87,16 @@ public final class HistoryArchiver {
                     .mapToObj(_ -> CompletableFuture.runAsync(drainQueue, threads))
                     .toArray(CompletableFuture<?>[]::new))
             .thenApply(_ -> true));
-    return hashes;
+    return keys;
+  }
+
+  /** See {@link Archive#writeKeys}. A failure leaves the keys to the next call. */
+  public synchronized void publishKeys(Map<String, ByteString> committedKeys) {
+    unpublishedKeys.putAll(committedKeys);
+    if (!unpublishedKeys.isEmpty()) {
+      archive.writeKeys(unpublishedKeys);
+      unpublishedKeys.clear();
+    }
   }
 
   private ByteString archiveHistory(StreamHead head, Deployment deployment) {

@@ -6,7 +6,7 @@ import java.util.Optional;
 
 /** Named objects under one URL. A name is a relative path. Thread-safe; every method blocks. */
 interface ObjectStore {
-  /** Atomically creates or replaces the object, and returns when it is durable. */
+  /** Atomically creates or replaces the object in one attempt, and returns when it is durable. */
   void putObject(String name, byte[] content) throws IOException;
 
   /** Makes an existing object durable, which an interrupted {@link #putObject} may not have. */

@@ -69,6 +69,7 @@ final class S3Store implements ObjectStore {
             client
                 .path(bucket, keyPrefix + name)
                 .method(HttpMethod.PUT)
+                .retryMaxAttempts(1)
                 .header("Content-Type", "application/octet-stream")
                 .requestBody(content)));
   }

@@ -6,6 +6,7 @@ import com.google.common.collect.Comparators;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ArchiveLocation;
 import io.pinlog.api.v1.ClosedStreamCursor;
@@ -16,6 +17,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.IndexStreamsCommand;
 import io.pinlog.api.v1.InspectionPage;
+import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.ListClosedStreamsRequest;
 import io.pinlog.api.v1.RetentionCommand;
 import io.pinlog.api.v1.RetentionPolicy;
@@ -39,6 +41,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -133,6 +136,9 @@ final class PolicyRunner {
       // Before the first upload, so that a deletion on request knows every archive with a copy.
       store.executeCommand(RetentionCommand.newBuilder().setAddArchive(getLocation()));
       return Duration.ZERO;
+    }
+    if (archiver != null) {
+      archiver.publishKeys(Map.of());
     }
     if (startNanos - rescanNanos >= 0) {
       rescanNanos = startNanos + RESCAN_INTERVAL.toNanos();
@@ -238,11 +244,11 @@ final class PolicyRunner {
       RetentionState state, List<StreamInspection> candidates, Supplier<Watermark> watermark) {
     var command =
         DeleteStreamsCommand.newBuilder().setConfigurationIndex(state.getConfigurationIndex());
-    Map<String, ByteString> hashes = Map.of();
+    Map<String, ByteString> keys = Map.of();
     Map<String, String> problems = new ConcurrentHashMap<>();
     if (!policy.getArchiveUrl().isEmpty()) {
       command.setArchiveNumber(state.getArchivesList().indexOf(getLocation()) + 1);
-      hashes = archiveStreams(candidates, problems);
+      keys = archiveStreams(candidates, problems);
     }
     // A rebuild that has started during the checks or the upload has lowered the watermark.
     Watermark applied = watermark.get();
@@ -261,7 +267,7 @@ final class PolicyRunner {
       return;
     }
     List<StreamInspection> results =
-        store.deleteStreams(command.setTimeMs(environment.getTimeMs()), streams, hashes);
+        store.deleteStreams(command.setTimeMs(environment.getTimeMs()), streams, keys);
     for (int index = 0; index < results.size(); index++) {
       if (results.get(index).hasTombstone()) {
         blockedStreams.remove(streams.get(index).getHead().getStreamId());
@@ -270,6 +276,31 @@ final class PolicyRunner {
         addBlockedStream(streams.get(index), "");
       }
     }
+    if (archiver != null) {
+      archiver.publishKeys(selectCommittedKeys(keys, results));
+    }
+  }
+
+  private static Map<String, ByteString> selectCommittedKeys(
+      Map<String, ByteString> keys, List<StreamInspection> results) {
+    return results.stream()
+        .filter(
+            result ->
+                result
+                    .getTombstone()
+                    .getArchiveHash()
+                    .equals(keys.get(result.getHead().getStreamId())))
+        .collect(
+            Collectors.toMap(
+                result -> result.getHead().getStreamId(),
+                result -> result.getTombstone().getArchiveHash()));
+  }
+
+  private int getFeatureLevel() {
+    return context.getAssignment().getGroupsList().stream()
+        .mapToInt(LedGroup::getFeatureLevel)
+        .max()
+        .orElse(FeatureLevels.THIRD_LEVEL);
   }
 
   private Map<String, ByteString> archiveStreams(
@@ -283,6 +314,8 @@ final class PolicyRunner {
                         "The worker has not acquired stream type "
                             + policy.getStreamType()
                             + " yet"));
+    // A node of release 0.3.0 could not read an encrypted part.
+    FeatureLevels.requireFourthLevel(getFeatureLevel(), "Expiry with an archive");
     if (archiver == null) {
       archiver = new HistoryArchiver(context, RetentionExtension.openArchive(getLocation()));
     }

@@ -46,7 +46,7 @@ public final class RetentionExtension implements WorkerExtension {
 
   private final WorkerContext context;
   private final DeletionHolds holds;
-  private final ArchiveSweeper sweeper;
+
   private final OutcomeEraser outcomeEraser;
   private final UnindexedDeliveries unindexedDeliveries;
 
@@ -64,7 +64,6 @@ public final class RetentionExtension implements WorkerExtension {
     outcomeEraser = new OutcomeEraser(context.getExecutor(), context.getEnvironment());
     unindexedDeliveries = new UnindexedDeliveries(context);
     holds = new DeletionHolds(context.getEnvironment());
-    sweeper = new ArchiveSweeper(context);
   }
 
   static Archive openArchive(ArchiveLocation location) {
@@ -144,7 +143,7 @@ public final class RetentionExtension implements WorkerExtension {
   @Override
   public synchronized void close() {
     closed = true;
-    sweeper.close();
+
     onAssignmentChanged(Assignment.getDefaultInstance());
   }
 
@@ -181,8 +180,7 @@ public final class RetentionExtension implements WorkerExtension {
           ErrorCode.OVERLOADED, "Deletions are paused until a backup has finished");
     }
     try {
-      return new StreamEraser(
-              context, job.getGroup(), request.getStreamId(), this::listOriginIds, sweeper)
+      return new StreamEraser(context, job.getGroup(), request.getStreamId(), this::listOriginIds)
           .eraseStream(expectsWorkflow, unindexedDeliveries, uploadingStreamIds);
     } finally {
       job.wakeUp();

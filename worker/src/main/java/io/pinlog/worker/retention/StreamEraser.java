@@ -33,20 +33,15 @@ final class StreamEraser {
   private final RetentionStore store;
   private final String streamId;
   private final Supplier<List<String>> originIds;
-  private final ArchiveSweeper sweeper;
 
   StreamEraser(
-      WorkerContext context,
-      LedGroup group,
-      String streamId,
-      Supplier<List<String>> originIds,
-      ArchiveSweeper sweeper) {
+      WorkerContext context, LedGroup group, String streamId, Supplier<List<String>> originIds) {
     StreamIds.validateStreamId(streamId);
     this.context = context;
     this.group = group;
     this.streamId = streamId;
     this.originIds = originIds;
-    this.sweeper = sweeper;
+
     store = RetentionStore.forSlot(context.getExecutor(), Slots.computeSlot(streamId));
   }
 
@@ -206,9 +201,9 @@ final class StreamEraser {
   }
 
   /**
-   * An expiry that was interrupted after its upload leaves a copy that no tombstone names, and so
-   * does an expiry in the original cluster after a backup. A former archive may no longer exist, so
-   * only the current one must be reachable.
+   * An expiry that was interrupted after its upload leaves a copy that no tombstone names, which
+   * only release 0.3.0 and earlier left readable. So does an expiry in the original cluster after a
+   * backup. A former archive may no longer exist, so only the current one must be reachable.
    */
   private void deleteUnreferencedCopies(RetentionState state) {
     for (ArchiveLocation location : listArchives(state)) {
@@ -227,10 +222,6 @@ final class StreamEraser {
         }
         LOG.warn(
             "Cannot search a former archive for copies of a deleted stream: {}", e.getMessage());
-      } finally {
-        if (isWritable(state, location)) {
-          sweeper.scheduleSweeps(location, streamId);
-        }
       }
     }
   }

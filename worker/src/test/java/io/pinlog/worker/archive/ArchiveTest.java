@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.protobuf.ByteString;
 import com.sun.net.httpserver.HttpServer;
 import io.pinlog.api.Hashes;
+import io.pinlog.api.v1.ArchivePart;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetAddress;
@@ -15,8 +18,10 @@ import java.net.Socket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.UnaryOperator;
+import java.util.zip.GZIPInputStream;
 import jdk.jfr.Recording;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.AfterEach;
@@ -55,6 +60,44 @@ class ArchiveTest {
   }
 
   @Test
+  void uploadThatFailsAndIsStoredLaterHasAKeyThatNobodyKnows() {
+    Map<String, byte[]> objects = new ConcurrentHashMap<>();
+    List<String> uploadedNames = new CopyOnWriteArrayList<>();
+    server.createContext(
+        "/",
+        exchange -> {
+          try (exchange) {
+            String name = exchange.getRequestURI().getPath();
+            if (exchange.getRequestMethod().equals("PUT")) {
+              objects.put(name, exchange.getRequestBody().readAllBytes());
+              uploadedNames.add(name);
+              exchange.sendResponseHeaders(uploadedNames.size() == 1 ? 503 : 200, -1);
+            } else if (objects.containsKey(name)) {
+              exchange.sendResponseHeaders(200, objects.get(name).length);
+              exchange.getResponseBody().write(objects.get(name));
+            } else {
+              exchange.sendResponseHeaders(404, -1);
+            }
+          }
+        });
+    Archive archive =
+        new Archive("s3://bucket", "cluster", createVariables(server.getAddress().getPort()));
+    ArchivePart.Builder part =
+        ArchivePart.newBuilder().addRecords(ByteString.copyFromUtf8("secret"));
+    part.getHeadBuilder().setStreamId("claim/1");
+
+    ByteString key = archive.writePart(part.build());
+
+    assertThat(archive.readPart("claim/1", key)).isEqualTo(part.build());
+    assertThat(uploadedNames).hasSize(2).doesNotHaveDuplicates();
+    byte[] lateUpload = objects.get(uploadedNames.getFirst());
+    assertThatThrownBy(() -> new GZIPInputStream(new ByteArrayInputStream(lateUpload)))
+        .isInstanceOf(IOException.class);
+    assertThatThrownBy(() -> PartCipher.decryptBytes(key, lateUpload))
+        .isInstanceOf(IOException.class);
+  }
+
+  @Test
   void comparesItsLocationWithoutS3Variables() {
     Archive archive = new Archive("file:///archive", "cluster", Map.of());
 
@@ -89,7 +132,7 @@ class ArchiveTest {
 
   @Test
   @Timeout(60)
-  void closesAndRetriesAnUploadThatIsNotRead() throws IOException {
+  void closesAnUploadThatIsNotRead() throws IOException {
     try (ServerSocket listener = new ServerSocket(0, 8, InetAddress.getLoopbackAddress())) {
       byte[] content = new byte[32 << 20];
       S3Store store =
@@ -104,7 +147,6 @@ class ArchiveTest {
         assertThat(first.getInputStream().transferTo(OutputStream.nullOutputStream()))
             .isLessThan(content.length);
       }
-      listener.accept().close();
     }
   }
 

@@ -148,7 +148,7 @@ class DeletionBackupTest {
     setPolicy(target, archive);
     await(retention.deleteWorkflow("ticket/before"));
     await(retention.deleteWorkflow("ticket/after"));
-    assertThat(listFiles(archive)).noneMatch(file -> file.toString().endsWith(".gz"));
+    assertThat(listFiles(archive)).noneMatch(file -> file.toString().endsWith(".gz.aes"));
     restored.closeTicket("new");
     restored.waitUntilDeleted("new", "ARCHIVED");
 
@@ -167,7 +167,7 @@ class DeletionBackupTest {
     var restoredOrders = new TicketApplication(target, "order");
     Path copy =
         listFiles(laterArchive).stream()
-            .filter(file -> file.toString().endsWith(".gz"))
+            .filter(file -> file.toString().endsWith(".gz.aes"))
             .findAny()
             .orElseThrow();
     assertThatThrownBy(() -> await(retention.deleteWorkflow("order/a")))

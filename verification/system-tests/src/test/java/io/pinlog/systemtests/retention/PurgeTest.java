@@ -288,7 +288,7 @@ final class PurgeTest {
 
     assertThat(findLocations(secret)).allMatch(kind -> kind.endsWith(".log"));
     try (Stream<Path> files = Files.walk(archive)) {
-      assertThat(files).noneMatch(file -> file.toString().endsWith(".gz"));
+      assertThat(files).noneMatch(file -> file.toString().endsWith(".gz.aes"));
     }
     assertThat(tickets.readRows()).isEmpty();
     assertThat(runCommand("workflow", "deliveries", "--refused")).doesNotContain(secret);

@@ -256,12 +256,12 @@ class RetentionTest {
         .startsWith("200")
         .contains("note of a");
 
-    List<Path> parts = listFiles(archive, ".gz");
+    List<Path> parts = listFiles(archive, ".gz.aes");
     Files.copy(parts.get(0), parts.get(1), StandardCopyOption.REPLACE_EXISTING);
     assertThatThrownBy(() -> await(retention.replayArchivedStream("filed/a")))
         .hasMessageContaining("is damaged");
     await(retention.deleteWorkflow("filed/a"));
-    assertThat(listFiles(archive, ".gz")).isEmpty();
+    assertThat(listFiles(archive, ".gz.aes")).isEmpty();
     assertThat(sendHttp("GET", "streams/filed/a?archived", "")).startsWith("410");
   }
 
@@ -291,7 +291,7 @@ class RetentionTest {
     tickets.waitUntilDeleted("c", "ARCHIVED");
     await(retention.deleteWorkflow("uploaded/c"));
     assertThat(MINIO.listKeys())
-        .filteredOn(key -> key.endsWith(".gz"))
+        .filteredOn(key -> key.endsWith(".gz.aes"))
         .singleElement()
         .asString()
         .startsWith("pinlog/prod/");
