@@ -70,10 +70,10 @@ class BackupFailureTest extends BackupTestBase {
     new ChecksummedFile(files, "000003.manifest", 2)
         .saveContent(
             BackupManifest.parseFrom(manifest).toBuilder()
-                .setFeatureLevel(4)
+                .setFeatureLevel(5)
                 .build()
                 .toByteArray());
-    assertFailure(runBackupCommand(target, "restore"), "feature level 4, found 3");
+    assertFailure(runBackupCommand(target, "restore"), "feature level 5, found 4");
     assertThat(readHistories(target)).isEmpty();
 
     beginRestore(backupId);

@@ -1,4 +1,6 @@
 package io.pinlog.systemtests.security;
+import io.pinlog.server.membership.ClusterIdFile;
+import java.nio.file.Files;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -178,7 +180,7 @@ class RestoredTokenTest {
   private void replaceDataDirectory() throws IOException {
     LocalNode node = extension.getCluster().getNode(0);
     node.kill();
-    MoreFiles.deleteRecursively(node.getDataDirectory());
+    MoreFiles.deleteRecursively(node.getDataDirectory()); Files.delete(ClusterIdFile.getDefaultPath(node.getDataDirectory()));
     node.start();
     AccountClient.waitUntil(node::isLive);
     runCommand("cluster", "init", "--partitions", "1");
