@@ -251,9 +251,10 @@ class ErasureTest extends WorkerTestBase {
             response
                 .getProjectionBuilder()
                 .setSlots(Slots.ALL)
-                .setVersion(1)
-                .setWatermark(Long.MAX_VALUE)
-                .setRebuilding(isRebuilding);
+                .setGeneration(deployment.getGeneration())
+                .addBuildsBuilder()
+                .setStreamType("account")
+                .setWatermark(isRebuilding ? 0 : Long.MAX_VALUE);
           } else {
             return partition.execute(request);
           }

@@ -1,6 +1,4 @@
 package io.pinlog.systemtests.security;
-import io.pinlog.server.membership.ClusterIdFile;
-import java.nio.file.Files;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -15,11 +13,13 @@ import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.TokenClient;
 import io.pinlog.local.cluster.LocalNode;
+import io.pinlog.server.membership.ClusterIdFile;
 import io.pinlog.storage.wal.ChecksummedFile;
 import io.pinlog.storage.wal.DiskDirectory;
 import io.pinlog.systemtests.ClusterExtension;
 import io.pinlog.systemtests.worker.AccountClient;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
@@ -180,7 +180,8 @@ class RestoredTokenTest {
   private void replaceDataDirectory() throws IOException {
     LocalNode node = extension.getCluster().getNode(0);
     node.kill();
-    MoreFiles.deleteRecursively(node.getDataDirectory()); Files.delete(ClusterIdFile.getDefaultPath(node.getDataDirectory()));
+    MoreFiles.deleteRecursively(node.getDataDirectory());
+    Files.delete(ClusterIdFile.getDefaultPath(node.getDataDirectory()));
     node.start();
     AccountClient.waitUntil(node::isLive);
     runCommand("cluster", "init", "--partitions", "1");
