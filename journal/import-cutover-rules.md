@@ -29,6 +29,10 @@ So one more total hashes the whole row. Both sides must hash the same columns, w
 A log does not show whether a number is a `real`, or what an array's elements are, so the totals count those encodings, and a different one is reported as unverifiable instead of as a gap.
 Debezium's real output from PostgreSQL 15, MySQL 8 and MariaDB 10.11 verifies, with 12 array types, and without the updates that exchange two rows' values it does not.
 
+Every row gets that hash, because a log does not show which tables need it. Decoding 1.5M changes of seven columns took 16.3, 14.1 and 15.8 µs of CPU each, against 13.2, 12.3 and 12.7 µs
+in 0.3.0, alternately on four shared cores. A feed record grew from 598 to 625 bytes. With JIT off, the SQL took 15.6 s on 600,000 rows in 120 partitions, and that of 0.3.0 took 24.5 s
+(one run each; with `jit = off` in the session, 13.2 s and 10.3 s).
+
 **A late deploy.** 0.3.0 [abandoned its check at the marker](bugs/import-unchecked-release.md), so as not to prolong the fence. Now the marker waits for it, without a rate limit.
 Making the deploy wait instead would also delay a rollback, and would still need this check for one that races the request.
 
@@ -52,6 +56,8 @@ An open fence alone proves no loss, since a rollback opens one too; a stored att
 
 **Overlapping transactions.** [A longer wait](bugs/import-overlapping-transactions.md) inside an attempt would need a longer timeout in every node's watchdog. The wait now precedes the attempt, under a session lock
 that `idle_session_timeout` releases if the importer stalls. Any length can be served, but new writers wait that long, so the default stays within the 2 s limit.
+
+One run of 300 seeds failed in seed 2, because a thread of a concurrent seed woke one of its own, so the two shared a lock. That lock was not identified: 36 more starts of the same seeds passed.
 
 ## Timeouts and false gaps
 
