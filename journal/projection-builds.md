@@ -22,7 +22,7 @@ A runner stores the named builds, starts a missing one at log index 0, and delet
 | A version that cannot go live | The deploy is refused. A rollback is not, so its build stays pending, and keeps advancing | 0.3.0 stopped such a build, and needed exceptions in deletions, purges and splits for it |
 | Is a build incomplete? | It compares its cursor with the last log index in each deletion notice. `forgetsDeletedStreams` only masks the stored flag | Inferring from generations whether deletions had waited was wrong in both directions during outages |
 | How does SQL fail? | The view is replaced by one that calls a raising function | A flag in a new catalog table: users who share the catalog have no grant on it. Replacing only a function takes no lock, so an open transaction could keep the old one |
-| A database lacks the live build | It is computed again, unless the build was switched in another database and this one has the same version. A random ID in the catalog tells the two apart | Always continuing keeps faulty rows after a failover that lost a rebuild. Always computing again loses deleted streams when a URL changes back |
+| A database lacks the live build | It is computed again. Tables of the same version continue only if the build was switched in another database, which a random ID in the catalog tells, or if it is a first build of the release that wrote them | Always continuing keeps faulty rows after a failover that lost a rebuild. Always computing again loses deleted streams when a URL changes back |
 | `--replace-tables` | Stays a request to the partitions | As a flag in the deployment, it would be in backups, and two restored clusters would take the tables from each other |
 | Splits during a pending build | Allowed, because rows are divisible | The design forbade them |
 | Keyed rows of 0.3.0 | They are the live build, with ID 0 | Rebuilding them at finalization would make them divisible, but changes answers unasked if the code has changed or streams were forgotten |
@@ -34,9 +34,20 @@ A runner stores the named builds, starts a missing one at log index 0, and delet
 It bounds the commands and faults: deploys of four releases, rollback, rebuild, writes with a migration, reset and cancellation, a deletion whose commit is delayed, split, failover and restore.
 States are merged if their cursors cover the same records. It has keyed rows only; system tests cover PostgreSQL.
 
-RESULTS
+| Commands and faults | States, from two starting points | Violations |
+|---|---|---|
+| 2 (the default) | 6,134 | 0 |
+| 3 (`-Dpinlog.commandCount=3`) | 120,257 | 0 |
+
+It finds each of seven removed safeguards: the floor, the client's comparison of build IDs, the deletion's wait, the two tests for omitted streams, the coordinator's conditions for a switch, and the recomputation rule of a split.
+The comparison with a notice's last log index needs three commands; a directed test covers it by default.
+The first model missed the floor, because it advanced both builds together and handed off before every page.
+
+Three nodes that alternated between 0.3.0 and this build, under rebuilds, deploys, rollbacks, splits and database crashes, returned no wrong total for 1,770 payments (`checkpoints/harness/mixed_projections.py`, one seed).
+An earlier run showed that keyed reads can fail until finalization, if a coordinator of 0.3.0 changes the version and a partition splits meanwhile.
 
 ## Wrong guesses
 
 - The first plan for splits let the parent feed both halves' records to its undivided rows. It needs no rebuild, but does not scale, and its cursors are not in one backup snapshot.
+- A first build continued any tables of its version. Those of a faulty projection that 0.3.0 had removed then survived its fix.
 - A rebuild became an ordinary rollout, so a concurrent rollback "replaced" it, and the client reported a failure for a build that had started. The simulator found that in 5 of 60 seeds. The client now waits for the generation instead.

@@ -49,18 +49,26 @@ def reproduce():
         cluster.start_node(index)
         wait_until(lambda: send_request(cluster.ports[index], "/health/ready")[0] == 200, 180, "a ready node")
 
-    def check_totals(target):
+    def poll_keyed_total(target):
+        """Returns the failure if there is one."""
+        status, page = target.call_api("/v1/projections/totals/rows")
+        return sum(row["value"]["cents"] for row in page["rows"]) if status == 200 else page
+
+    def check_totals(target, is_finalized):
         def is_exact():
             partitions = [partition for name in NAMES for partition in list_partitions(target, name)]
-            is_idle = not any(partition["rebuilding"] or partition.get("error") for partition in partitions)
-            return is_idle and read_keyed_total(target) == read_jdbc_total(postgres) == len(acknowledged_ids)
+            # Before finalization, an upgraded node starts and switches no build.
+            is_idle = not any((is_finalized and status["rebuilding"]) or status.get("error") for status in partitions)
+            may_fail = not is_finalized and len({status["version"] for status in list_partitions(target, "totals")}) > 1
+            is_keyed_exact = may_fail or poll_keyed_total(target) == len(acknowledged_ids)
+            return is_idle and is_keyed_exact and read_jdbc_total(postgres) == len(acknowledged_ids)
 
         if not poll_until(is_exact, 60):
-            totals = len(acknowledged_ids), read_keyed_total(target), read_jdbc_total(postgres)
+            totals = len(acknowledged_ids), poll_keyed_total(target), read_jdbc_total(postgres)
             violations.append((totals, [list_partitions(target, name) for name in NAMES]))
         log_message(len(acknowledged_ids), "payments,", len(violations), "violations")
 
-    def run_round(build):
+    def run_round(build, is_finalized=False):
         stop_event = threading.Event()
         thread = threading.Thread(target=send_payments, args=[stop_event], daemon=True)
         thread.start()
@@ -78,7 +86,7 @@ def reproduce():
             log_message(process.args[1:], process.communicate(timeout=120)[0].strip()[-150:], process.returncode)
         stop_event.set()
         thread.join()
-        check_totals(cluster)
+        check_totals(cluster, is_finalized)
 
     restart_node(0, builds[1])
     while get_time() < int(os.environ.get("DURATION_SECONDS", 240)) and not violations:
@@ -86,14 +94,14 @@ def reproduce():
     for index in range(3):
         restart_node(index, builds[1])
     cluster.run_checked("cluster", "finalize-upgrade")
-    run_round(builds[1])
+    run_round(builds[1], is_finalized=True)
     cluster.run_checked("backup", "create", WORK_DIRECTORY + "/backup")
     cluster.stop_cluster()
     restored = Cluster(1, "restored", 10)
     restored.environment.update(secrets)
     restored.start_cluster(32).run_checked("backup", "restore", WORK_DIRECTORY + "/backup")
     restored.run_checked("projection", "rebuild", "report", "--replace-tables")
-    check_totals(restored)
+    check_totals(restored, is_finalized=True)
     return not violations, "no violation", violations[:3]
 
 

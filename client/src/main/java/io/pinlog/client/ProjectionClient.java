@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.FanOuts;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.ProjectionBuilds;
 import io.pinlog.api.Protocol;
@@ -144,13 +145,18 @@ public final class ProjectionClient {
 
   private CompletableFuture<ProjectionView> changeBuild(String name, BuildAction action) {
     return getStatus(name, Slots.createRange(0, 1))
-        .thenCompose(
-            status -> {
-              String application = status.getPartitions(0).getApplication();
-              if (application.isEmpty()) {
+        .thenCombine(
+            new ClusterClient(executor).getClusterMap(),
+            (status, map) -> {
+              if (FeatureLevels.getActiveLevel(map) < FeatureLevels.FOURTH_LEVEL) {
                 throw new PinlogException(
-                    ErrorCode.CONFLICT, "A rebuild needs a cluster whose upgrade is finalized");
+                    ErrorCode.CONFLICT,
+                    "A rebuild needs feature level 4: run `pinlog cluster finalize-upgrade`");
               }
+              return status.getPartitions(0).getApplication();
+            })
+        .thenCompose(
+            application -> {
               return runRollout(
                   RolloutRequest.newBuilder()
                       .setApplication(application)

@@ -388,6 +388,7 @@ paths:
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/after"
         - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/allowIncomplete"
       responses:
         "200":
           description: Success.
@@ -401,6 +402,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/name"
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/allowIncomplete"
       responses:
         "200":
           description: Success.
@@ -601,6 +603,7 @@ components:
     acceptChanges: {name: acceptChanges, in: query, description: "The query result fields that a takeover may change or remove, separated by commas.", schema: {type: string}}
     dryRun: {name: dryRun, in: query, description: Run every check and change nothing., schema: {type: boolean}}
     binds: {name: binds, in: query, description: "Decisions as KEY[@VERSIONS]=RELEASE, separated by commas.", schema: {type: string}}
+    allowIncomplete: {name: allowIncomplete, in: query, description: Returns rows that lack deleted streams instead of failing., schema: {type: boolean}}
     removeProjections: {name: removeProjections, in: query, description: "The deployed projections that the release may remove, separated by commas.", schema: {type: string}}
     continueBuilds: {name: continueBuilds, in: query, description: "The projections whose pending builds keep their rows, separated by commas.", schema: {type: string}}
     failOnWarning: {name: failOnWarning, in: query, description: Refuses the deploy if its plan has a warning., schema: {type: boolean}}
@@ -954,8 +957,9 @@ components:
         value: {description: Any JSON value.}
     Projection:
       type: object
-      required: [name, rows, next, lagMs, watermark, partitions]
+      required: [name, rows, next, lagMs, watermark, partitions, isIncomplete]
       properties:
+        isIncomplete: {type: boolean}
         name: {type: string}
         rows: {type: array, items: {$ref: "#/components/schemas/Row"}}
         next: {type: [string, "null"]}

@@ -4,6 +4,7 @@ import static io.pinlog.client.Futures.await;
 import static io.pinlog.worker.projection.ModelRelease.NAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
@@ -47,6 +48,8 @@ final class LifecycleModel implements BuildPlanner.Environment {
     /** Each is a handoff to the last generation or, if the partition has it, one page. */
     ADVANCE_LOWER,
     ADVANCE_UPPER,
+    /** One page of only the live build, also in a generation that has been replaced. */
+    ADVANCE_UPPER_LIVE,
     POLL_COORDINATOR,
     /** Commits the deletion that {@link #CHECK_DELETION} has allowed, however much later. */
     COMMIT_DELETION,
@@ -77,7 +80,7 @@ final class LifecycleModel implements BuildPlanner.Environment {
       List.of(RecordKind.SIGNAL, RecordKind.MIGRATED, RecordKind.RESET, RecordKind.CANCELLED);
 
   final List<Action> actions;
-  ModelCluster cluster;
+  final ModelCluster cluster;
   Deployment deployment;
 
   /** The releases of the deploys that are in effect, oldest first. */
@@ -136,6 +139,14 @@ final class LifecycleModel implements BuildPlanner.Environment {
           case ADVANCE_LOWER -> advancePartition(1);
           case ADVANCE_UPPER -> {
             cluster.listGroupIds().stream().skip(1).forEach(this::advancePartition);
+            yield true;
+          }
+          case ADVANCE_UPPER_LIVE -> {
+            for (int groupId : Iterables.skip(cluster.listGroupIds(), 1)) {
+              RowProjectionRunner runner = cluster.createRunner(groupId);
+              runner.loadBuilds();
+              runner.advanceBuild(BuildTargets.Role.LIVE);
+            }
             yield true;
           }
           case POLL_COORDINATOR -> pollCoordinator();
@@ -348,7 +359,7 @@ final class LifecycleModel implements BuildPlanner.Environment {
   }
 
   private boolean restoreCluster() {
-    cluster = cluster.restoreWithoutRows();
+    cluster.deleteRows();
     lastRows = Map.of();
     lastWatermarks = Map.of();
     return true;

@@ -15,9 +15,11 @@ import io.pinlog.api.v1.ApplicationOwnership;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.LedGroup;
+import io.pinlog.api.v1.ProjectionCheckpoint;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.RowSet;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.client.StoreClient;
@@ -54,14 +56,10 @@ final class ModelCluster implements RequestExecutor {
     }
   }
 
-  /** A request without an operation is a split. */
-  private record LogEntry(int groupId, int featureLevel, Request request) {}
-
   final StoreClient store = new StoreClient(this);
   int featureLevel = FeatureLevels.FOURTH_LEVEL;
   private final Map<Integer, Partition> partitions = new TreeMap<>();
   private final Map<Integer, OwnedApplication> ownerships = new TreeMap<>();
-  private final List<LogEntry> log = new ArrayList<>();
   private long nanoTime;
 
   ModelCluster() {
@@ -78,27 +76,26 @@ final class ModelCluster implements RequestExecutor {
               Partition.open(partition.disk().copyDurableState(), partition.initialSlots()));
         });
     ownerships.putAll(original.ownerships);
-    log.addAll(original.log);
     featureLevel = original.featureLevel;
   }
 
-  /** Returns a cluster with the same histories, but no rows, like a backup of release 0.3.0. */
-  ModelCluster restoreWithoutRows() {
-    ModelCluster restored = new ModelCluster();
-    for (LogEntry entry : log) {
-      PartitionStateMachine machine = restored.getMachine(entry.groupId());
-      if (entry.request().getOperationCase() == Request.OperationCase.OPERATION_NOT_SET) {
-        restored.applySplit(entry.groupId());
-      } else if (entry.request().getStoreCommand().hasWriteRows()) {
-        machine.applyDescriptor(machine.getAppliedIndex() + 1, createDescriptor(machine));
-        machine.finishBatch();
-        restored.log.add(entry);
-      } else {
-        restored.applyEntry(entry);
+  /** Leaves what a restored backup of release 0.3.0 has: histories, but no rows or cursors. */
+  void deleteRows() {
+    for (int groupId : listGroupIds()) {
+      RowTables tables = createTables(groupId);
+      ProjectionCheckpoint stored = tables.readCheckpoint();
+      List<Long> buildIds = new ArrayList<>(stored.getObsoleteBuildIdsList());
+      buildIds.addAll(List.of(stored.getLive().getBuildId(), stored.getPending().getBuildId()));
+      for (long buildId : buildIds.stream().filter(id -> id > 0).toList()) {
+        RowTables.DeletionPage page = tables.planDeletion(buildId);
+        tables.commitRows(stored, stored, page.rowSet(), page.rows());
       }
+      tables.commitRows(
+          stored,
+          ProjectionCheckpoint.newBuilder().setFormatVersion(RowTables.FORMAT_VERSION).build(),
+          RowSet.getDefaultInstance(),
+          Map.of());
     }
-    restored.ownerships.putAll(ownerships);
-    return restored;
   }
 
   List<Integer> listGroupIds() {
@@ -123,7 +120,8 @@ final class ModelCluster implements RequestExecutor {
     StoreCommand.Builder command =
         StoreCommand.newBuilder()
             .setHandoff(
-                Deployments.createHandoff(stored, "worker").setRequestId("handoff-" + log.size()));
+                Deployments.createHandoff(stored, "worker")
+                    .setRequestId("handoff-" + getMachine(groupId).getAppliedIndex()));
     long epoch =
         await(execute(Request.newBuilder().setGroupId(groupId).setStoreCommand(command).build()))
             .getStore()
@@ -181,7 +179,7 @@ final class ModelCluster implements RequestExecutor {
           .setProjection(createRunner(groupId).handleRequest(request.getProjection()))
           .build();
     } else if (request.hasStoreCommand()) {
-      return applyEntry(new LogEntry(groupId, featureLevel, request));
+      return applyCommand(groupId, request);
     }
     Request.Builder query = request.toBuilder();
     if (request.getStoreQuery().getReadChanges().getMaxRecordCount() > PAGE_RECORD_COUNT) {
@@ -190,15 +188,14 @@ final class ModelCluster implements RequestExecutor {
     return getMachine(groupId).executeQuery(query.build());
   }
 
-  private Response applyEntry(LogEntry entry) {
-    log.add(entry);
+  private Response applyCommand(int groupId, Request request) {
     RequestBatch batch =
         RequestBatch.newBuilder()
             .setFormatVersion(Protocol.FORMAT_VERSION)
-            .setFeatureLevel(entry.featureLevel())
-            .addRequests(entry.request())
+            .setFeatureLevel(featureLevel)
+            .addRequests(request)
             .build();
-    PartitionStateMachine machine = getMachine(entry.groupId());
+    PartitionStateMachine machine = getMachine(groupId);
     Response response =
         machine.applyCommand(machine.getAppliedIndex() + 1, batch.toByteArray()).getFirst();
     machine.finishBatch();
@@ -206,7 +203,6 @@ final class ModelCluster implements RequestExecutor {
   }
 
   private int applySplit(int groupId) {
-    log.add(new LogEntry(groupId, featureLevel, Request.getDefaultInstance()));
     PartitionStateMachine parent = getMachine(groupId);
     SlotRange slots = Splits.getUpperHalf(parent.getSlots());
     int childId = Splits.computeChildId(slots);

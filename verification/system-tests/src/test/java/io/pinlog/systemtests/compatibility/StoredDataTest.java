@@ -15,6 +15,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.PinlogClient;
+import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.importer.ImportAdministrator;
@@ -114,7 +115,7 @@ class StoredDataTest {
         PinlogClient client = cluster.connectClient()) {
       assertThat(FeatureLevels.getActiveLevel(await(client.getClusterMap())))
           .isEqualTo(FeatureLevels.THIRD_LEVEL);
-      assertContent(cluster, client, release);
+      assertContent(cluster, client, release, /* hasIncompleteRows= */ false);
 
       runCommand(cluster, "cluster", "finalize-upgrade");
       // The logs are complete, so this node would apply the entries of every level again.
@@ -123,7 +124,7 @@ class StoredDataTest {
       cluster.getNode(0).start();
       cluster.waitUntilHealthy();
       runCommand(cluster, "cluster", "scrub");
-      assertContent(cluster, client, release);
+      assertContent(cluster, client, release, /* hasIncompleteRows= */ false);
 
       boolean needsResync = !release.equals("0.3.0");
       completeImport(client, needsResync);
@@ -164,7 +165,8 @@ class StoredDataTest {
         PinlogClient client = cluster.connectClient()) {
       runCommand(cluster, "backup", "restore", directory.resolve("backup").toString());
 
-      assertContent(cluster, client, release);
+      // These backups have no projection rows, and only that of 0.1.0 has no deleted stream.
+      assertContent(cluster, client, release, !release.equals("0.1.0"));
       runCommand(cluster, "rollback", "wallet");
       assertThat(new AccountClient(client).sendDeposit("wallet/3", 1).getPosition()).isEqualTo(1);
 
@@ -176,10 +178,15 @@ class StoredDataTest {
     }
   }
 
-  private void assertContent(LocalCluster cluster, PinlogClient client, String release)
+  private void assertContent(
+      LocalCluster cluster, PinlogClient client, String release, boolean hasIncompleteRows)
       throws IOException {
     boolean isFirstRelease = release.equals("0.1.0");
     assertHistories(cluster, client, isFirstRelease ? 20 : 21);
+    ProjectionClient projections = new ProjectionClient(client);
+    waitUntil(() -> await(projections.getStatus("deposits")).getLagMs() == 0);
+    assertThat(await(projections.getStatus("deposits")).getIsIncomplete())
+        .isEqualTo(hasIncompleteRows);
     if (!isFirstRelease) {
       assertResetsAndDeletions(cluster, client);
     }
@@ -228,7 +235,10 @@ class StoredDataTest {
                 .getPosition())
         .isZero();
     // 53 deposits, a transfer, the timer and the effect.
-    waitUntil(() -> runCommand(cluster, "projection", "show", "deposits", "all").contains("5322"));
+    waitUntil(
+        () ->
+            runCommand(cluster, "projection", "show", "deposits", "all", "--allow-incomplete")
+                .contains("5322"));
     runCommand(cluster, "replay");
   }
 
