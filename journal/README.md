@@ -68,6 +68,8 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [Deleting streams: commands, policies and archives](retention.md) | Holds |
 | [Where projection rows live](projections.md) | Amended by [projection-consistency](projection-consistency.md) |
 | [One owner of a projection's builds](projection-builds.md) | Holds |
+| [Where projection rows live](projections.md) | Amended by [projection-consistency](projection-consistency.md) and [projection-rows](projection-rows.md) |
+| [Rows through state changes, splits, archives and backups](projection-rows.md) | Holds |
 | [Keeping consumers consistent with the logic](projection-consistency.md) | Holds |
 
 ## Deploys
@@ -162,7 +164,6 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A worker served the kept state of a deleted workflow](bugs/deleted-state-served-in-parts.md)
 - [Streams were deleted before a projection had applied them](bugs/deletion-overtakes-projection.md)
 - [A deletion overtakes a subscriber](bugs/deletion-overtakes-subscriber.md)
-- [One deletion stops splits under a keyed projection](bugs/deletion-prevents-splits.md)
 - [Deletions scanned every pending signal of the cluster](bugs/deletion-scans-all-pending-signals.md)
 - [A pending build blocked deletions of a type that no build read](bugs/deletion-waits-for-unrelated-build.md)
 - [A deletion waited for an unrelated partition](bugs/deletion-waits-for-unrelated-partition.md)
@@ -286,7 +287,6 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A JDBC projection that missed a deletion blamed a restore](bugs/jdbc-projection-returns-after-notice-period.md)
 - [A JDBC reader got a new watermark with an old table](bugs/jdbc-reader-gets-new-watermark-with-old-table.md)
 - [A schema that was renamed and put back lost records](bugs/jdbc-renamed-schema-loses-records.md)
-- [JDBC projections are slower than on 0.2.0 (open)](bugs/jdbc-statements-are-planned-each-time.md)
 - [A JDBC projection does not start again for a user that can read a stale catalog](bugs/jdbc-user-with-stale-catalog.md)
 - [A JDBC projection could miss a return to disk snapshots](bugs/jdbc-window-misses-return-to-snapshots.md)
 - [A node with a JVM cache exited at every start](bugs/jvm-cache-initializes-native-class.md)

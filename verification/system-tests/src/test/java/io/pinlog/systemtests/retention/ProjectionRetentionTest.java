@@ -13,6 +13,7 @@ import io.pinlog.client.RetentionClient;
 import io.pinlog.systemtests.ClusterExtension;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -50,6 +51,22 @@ class ProjectionRetentionTest {
         }
         public void applyDeletion(Deletion deletion, RecordInfo record, Rows<Long> rows) {
           rows.mergeRow("deletions", 1L);
+        }
+        public Long mergeRows(Long left, Long right) { return left + right; }
+      }
+      """;
+
+  /** Its rows need several pages of a backup, during which they would change. */
+  private static final String WIDE_PROJECTION =
+      """
+      @Projection(type = "ticket", name = "wide")
+      class Wide implements Projector<Note, Long> {
+        public void applyEvent(Note note, RecordInfo record, Rows<Long> rows) {
+          rows.mergeRow("a", 1L);
+          for (int copy = 0; copy < 4; copy++) {
+            rows.putRow("b".repeat(2000) + copy + record.streamId() + record.position(), 1L);
+          }
+          rows.mergeRow("c", 1L);
         }
         public Long mergeRows(Long left, Long right) { return left + right; }
       }
@@ -98,7 +115,10 @@ class ProjectionRetentionTest {
       assertExactAfterAnExpiry("totals", 2);
 
       tickets.deployVersion(
-          2, PROJECTION.formatted("totals", 2, 1) + PROJECTION.formatted("later", 1, 1));
+          2,
+          PROJECTION.formatted("totals", 2, 1)
+              + PROJECTION.formatted("later", 1, 1)
+              + WIDE_PROJECTION);
       waitUntilEqual(() -> isRebuilding("totals"), false);
       assertExactAfterAnExpiry("totals", 1);
       assertExactAfterAnExpiry("later", 1);
@@ -175,12 +195,18 @@ class ProjectionRetentionTest {
         .isEqualTo(
             Map.of("notes", noteCount, "closed-notes", noteCount, "deletions", deletionCount));
 
+    ProjectionClient projections = new ProjectionClient(target.getClient());
+    waitUntilEqual(() -> await(projections.getStatus("wide")).getLagMs(), 0L);
+    for (String key : List.of("a", "c")) {
+      assertThat(parseRows(await(projections.getRow("wide", key)))).containsEntry(key, noteCount);
+    }
+
     restored.deployVersion(
         3,
         PROJECTION.formatted("totals", 2, 1)
             + PROJECTION.formatted("later", 1, 1)
-            + PROJECTION.formatted("lacking", 1, 1));
-    ProjectionClient projections = new ProjectionClient(target.getClient());
+            + PROJECTION.formatted("lacking", 1, 1)
+            + WIDE_PROJECTION);
     waitUntilEqual(() -> await(projections.getStatus("lacking")).getLagMs(), 0L);
     assertThatThrownBy(() -> readRows(target, "lacking")).hasMessageContaining("incomplete");
     assertThat(parseRows(await(projections.allowIncomplete().getRow("lacking", "notes"))))

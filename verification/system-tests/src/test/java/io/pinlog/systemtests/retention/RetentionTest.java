@@ -285,6 +285,9 @@ class RetentionTest {
     assertThat(store.scanArchivedRecords("uploaded/a", 0).toList()).isEqualTo(records);
     assertThat(await(retention.replayArchivedStream("uploaded/a")).getDigest())
         .isEqualTo(records.getLast().getDigest());
+    tickets.deployVersion(2, TicketApplication.ROW_PROJECTION);
+    waitUntilEqual(
+        () -> tickets.readRows().stream().filter(row -> row.startsWith("expired ")).count(), 2L);
     await(retention.deleteWorkflow("uploaded/a"));
     MINIO.enableVersioning();
     tickets.closeTicket("c");

@@ -1,5 +1,6 @@
 #!/usr/bin/env python3
-"""One deleted workflow prevents its partition from ever splitting while a keyed projection reads its type.
+"""Keyed rows that release 0.3.0 computed cannot be divided, so a workflow that was deleted without an archive prevents
+its partition from splitting, also after the upgrade.
 
 CONTROL=1 deletes nothing. After the split, the total must still include the deleted workflow.
 """
@@ -11,12 +12,17 @@ from wallets import *
 
 
 def reproduce():
-    cluster = start_application(node_count=3, partition_count=1, CLASSES=TOTALS % 1)
+    previous_directory = os.environ["THIRD_LEVEL_INSTALLATION"]
+    cluster = Cluster(3, product_directory=previous_directory).start_cluster(1)
+    cluster.run_checked("deploy", build_release("first", previous_directory, CLASSES=TOTALS % 1))
     for index in range(10):
         close_new_wallet(cluster, "wallet/%d" % index)
     assert cluster.read_rows("totals")["all"]["cents"] == 1000, "Expected a total of 1000 before the split"
     if not IS_CONTROL:
         cluster.run_checked("workflow", "delete", "wallet/0", "--yes")
+    for index in range(3):
+        cluster.replace_build(index, PRODUCT_DIRECTORY)
+    cluster.run_checked("cluster", "finalize-upgrade")
     exit_code, output = cluster.run_logged("cluster", "split", 1)
     total = cluster.read_rows("totals")["all"]["cents"]
     return (
