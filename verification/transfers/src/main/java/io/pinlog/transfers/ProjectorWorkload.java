@@ -328,12 +328,19 @@ public final class ProjectorWorkload implements ClusterWorkload {
                     expectedRows,
                     row,
                     status));
-    if (!isOutdated && sale.generation() == history.getLastGeneration().number()) {
-      if (!row.stream().allMatch(entry -> entry.startsWith(current.toString()))) {
-        pathCounter.accept(ProjectorPath.FALLBACK_APPLIED_A_RECORD);
-      } else if (row.size() < Math.min(sale.logicVersion(), current.logicVersion())) {
-        pathCounter.accept(ProjectorPath.EVENT_DROPPED);
-      }
+    if (isOutdated) {
+      return;
+    }
+    if (sale.generation() == history.getLastGeneration().number()
+        && !row.stream().allMatch(entry -> entry.startsWith(current.toString()))) {
+      pathCounter.accept(ProjectorPath.FALLBACK_APPLIED_A_RECORD);
+    }
+    if (SaleRelease.listStoredEvents(Math.min(sale.logicVersion(), current.logicVersion())).stream()
+        .anyMatch(
+            event ->
+                !current.readsEvent(event)
+                    && row.stream().noneMatch(entry -> entry.endsWith(event)))) {
+      pathCounter.accept(ProjectorPath.EVENT_DROPPED);
     }
   }
 

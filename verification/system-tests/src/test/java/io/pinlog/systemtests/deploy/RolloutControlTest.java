@@ -83,7 +83,13 @@ class RolloutControlTest {
     await(deploys.finalizeTakeover("target"));
     await(deploys.deployRelease(application.buildVersion(2, ORIGINAL)));
 
-    assertThat(CLUSTER.runCommand("rollback", "target", "--to", "1").requireSuccess().output())
+    assertThat(CLUSTER.runCommand("rollback", "target", "--to", "1").errorOutput())
+        .contains("Pass --keep");
+    assertThat(
+            CLUSTER
+                .runCommand("rollback", "target", "--to", "1", "--keep")
+                .requireSuccess()
+                .output())
         .contains("generation 5", "Prepared 10 streams");
     await(application.sendAdd("0", 1));
     assertThat(

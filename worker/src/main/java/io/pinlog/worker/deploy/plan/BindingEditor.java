@@ -14,6 +14,7 @@ import io.pinlog.api.v1.VersionAssignment;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -66,7 +67,7 @@ final class BindingEditor {
 
   private final Deployment deployment;
   private final Map<String, NavigableSet<Integer>> versionsByType = new HashMap<>();
-  private final TreeMap<Cell, Entry> entries = new TreeMap<>(Cell.ORDER);
+  private final Map<BindingKey, Map<Integer, Entry>> entriesByKey = new HashMap<>();
   private ByteString rampRelease;
 
   /** Expands {@code table} for the versions that both it and {@code deployment} have. */
@@ -83,12 +84,13 @@ final class BindingEditor {
     }
     for (Binding binding : table.getBindingsList()) {
       Entry entry = new Entry(binding);
+      Map<Integer, Entry> entries = editEntries(binding.getKey());
       if (binding.getMaxVersion() == BindingKeys.ALL_VERSIONS) {
-        entries.put(new Cell(binding.getKey(), BindingKeys.ALL_VERSIONS), entry);
+        entries.put(BindingKeys.ALL_VERSIONS, entry);
       }
       listVersions(binding.getKey().getStreamType())
           .subSet(binding.getMinVersion(), true, binding.getMaxVersion(), true)
-          .forEach(version -> entries.put(new Cell(binding.getKey(), version), entry));
+          .forEach(version -> entries.put(version, entry));
     }
   }
 
@@ -108,22 +110,33 @@ final class BindingEditor {
         : List.of(new Cell(key, BindingKeys.ALL_VERSIONS));
   }
 
-  /** Returns a copy, so the caller may edit the table while it iterates. */
+  /** Returns an ordered copy, so the caller may edit the table while it iterates. */
   Map<Cell, Entry> listEntries() {
-    return new TreeMap<>(entries);
+    Map<Cell, Entry> entries = new LinkedHashMap<>();
+    entriesByKey.keySet().stream()
+        .sorted(BindingKeys.ORDER)
+        .forEach(
+            key ->
+                editEntries(key)
+                    .forEach((version, entry) -> entries.put(new Cell(key, version), entry)));
+    return entries;
   }
 
   @Nullable Entry findEntry(Cell cell) {
-    return entries.get(cell);
+    return entriesByKey.getOrDefault(cell.key(), Map.of()).get(cell.version());
   }
 
   /** A null {@code entry} unbinds the cell. */
   void setEntry(Cell cell, @Nullable Entry entry) {
     if (entry == null) {
-      entries.remove(cell);
+      editEntries(cell.key()).remove(cell.version());
     } else {
-      entries.put(cell, entry);
+      editEntries(cell.key()).put(cell.version(), entry);
     }
+  }
+
+  private Map<Integer, Entry> editEntries(BindingKey key) {
+    return entriesByKey.computeIfAbsent(key, _ -> new TreeMap<>());
   }
 
   ByteString getRampRelease() {
@@ -139,7 +152,7 @@ final class BindingEditor {
     BindingTable.Builder table = BindingTable.newBuilder().setRampRelease(rampRelease);
     Binding.Builder range = null;
     Entry rangeEntry = null;
-    for (Map.Entry<Cell, Entry> next : entries.entrySet()) {
+    for (Map.Entry<Cell, Entry> next : listEntries().entrySet()) {
       Cell cell = next.getKey();
       Entry entry = next.getValue();
       Integer lower = listVersions(cell.key().getStreamType()).lower(cell.version());

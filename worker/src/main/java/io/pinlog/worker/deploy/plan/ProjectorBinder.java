@@ -31,6 +31,9 @@ final class ProjectorBinder {
 
   /** Another projection version has other keys, but its projector is a change like any other. */
   void checkProjectionVersions() {
+    if (code.getManifest(release).getProjectionsCount() == 0) {
+      return;
+    }
     BindingEditor edited = table.copy();
     draft.edits.forEach((cell, edit) -> edited.setEntry(cell, edit.orElse(null)));
     Deployment next =
