@@ -97,6 +97,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [Trusting a PostgreSQL source](import-postgres.md) | Holds |
 | [Reading a change log](change-log.md) | Holds |
 | [Verification before a cutover](import-verification.md) | Holds |
+| [What a cutover must know first](import-cutover-rules.md) | Holds |
 | [The speed of an import](import-speed.md) | Amended by [import-scale](import-scale.md) |
 | [An import on 1,024 partitions](import-scale.md) | Holds |
 
@@ -207,7 +208,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [Idle JDBC projections delayed a rebuild past its timeout](bugs/idle-projections-delay-a-rebuild.md)
 - [`import abort --abandon` failed if the importer saved its verification](bugs/import-abandon-races-verification.md)
 - [A resynchronization after `ADD COLUMN` reported a false gap](bugs/import-altered-columns.md)
-- [A bare marker leaves the legacy writers stopped (open)](bugs/import-bare-marker-is-skipped.md)
+- [A bare marker leaves the legacy writers stopped](bugs/import-bare-marker-is-skipped.md)
 - [Cancelling a workflow ended an import's quarantine](bugs/import-cancel-ends-quarantine.md)
 - [A case-insensitive key split an entity over two streams](bugs/import-case-insensitive-key.md)
 - [A change log without a generated column was verified](bugs/import-change-log-generated-column.md)
@@ -220,7 +221,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A failover undid a successful `import rollback`](bugs/import-failover-undoes-rollback.md)
 - [Harmless events were reported as gaps](bugs/import-false-gaps.md)
 - [`abort --abandon` removed another cluster's fence](bugs/import-foreign-fence.md)
-- [An import from PostgreSQL omits generated columns (open)](bugs/import-generated-columns.md)
+- [An import from PostgreSQL omits generated columns](bugs/import-generated-columns.md)
 - [A missing update of a small double was verified, and one of a `real` stopped nothing](bugs/import-inexact-float-checksums.md)
 - [One log entry published an entity of any size](bugs/import-large-entity.md)
 - [A quarantined first row parked nothing](bugs/import-late-insert.md)
@@ -254,7 +255,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [A quarantine outlived the resynchronization that repaired it](bugs/import-quarantine-after-resync.md)
 - [A quarantined stream that did not replay could not be closed](bugs/import-quarantine-without-replay.md)
 - [An import could be pinned to a retired version](bugs/import-races-retirement.md)
-- [Redelivered lines without a position are stored twice (open)](bugs/import-redelivery-without-position.md)
+- [Redelivered lines without a position are stored twice](bugs/import-redelivery-without-position.md)
 - [A resynchronization after a renamed enum value reported a false gap](bugs/import-renamed-enum-value.md)
 - [An unfinished attempt could reopen another cluster's fence](bugs/import-reopens-foreign-fence.md)
 - [`import start` left the fences of a restored dump open](bugs/import-restored-dump-keeps-fences-open.md)
@@ -532,7 +533,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 - [After an upgrade, a plan misreported the code of projectors](bugs/upgrade-keeps-stale-fingerprints.md)
 - [An upgrade refused signals between workflows](bugs/upgrade-refuses-internal-deliveries.md)
 - [An archived copy outlived its deletion](bugs/upload-outlived-deletion.md)
-- [`VACUUM FULL` after a harmless change of a column gives a false gap (open)](bugs/vacuum-full-after-column-change-gives-false-gap.md)
+- [`VACUUM FULL` after a harmless change of a column gives a false gap](bugs/vacuum-full-after-column-change-gives-false-gap.md)
 - [A version without a handler of its own got that of another stream type](bugs/version-without-handler-gets-other-type.md)
 - [`projection wait` confirmed a record that a refused schema lacked](bugs/wait-confirms-record-of-refused-schema.md)
 - [The audit and the fault benchmark wait for over 2 s](bugs/waits-after-faults-on-saturated-cores.md)
