@@ -35,6 +35,23 @@ The options were decided by counterexamples. Only the chosen one was measured.
 Handoffs, deletions and `fail-delivery` lose the fences without a replacement, and their errors say that they are not final. A deletion that was refused
 can thus still run from a delayed attempt. The Java client still reports `UNAVAILABLE` if one of its own attempts is unanswered.
 
+## Cost
+
+Three nodes and the client shared four cores of a busy machine, with one partition, 2,000 skewed workflows and 2,048 signals in flight. The commits before and after the change alternated.
+Figures are the CPU time of all stores and workers, in µs for each signal.
+
+| Load | Before | After |
+|---|---|---|
+| Accepted | 81, 81, 79 | 67, 82, 74 |
+| Accepted, in the 15 s after about 100,000 rejections on the same workflows | 79, 78, 76, 74 | 111, 113, 94, 78, 89 |
+| The same, 15 to 45 s later | 80, 83 | 75, 87, 89, 82 |
+| Rejected | 103, 102, 90 | 202, 220, 215 |
+
+A later build took 89, 121 and 174 in the second row, against 79 to 85 for 0.3.0, while the machine's load average was about 100. The second row's cause is not traced; the JIT compilers' threads do not account for it.
+In one process on the real store, applying a step takes 1.8 µs at level 3, 2.0 µs with the lookup in an empty table, and 3.1 µs with a million refusals.
+
+A flood of 65 s stored 363,748 refusals, and then 24 a second. The replica's files stayed at 111 MB, and the stores' memory at 1.2 GB. Another application's p99 was 147 to 201 ms, against 136 and 156 ms under accepted signals.
+
 ## Refused deliveries
 
 A deleted receiver cannot store its refusal: that would bring its ID back, and a late attempt at an applied signal would be listed as refused. So the sender's

@@ -73,7 +73,7 @@ public interface Context {
   <S> S completeWorkflow(S finalState);
 
   /**
-   * Returns the exception to throw to reject the signal, which then stores nothing. Timers and
+   * Returns the exception to throw to reject the signal, which then stores no event. Timers and
    * effect results cannot be rejected: throwing it for one of them parks the stream.
    */
   RuntimeException rejectSignal(String reason);
