@@ -37,8 +37,15 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 final class ScrubTest {
   private static final int GROUP_ID = 1;
 
+  /** The background replay would read the damaged records, and so repair them before the scrub. */
   @RegisterExtension
-  final ClusterExtension extension = new ClusterExtension(options -> options.setPartitionCount(2));
+  final ClusterExtension extension =
+      new ClusterExtension(
+          options ->
+              options
+                  .setPartitionCount(2)
+                  .putEnvironmentVariable(
+                      "PINLOG_WORKER_JAVA_OPTIONS", "-Dpinlog.backgroundReplayPercent=0"));
 
   private LocalCluster cluster;
   private AuditedLoad load;
