@@ -54,7 +54,7 @@ class DeletionSplitTest {
         .during(Duration.ofSeconds(2))
         .untilAsserted(() -> assertThat(deletions).noneMatch(CompletableFuture::isDone));
 
-    tickets.deployVersion(3, PROJECTION);
+    tickets.deployVersion(3, PROJECTION.replace("note.text()", "note.text().strip()"));
     deletions.forEach(deletion -> assertThat(await(deletion).getRecordCount()).isEqualTo(2));
     TicketApplication.waitUntilEqual(
         tickets::readRows, keys.stream().map(key -> "expired note of " + key).toList());
