@@ -90,3 +90,7 @@ The cost is a flag whenever a closed workflow had a timer, because reopening re-
 | Records | Histories | Resets checked | Of them without a flag |
 |---|---|---|---|
 | 5, the default | 10,031 | 113,964 | 58,717 |
+| 6, with `-Dpinlog.resetRecordCount=6` | 142,147 | 1,862,224 | 883,322 |
+
+The transfer model checks `RESET_REPEATS_ONLY_NAMED_TASKS` from the stored decisions alone, and that catches the mutant which runs a skipped task.
+300 seeds missed the mutant which drops an overdue timer silently, because random signals rarely build that history. The invoices' client now also sends it on purpose.
