@@ -28,5 +28,6 @@ They were compared by reasoning. Only the chosen ones were built.
 A kept result no longer needs a handler to be applied. The test kit now truncates a failure's message, and counts a discarded result as an attempt, as the cluster does.
 
 Seed 123 of the transfer model then parked a stream for good. A migration had overtaken an attempt, whose result only the old version read, and a kept result no longer yields to another handler.
+Seed 1289 did the same with a `rollback --park`, which suspended the result's downcaster, after a first fix that covered only migrations.
 Such a result is now dropped, as if its owner had died before the append, and the attempt is repeated. Making the migration wait for running attempts was rejected: one can take hours, or run on a former owner.
-A result that was kept before the migration still parks the stream if the new version cannot read it, until an operator discards it.
+A result that was kept before the change still parks the stream if that cannot read it, until an operator discards it.

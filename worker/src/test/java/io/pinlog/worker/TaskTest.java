@@ -405,6 +405,32 @@ class TaskTest extends WorkerTestBase {
   }
 
   @Test
+  void effectRunsAgainIfARollbackMakesItsRunningAttemptsResultUnreadable() throws IOException {
+    String eventType = "public sealed interface Event {}";
+    partition.deployVersions(
+        assignVersion(
+            1,
+            AccountReleases.compileRelease(
+                AccountReleases.SOURCE
+                    .replace(eventType, eventType + " public record Bonus() implements Event {}")
+                    .replace("<Call, Deposit>", "<Call, Event>")
+                    .replace("public Deposit runEffect", "public Event runEffect")
+                    .replace(
+                        "new Deposit(call.mode().equals(\"secret\") ? Long.parseLong(context.getSecret(\"bonus-amount\")) : 100)",
+                        "new Bonus()"))));
+    Futures.await(startCall(STREAM, "retried", "block"));
+    waitUntil(() -> readLog("block").size() == 1);
+    long epoch = worker.sendDeposit(STREAM, 0).getEpoch();
+    partition.deployVersions(assignVersion(1, ORIGINAL));
+    waitUntil(() -> worker.sendDeposit(STREAM, 0).getEpoch() > epoch);
+
+    unblockEffects();
+
+    waitForBalance(STREAM, 100);
+    assertThat(readLog("block")).hasSize(2);
+  }
+
+  @Test
   void keptResultSurvivesAFixThatAddsAnEventToItsSealedInterface() throws IOException {
     deployFailingLogic();
     Futures.await(startCall(STREAM, "retried", "succeed"));

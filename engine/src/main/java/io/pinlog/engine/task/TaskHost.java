@@ -65,7 +65,7 @@ public interface TaskHost {
   /**
    * Like {@link #appendOutcome}. If the step fails, the host stores the attempts that {@code
    * keptResultFactory} creates for that failure, no later than the parking, and throws. It stores
-   * none if a migration during the attempt has made the event unreadable.
+   * none if a migration or a rollout during the attempt has made the event unreadable.
    */
   void appendResult(
       LongFunction<StreamRecord> inputFactory, Function<Failure, TaskAttempts> keptResultFactory)

@@ -18,18 +18,18 @@ public record EffectInputFactory(
     Function<Failure, RecordAttemptsRequest> keptResultFactory,
     LongFunction<StreamRecord> delegate)
     implements LongFunction<StreamRecord> {
-  private static final String OTHER_VERSION_REASON = "RESULT_FOR_OTHER_VERSION";
+  private static final String OUTDATED_REASON = "OUTDATED_RESULT";
 
-  /** Marks the refusal by a stream that has changed its logic version since the attempt began. */
-  static Failure markOtherVersion(Failure failure) {
+  /** Marks the refusal of a result whose attempt a migration or a rollout has overtaken. */
+  static Failure markOvertaken(Failure failure) {
     return failure.getCode() == ErrorCode.UNKNOWN_VERSION
-        ? failure.toBuilder().setReason(OTHER_VERSION_REASON).build()
+        ? failure.toBuilder().setReason(OUTDATED_REASON).build()
         : failure;
   }
 
-  /** Returns whether the result has a schema that only the stream's former logic version reads. */
-  public static boolean isForOtherVersion(Failure failure) {
-    return failure.getReason().equals(OTHER_VERSION_REASON);
+  /** Returns whether the result has a schema that the stream has stopped reading since. */
+  public static boolean isOutdatedResult(Failure failure) {
+    return failure.getReason().equals(OUTDATED_REASON);
   }
 
   @Override

@@ -369,13 +369,11 @@ final class StepBatch {
   private StepResult executeStep(StepExecution execution, Step step) {
     StepResult result = execution.executeInput(step.inputFactory().apply(session.getTimeMs()));
     if (step.task() != null && result instanceof StepResult.Refused(Failure failure)) {
-      if (step.inputFactory() instanceof EffectInputFactory effect) {
+      if (step.inputFactory() instanceof EffectInputFactory effect
+          && (effect.logicVersion() != execution.getInstance().getPin().getLogicVersion()
+              || effect.generation() != session.getDeployment().getGeneration())) {
         // A migration or a rollout that overtook the attempt is no fault of the release.
-        if (effect.logicVersion() != execution.getInstance().getPin().getLogicVersion()) {
-          return new StepResult.Refused(EffectInputFactory.markOtherVersion(failure));
-        } else if (effect.generation() != session.getDeployment().getGeneration()) {
-          return result;
-        }
+        return new StepResult.Refused(EffectInputFactory.markOvertaken(failure));
       }
       throw new ParkingRequiredException(failure, false);
     }

@@ -315,8 +315,8 @@ final class TaskRunner {
                 keptResultFactory.andThen(this::createRequest),
                 inputFactory));
       } catch (PinlogException e) {
-        if (EffectInputFactory.isForOtherVersion(e.getFailure())) {
-          // Keeping it would park the stream. The new version's handler repeats the attempt.
+        if (EffectInputFactory.isOutdatedResult(e.getFailure())) {
+          // Keeping it would park the stream. The handler that is bound now repeats the attempt.
           throw e;
         }
         // A step that a rollout or a migration has overtaken is refused without parking its stream.
