@@ -35,8 +35,8 @@ and the product's job is to report a violation early, and to stop a stream whose
 - **A follower only reports.** A node with a faulty JDK would otherwise park every stream of two correct owners. An owner that cannot rebuild a state parks it, as for a digest.
 - **A report names no stream**, so that a deletion need not find it. The log has the details.
 - **The follower keeps snapshots, not objects.** Each visit then restores a state as a failover does, which exposes `==` between parts of a state. It also makes the cache's size exact.
-- **A snapshot in the head is useless as a start**, because no record follows it. Such a stream is replayed from position 0 once, up to 10,000 records.
+- **A snapshot in the head is useless as a start**, because no record follows it. Such a stream is replayed from position 0 once, up to 2,048 records.
 - **Only the last checksum of a page is compared**, so a replay encodes one state for each page. A difference that a later record overwrites is missed, and affects no later answer.
 - **The runtime check must not let one faulty application stop a cluster.** A history that no runtime can replay looks like one that only the new runtime fails on.
   The reports separate the two: a release with a mismatch on record is no evidence. An unreported one can still refuse a runtime, so the message prints an override.
-- **The budget is a duty cycle** of one thread's elapsed time, which includes its waits for the store. It therefore bounds the store's work too.
+- **The budget is a duty cycle** of one thread's elapsed time. Each request to the store counts as up to 2 ms, so it bounds the store's work too.

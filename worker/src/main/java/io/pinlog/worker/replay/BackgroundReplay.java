@@ -56,7 +56,7 @@ public final class BackgroundReplay {
 
   private static final Duration REPORT_INTERVAL = Duration.ofMinutes(1);
   private static final int PAGE_RECORD_COUNT = 2_048;
-  private static final int BATCH_STREAM_COUNT = 256;
+  private static final int BATCH_STREAM_COUNT = 64;
 
   /** A new cursor starts this far before the applied index. */
   private static final long LOOKBACK_ENTRY_COUNT = 128;
@@ -209,7 +209,7 @@ public final class BackgroundReplay {
   }
 
   private StoreClient createStore(ReplicaReport replica) {
-    return new StoreClient(query -> link.queryReplica(replica.getGroupId(), query));
+    return new StoreClient(query -> dutyCycle.awaitResponse(link.queryReplica(replica.getGroupId(), query)));
   }
 
   private PartitionState readState(ReplicaReport replica) {

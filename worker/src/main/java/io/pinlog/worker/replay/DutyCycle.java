@@ -1,19 +1,24 @@
 package io.pinlog.worker.replay;
 
+import io.pinlog.client.Futures;
+import java.util.concurrent.CompletableFuture;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import java.time.Duration;
 
 /**
- * Limits one thread to a share of the elapsed time. Its waits for the store count as work, so this
- * bounds the CPU time of the store too. Not thread-safe.
+ * Limits one thread to a share of the elapsed time. Each request to the store counts as
+ * work, so this bounds the CPU time of the store too. Not thread-safe.
  */
 final class DutyCycle implements StreamVerifier.Pacer {
   private static final Duration WORK_INTERVAL = Duration.ofMillis(5);
 
   /** A slow release or a pause of this process must not suspend the check for longer. */
   private static final Duration MAX_PAUSE = Duration.ofMinutes(1);
+
+  /** About the store's work for a page. A request that takes longer waits behind live steps. */
+  private static final Duration MAX_REQUEST_COST = Duration.ofMillis(2);
 
   private final WorkerEnvironment environment;
   private final double pauseRatio;
@@ -27,6 +32,14 @@ final class DutyCycle implements StreamVerifier.Pacer {
 
   void startWork() {
     workStartNanos = environment.getNanoTime();
+  }
+
+  /** Blocks until {@code response} is complete, and returns it. */
+  <T> CompletableFuture<T> awaitResponse(CompletableFuture<T> response) {
+    long startNanos = environment.getNanoTime();
+    Futures.await(response);
+    workStartNanos += Math.max(0, environment.getNanoTime() - startNanos - MAX_REQUEST_COST.toNanos());
+    return response;
   }
 
   @Override

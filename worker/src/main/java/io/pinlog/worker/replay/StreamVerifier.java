@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StreamVerifier {
   /** A longer history is not replayed from its start, which bounds the cost of one stream. */
-  private static final long MAX_REPLAYED_RECORD_COUNT = 10_000;
+  private static final long MAX_REPLAYED_RECORD_COUNT = 2_048;
 
   private static final int ENTRY_OVERHEAD_BYTES = 400;
   private static final Duration SNAPSHOT_RETENTION = Duration.ofMinutes(10);
