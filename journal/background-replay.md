@@ -40,3 +40,27 @@ and the product's job is to report a violation early, and to stop a stream whose
 - **The runtime check must not let one faulty application stop a cluster.** A history that no runtime can replay looks like one that only the new runtime fails on.
   The reports separate the two: a release with a mismatch on record is no evidence. An unreported one can still refuse a runtime, so the message prints an override.
 - **The budget is a duty cycle** of one thread's elapsed time. Each request to the store counts as up to 2 ms, so it bounds the store's work too.
+
+## Measurements
+
+Three nodes and the load generator shared four virtual cores of a busy 32-core host. The command was `scripts/bench steps --address ADDRESS --only PINLOG --streams 20000`,
+with `--peak-only` or `--rate 2000`. Runs with `-Dpinlog.backgroundReplayPercent=2` and `0` alternated. No run had a violation or reported a mismatch.
+
+| Peak load | On | Off |
+|---|---|---|
+| Steps/s, three runs | 23,085; 22,945; 22,932 | 21,290; 23,195; 26,705 |
+| Cores of all stores and workers | 3.36; 3.52; 3.48 | 3.39; 3.48; 3.45 |
+| Records replayed a second, all nodes | 775; 823; 592 | |
+
+The medians differ by 1%, which is far below the noise. So these runs show only that the cost is small; the bound is 0.24 cores here.
+At 2,000 steps/s, one run replayed 1,496 records/s, where both followers together would need 4,000. A busy node therefore checks a sample.
+Both settings store checksums, whose cost was not measured by itself.
+
+What failed, in records replayed a second at 2,000 steps/s and at the peak, from one or two runs each:
+
+| Version | 2,000 steps/s | Peak | Cause |
+|---|---|---|---|
+| Results reported after a round over all partitions | 0 | | A round took longer than the run |
+| Reported after each batch | 258 | | Two thread switches for each stream, on saturated cores. This run had 100,000 streams |
+| Many streams in one call, and at most 2,048 records from position 0 instead of 10,000 | 452 | 0 to 15 | A request that waited behind live steps caused a pause of twelve times its wait |
+| A request counts as at most 2 ms | 1,496 | 592 to 823 | |

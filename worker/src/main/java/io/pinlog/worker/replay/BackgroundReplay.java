@@ -209,7 +209,8 @@ public final class BackgroundReplay {
   }
 
   private StoreClient createStore(ReplicaReport replica) {
-    return new StoreClient(query -> dutyCycle.awaitResponse(link.queryReplica(replica.getGroupId(), query)));
+    return new StoreClient(
+        query -> dutyCycle.awaitResponse(link.queryReplica(replica.getGroupId(), query)));
   }
 
   private PartitionState readState(ReplicaReport replica) {

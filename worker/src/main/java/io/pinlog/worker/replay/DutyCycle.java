@@ -1,15 +1,15 @@
 package io.pinlog.worker.replay;
 
-import io.pinlog.client.Futures;
-import java.util.concurrent.CompletableFuture;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.client.Futures;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /**
- * Limits one thread to a share of the elapsed time. Each request to the store counts as
- * work, so this bounds the CPU time of the store too. Not thread-safe.
+ * Limits one thread to a share of the elapsed time. Each request to the store counts as work, so
+ * this bounds the CPU time of the store too. Not thread-safe.
  */
 final class DutyCycle implements StreamVerifier.Pacer {
   private static final Duration WORK_INTERVAL = Duration.ofMillis(5);
@@ -38,7 +38,8 @@ final class DutyCycle implements StreamVerifier.Pacer {
   <T> CompletableFuture<T> awaitResponse(CompletableFuture<T> response) {
     long startNanos = environment.getNanoTime();
     Futures.await(response);
-    workStartNanos += Math.max(0, environment.getNanoTime() - startNanos - MAX_REQUEST_COST.toNanos());
+    workStartNanos +=
+        Math.max(0, environment.getNanoTime() - startNanos - MAX_REQUEST_COST.toNanos());
     return response;
   }
 
