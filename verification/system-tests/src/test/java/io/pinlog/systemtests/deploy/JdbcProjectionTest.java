@@ -1,5 +1,7 @@
 package io.pinlog.systemtests.deploy;
 
+import io.pinlog.systemtests.RevertingDeploys;
+import io.pinlog.api.v1.DeployOptions;
 import static io.pinlog.client.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -340,7 +342,7 @@ class JdbcProjectionTest {
         "GRANT ALL ON SCHEMA moved TO former;"
             + " GRANT ALL ON ALL TABLES IN SCHEMA moved TO former;"
             + " GRANT ALL ON ALL SEQUENCES IN SCHEMA moved TO former");
-    deployLedger(1, "former", "?");
+    RevertingDeploys.deployRevert(CLUSTER.getClient(), ledger.buildRelease(CLUSTER.getCluster().getDirectory(), 1, "former", "?", ""), DeployOptions.newBuilder());
     waitForError("expected schema moved to have its checkpoints in");
     assertThat(ledger.readTotal()).isEqualTo(11);
 

@@ -1,5 +1,6 @@
 package io.pinlog.systemtests.deploy;
 
+import io.pinlog.systemtests.RevertingDeploys;
 import static io.pinlog.client.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -1041,7 +1042,7 @@ class ProjectionExactnessTest {
         formatScalingRelease(isKeyed, 2, "1 / 0").replace(", name =", FORGETTING + ", name ="));
     waitForPendingError("by zero");
 
-    deployRelease(formatScalingRelease(isKeyed, 1, "1") + "class Unrelated {}");
+    deployRevert(formatScalingRelease(isKeyed, 1, "1") + "class Unrelated {}", DeployOptions.newBuilder());
     sendPayment("a", 1);
     assertThat(readTotal()).isEqualTo(LAST_AMOUNT + 1);
 
@@ -1260,9 +1261,7 @@ class ProjectionExactnessTest {
 
   /** Deploys a projector that an earlier release had. */
   private void deployRevert(String source, DeployOptions.Builder options) throws IOException {
-    Path jar = buildRelease(source);
-    options.addBinds("all=" + hashRelease(jar));
-    await(deploys.deployRelease(jar, options.build(), false, _ -> {}));
+    RevertingDeploys.deployRevert(CLUSTER.getClient(), buildRelease(source), options);
   }
 
   private static String hashRelease(Path jar) throws IOException {
