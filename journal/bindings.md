@@ -25,6 +25,9 @@ A generation named a current release and suppliers, and the planner derived both
 | Every replacement shows descent | After `--bind` and its rollback, the replaced change was lost without a flag | A replacement across a lock or from a higher version shows none |
 | A handler is checked only for the requests that it reads | A ramp with a new request schema ended without the hotfix | Locks and descent cover the whole handler |
 | A hotfix skips a ramp with the same fingerprint | The ramp had it from a takeover, whose reversal removed it | Under a shadow it asks |
+| A projector's history and lock belong to its projection version | Raising or lowering the version escaped both | They span the versions |
+| A rollback keeps an entry whose earlier release is retired | The handler that it was meant to withdraw kept running | It is refused until `--bind` decides |
+| A rollback restores a suspended entry | It broke the converter chain of the version that it left running | The runnable entry stays |
 | An omitted list upcaster is refused | | Not needed: a bound upcaster can deliver a batch |
 
 A projector is bound for each event schema. One record can therefore have several projectors, and a hotfix reaches the old events of a ramp's records. The alternative, one projector for each record, cannot be written as a table.
@@ -33,6 +36,10 @@ A kept effect result used to run again when its handler's fingerprint changed, s
 
 ## Evidence
 
-`BindingModelTest` runs the real planner, with code as sets of fixes. It covers deploys, ramps, outdated JARs, takeovers, reversals, patches, retirement, parking and `rollback --to`, for handlers, converters and projectors, each also with fingerprints that depend on the logic version, and with a schema change. It follows both flags of every refusal. It found the rows on the list of fingerprints and on descent; the others came from reading the design.
+`BindingModelTest` runs the real planner, with code as sets of fixes. It covers deploys, ramps, outdated JARs, takeovers, reversals, patches, retirement, parking and `rollback --to`, for handlers, converters and projectors, each also with fingerprints that depend on the logic version, and with a schema change. It follows both flags of every refusal. It found the rows on the list of fingerprints and on descent. The others came from reading the design, from runs with processes, and from the transfer simulator.
+
+Three commands give about 60,000 accepted transitions in ten configurations. Random walks of eight commands check every successor at each step, and found most of the counterexamples.
+
+With 1,040 logic versions and 50 handlers, the table has 2,180 bytes. On a loaded machine, planning took 1.2 to 1.7 s for a deploy and 0.4 to 0.6 s for a rollback. With one sorted map of all cells it took 2.1 to 3.2 s and 1.0 to 1.3 s.
 
 The model assumes that new code includes the fixes of all versions up to its own, except hotfixes. Without that assumption no planner can be exact: a stale branch with another change has the same inputs as the next change.

@@ -1,13 +1,12 @@
 package io.pinlog.systemtests.deploy;
 
-import io.pinlog.systemtests.RevertingDeploys;
-import io.pinlog.api.v1.DeployOptions;
 import static io.pinlog.client.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
+import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.ProjectionView;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.ClusterClient;
@@ -19,6 +18,7 @@ import io.pinlog.local.cluster.LocalNode;
 import io.pinlog.local.cluster.Polling;
 import io.pinlog.local.postgres.LocalPostgres;
 import io.pinlog.systemtests.ClusterExtension;
+import io.pinlog.systemtests.RevertingDeploys;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.sql.Connection;
@@ -342,7 +342,10 @@ class JdbcProjectionTest {
         "GRANT ALL ON SCHEMA moved TO former;"
             + " GRANT ALL ON ALL TABLES IN SCHEMA moved TO former;"
             + " GRANT ALL ON ALL SEQUENCES IN SCHEMA moved TO former");
-    RevertingDeploys.deployRevert(CLUSTER.getClient(), ledger.buildRelease(CLUSTER.getCluster().getDirectory(), 1, "former", "?", ""), DeployOptions.newBuilder());
+    RevertingDeploys.deployRevert(
+        CLUSTER.getClient(),
+        ledger.buildRelease(CLUSTER.getCluster().getDirectory(), 1, "former", "?", ""),
+        DeployOptions.newBuilder());
     waitForError("expected schema moved to have its checkpoints in");
     assertThat(ledger.readTotal()).isEqualTo(11);
 

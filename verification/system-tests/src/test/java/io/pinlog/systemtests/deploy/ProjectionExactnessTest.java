@@ -1,6 +1,5 @@
 package io.pinlog.systemtests.deploy;
 
-import io.pinlog.systemtests.RevertingDeploys;
 import static io.pinlog.client.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -37,6 +36,7 @@ import io.pinlog.local.cluster.NodeHttp;
 import io.pinlog.local.cluster.Polling;
 import io.pinlog.local.postgres.LocalPostgres;
 import io.pinlog.systemtests.ClusterExtension;
+import io.pinlog.systemtests.RevertingDeploys;
 import io.pinlog.testkit.ReleaseCompiler;
 import io.pinlog.worker.projection.RemovedProjections;
 import java.io.IOException;
@@ -1042,7 +1042,8 @@ class ProjectionExactnessTest {
         formatScalingRelease(isKeyed, 2, "1 / 0").replace(", name =", FORGETTING + ", name ="));
     waitForPendingError("by zero");
 
-    deployRevert(formatScalingRelease(isKeyed, 1, "1") + "class Unrelated {}", DeployOptions.newBuilder());
+    deployRevert(
+        formatScalingRelease(isKeyed, 1, "1") + "class Unrelated {}", DeployOptions.newBuilder());
     sendPayment("a", 1);
     assertThat(readTotal()).isEqualTo(LAST_AMOUNT + 1);
 

@@ -18,6 +18,7 @@ import io.pinlog.engine.check.DeployedLogic;
 import io.pinlog.worker.deploy.plan.BindingEditor.Cell;
 import io.pinlog.worker.deploy.plan.BindingEditor.Entry;
 import io.pinlog.worker.deploy.plan.DeploymentEditor.VersionKey;
+import io.pinlog.worker.deploy.plan.ProjectorBindings.Retention;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -110,9 +111,12 @@ final class BindingPlanner {
     if (!flags.isEmpty()) {
       ProjectorBindings.requireOneRowShape(bound, code);
     }
-    boolean keepsProjections = !request.hasDeploy() && !request.getRollback().getPark();
+    Retention retention = request.hasDeploy() ? Retention.IF_WITHDRAWN : Retention.ALWAYS;
     return ProjectorBindings.declareProjections(
-        request.hasPatch() ? bound : current, bound, keepsProjections, code);
+        request.hasPatch() ? bound : current,
+        bound,
+        request.getRollback().getPark() ? Retention.NEVER : retention,
+        code);
   }
 
   /** Returns the generation after a rollback of {@code next}, which is a deploy. */
@@ -129,7 +133,8 @@ final class BindingPlanner {
             .build();
     BindingEditor table =
         new RollbackBinder(planned, current, _ -> true, code).restoreTable((_, _) -> false, false);
-    return ProjectorBindings.declareProjections(next, table.buildDeployment(), true, code);
+    return ProjectorBindings.declareProjections(
+        next, table.buildDeployment(), Retention.ALWAYS, code);
   }
 
   /** Returns the generation after the JAR that ramps in {@code next} is deployed in full. */
@@ -142,7 +147,8 @@ final class BindingPlanner {
         new DeployBinder(
             new DeployDraft(
                 next, plan.deployment(), options, code, new CodeHistories(List.of(), code)));
-    return ProjectorBindings.declareProjections(next, binder.predictDeployment(), false, code);
+    return ProjectorBindings.declareProjections(
+        next, binder.predictDeployment(), Retention.IF_WITHDRAWN, code);
   }
 
   private Deployment planRollback(Deployment planned, RollbackOptions options) {

@@ -37,7 +37,11 @@ final class ProjectorBinder {
     BindingEditor edited = table.copy();
     draft.edits.forEach((cell, edit) -> edited.setEntry(cell, edit.orElse(null)));
     Deployment next =
-        ProjectorBindings.declareProjections(draft.current, edited.buildDeployment(), false, code);
+        ProjectorBindings.declareProjections(
+            draft.current,
+            edited.buildDeployment(),
+            ProjectorBindings.Retention.IF_WITHDRAWN,
+            code);
     for (ProjectionManifest own : code.getManifest(release).getProjectionsList()) {
       Cell ownCell = new Cell(BindingKeys.createProjectorKey(own, "", 0), BindingKeys.ALL_VERSIONS);
       Cell before = ProjectorBindings.findMainCell(draft.current, own.getName()).orElse(ownCell);

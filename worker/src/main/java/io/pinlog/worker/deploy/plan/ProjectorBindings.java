@@ -31,6 +31,14 @@ import java.util.function.Function;
 
 /** Chooses the version of each projection, and keeps a projector bound for each one in use. */
 public final class ProjectorBindings {
+  /** Whether a projection keeps its higher version when no higher logic version is served. */
+  enum Retention {
+    ALWAYS,
+    /** For a deploy, which must not fail on records that a withdrawn release has been reading. */
+    IF_WITHDRAWN,
+    NEVER
+  }
+
   private ProjectorBindings() {}
 
   /**
@@ -114,10 +122,10 @@ public final class ProjectorBindings {
    * Declares the projections of the current release. But if one would stop at an event of a ramping
    * or withdrawn release, which has a higher version of that projection, it declares that version.
    *
-   * @param keepsPrevious whether a version that the last current release declared is a candidate
+   * @param retention says when the version that {@code previous} declares is a candidate
    */
   static Deployment declareProjections(
-      Deployment previous, Deployment planned, boolean keepsPrevious, ReleaseCode code) {
+      Deployment previous, Deployment planned, Retention retention, ReleaseCode code) {
     ReleaseManifest current = code.getManifest(planned.getCurrentRelease());
     List<ByteString> newerReleases =
         DeployedLogic.listVersions(planned, code::getManifest).reversed().stream()
@@ -128,7 +136,12 @@ public final class ProjectorBindings {
     for (ProjectionManifest own : current.getProjectionsList()) {
       List<ByteString> candidates = new ArrayList<>(newerReleases);
       findMainProjector(previous, own.getName(), code)
-          .filter(release -> keepsPrevious || !newerReleases.isEmpty())
+          .filter(
+              release ->
+                  retention == Retention.ALWAYS
+                      || !newerReleases.isEmpty()
+                      || (retention == Retention.IF_WITHDRAWN
+                          && !release.equals(previous.getCurrentRelease())))
           .ifPresent(candidates::addFirst);
       ProjectionManifest projection = own;
       next = bindProjector(next, projection, current);

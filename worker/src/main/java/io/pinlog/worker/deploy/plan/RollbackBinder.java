@@ -131,7 +131,13 @@ final class RollbackBinder {
     if (earlier == null && cell.isHandler()) {
       earlier = findStartHandler(cell);
     }
-    if (earlier != null) {
+    // The versions that keep running may need what the target had suspended.
+    boolean staysInUse =
+        !park
+            && earlier != null
+            && earlier.state() == BindingState.BINDING_SUSPENDED
+            && servesRunningVersion(cell, entry.release());
+    if (earlier != null && !staysInUse) {
       restoreCell(cell, earlier, park);
     } else if (cell.isPending() || (!park && isIgnoredByTarget(cell))) {
       table.setEntry(cell, null);
@@ -139,6 +145,13 @@ final class RollbackBinder {
       boolean isSuspended = park || entry.state() == BindingState.BINDING_SUSPENDED;
       table.setEntry(cell, createWithdrawnEntry(cell, entry.release(), isSuspended));
     }
+  }
+
+  private boolean servesRunningVersion(Cell cell, ByteString release) {
+    return DeploymentEditor.getStreamType(planned, cell.key().getStreamType())
+        .getVersionsList()
+        .stream()
+        .anyMatch(assignment -> assignment.getRelease().equals(release));
   }
 
   private void restoreCell(Cell cell, Entry earlier, boolean park) {
