@@ -1,6 +1,7 @@
 package io.pinlog.worker.projection;
 
 import com.google.common.collect.Comparators;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.ProjectionBuilds;
 import io.pinlog.api.v1.BuildProgress;
@@ -126,7 +127,7 @@ abstract class ProjectionRunner implements AutoCloseable {
       MissedStateChanges.startPage(build);
       isSearching = isNamed && !missedChanges.searchPage(build);
     }
-    if (isNamed && BuildFeed.hasReadNothing(build)) {
+    if (BuildFeed.hasReadNothing(build) && (isNamed || isFinalized())) {
       archive.startReading(build);
     }
     BuildFeed.Page page =
@@ -147,6 +148,12 @@ abstract class ProjectionRunner implements AutoCloseable {
       pollInterval = MIN_POLL_INTERVAL;
     }
     return page;
+  }
+
+  /** A restored backup of level 3 has no runner of that level, before it names its builds. */
+  private boolean isFinalized() {
+    return context.getAssignment().getGroupsList().stream()
+        .anyMatch(group -> group.getFeatureLevel() >= FeatureLevels.FOURTH_LEVEL);
   }
 
   /** At feature level 3, a pending build is complete only if no deletion precedes its catch-up. */

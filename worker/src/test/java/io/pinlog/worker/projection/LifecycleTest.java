@@ -210,6 +210,18 @@ class LifecycleTest {
     assertThat(model.checkRead()).isTrue();
   }
 
+  @Test
+  void restoredBackupOfLevelThreeLooksForArchivedStreamsBeforeItsBuildsAreNamed() {
+    model = new LifecycleModel(FeatureLevels.THIRD_LEVEL);
+    applyActions(CHECK_DELETION, COMMIT_DELETION);
+    model.cluster.featureLevel = FeatureLevels.FOURTH_LEVEL;
+
+    applyActions(RESTORE, ADVANCE_UPPER);
+
+    assertThat(model.cluster.createTables(2).readCheckpoint().getLive().hasArchiveCursor())
+        .isTrue();
+  }
+
   private void finalizeUpgrade(ModelRelease current) {
     model.cluster.featureLevel = FeatureLevels.FOURTH_LEVEL;
     assertThat(model.deployRelease(current, RolloutRequest.newBuilder())).isTrue();
