@@ -162,6 +162,10 @@ public final class ImportPlanner {
                 .setGeneration(namespace.getGeneration())
                 .setCheckpoint(next.getSource().getStartOffset());
             ImporterEpochs.raiseOwnerEpoch(progress);
+            // After a promotion, one of these is the server itself.
+            if (next.getSource().getIdentity().equals(previous.getSource().getIdentity())) {
+              progress.addAllStandbys(ended.getStandbysList());
+            }
             if (continuesCutover && ended.getPhase() == ImportPhase.IMPORT_PHASE_CUTTING_OVER) {
               progress
                   .setPhase(ended.getPhase())

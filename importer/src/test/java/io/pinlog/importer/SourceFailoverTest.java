@@ -66,6 +66,25 @@ final class SourceFailoverTest extends PostgresTestBase {
   }
 
   @Test
+  void standbyIsAwaitedAfterItsSlotIsDroppedAndTheImportIsResynchronized() throws Exception {
+    try (LocalPostgres standby = startStandby(/* hasSlot= */ true)) {
+      RunningImporter importer = startStreaming();
+      standby.crashServer();
+      importer.stopImporter();
+      awaitCondition(
+          "NOT EXISTS (SELECT FROM pg_replication_slots WHERE slot_name = 'replica' AND active)");
+      executeSql("SELECT pg_drop_replication_slot('replica')");
+      resynchronizeImport();
+      startImporter();
+
+      administrator.requestCutover(256);
+
+      awaitWait("standby 'replica");
+      assertThat(administrator.getStatus().liveBucketCount()).isZero();
+    }
+  }
+
+  @Test
   void fenceReopensIfAStandbyStallsAfterTheCheckBeforeIt() throws Exception {
     try (LocalPostgres standby = startStandby(/* hasSlot= */ true)) {
       RunningImporter importer = startStreaming();

@@ -115,7 +115,7 @@ final class PostgresFence implements Fence.Automatic {
     this.target = target;
   }
 
-  /** Stores the standbys that have no slot, so that a cutover misses one that has disconnected. */
+  /** Stores the connected standbys, so that a cutover also waits for one that has disconnected. */
   void recordStandbys() {
     if (target != null) {
       readStandbys();
@@ -139,7 +139,7 @@ final class PostgresFence implements Fence.Automatic {
 
   private Standbys readStandbys() {
     Standbys standbys = new Standbys(standbySession);
-    if (knownStandbys.addAll(standbys.listSlotlessStandbys())) {
+    if (knownStandbys.addAll(standbys.listConnectedStandbys())) {
       requireNonNull(target)
           .updateProgress(progress -> progress.clearStandbys().addAllStandbys(knownStandbys));
     }

@@ -1,5 +1,7 @@
 package io.pinlog.importer.connector.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Splitter;
 import java.util.Collection;
 import java.util.List;
@@ -25,7 +27,7 @@ final class Standbys {
       """
       SELECT application_name, host(client_addr), slot_name,
         (SELECT datid IS NULL FROM pg_stat_get_activity(sender.pid)),
-        coalesce(flush_lsn, restart_lsn) - '0/0', state
+        coalesce(flush_lsn, restart_lsn) - '0/0', state, temporary IS FALSE
       FROM pg_stat_replication sender LEFT JOIN pg_replication_slots ON active_pid = pid
       """;
 
@@ -49,7 +51,8 @@ final class Standbys {
       @Nullable String slot,
       boolean isPhysical,
       long flushLsn,
-      @Nullable String state) {
+      @Nullable String state,
+      boolean hasPermanentSlot) {
     String formatIdentity() {
       return address == null ? name : name + "@" + address;
     }
@@ -79,7 +82,8 @@ final class Standbys {
                     row.getString(3),
                     row.getBoolean(4),
                     row.getLong(5),
-                    row.getString(6)));
+                    row.getString(6),
+                    row.getBoolean(7)));
     idleSlots =
         session.queryTexts(SLOTS_SQL).stream()
             .filter(slot -> senders.stream().noneMatch(sender -> slot.equals(sender.slot())))
@@ -87,19 +91,23 @@ final class Standbys {
     synchronousNames = session.queryTexts("SHOW synchronous_standby_names").getFirst();
   }
 
-  /** Returns the connected standbys that would leave no trace after a disconnection. */
-  Set<String> listSlotlessStandbys() {
+  /**
+   * Names the connected standbys. Even a permanent slot can be dropped while its standby is down.
+   */
+  Set<String> listConnectedStandbys() {
     return senders.stream()
-        .filter(sender -> sender.isStandby() && sender.slot() == null)
+        .filter(Sender::isStandby)
         .filter(sender -> !"startup".equals(sender.state()))
-        .map(Sender::formatIdentity)
+        .map(
+            sender ->
+                sender.hasPermanentSlot() ? requireNonNull(sender.slot()) : sender.formatIdentity())
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
   /**
    * Describes a standby that may lack the WAL below {@code lsn}.
    *
-   * @param knownStandbys earlier results of {@link #listSlotlessStandbys}
+   * @param knownStandbys earlier results of {@link #listConnectedStandbys}
    */
   Optional<String> findLaggingStandby(
       long lsn, Collection<String> knownStandbys, List<String> ignoredNames) {
