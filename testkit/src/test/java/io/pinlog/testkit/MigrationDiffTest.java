@@ -180,6 +180,7 @@ class MigrationDiffTest {
           Item item           | {'item':null}                    | Long price            | {'price':null}                 | item.price=price   | ""   | ""
           Map<String, Item> m | {'m':{'k':{'price':1,'count':2}}} | Map<String, Long> p  | {'p':{'k':1}}                  | m.price=p          | m.count | ""
           Map<String, Item> m | {'m':{'k':{'price':1,'count':2}}} | Map<String, Long> p  | {'p':{'j':1}}                  | m.price=p          | m    | m.price
+          JsonValue rows      | {'rows':{'a.b':1}}               | Optional<Long> n      | {}                             | rows.a.b=n         | ""   | rows.a.b
           Stage stage         | {'stage':{'Frozen':{}}}          | Stage stage           | {'stage':{'Draft':{}}}         | ""                 | ""   | stage.Draft,stage.Frozen
           """)
   void moveIsCheckedAndNamesOnlyItsOwnPath(

@@ -59,8 +59,12 @@ final class DowncastCheck {
         findings.addFinding(
             false,
             "%s cannot be delivered to %s".formatted(source, version),
-            ", which would upcast the downcaster's %s. Add an upcaster from the first."
-                .formatted(target.get()));
+            "%s, which would upcast the downcaster's %s. Add an upcaster from the first."
+                .formatted(
+                    version.assignment().getShadowRelease().isEmpty()
+                        ? ""
+                        : " once its takeover is finalized",
+                    target.get()));
       }
     }
   }

@@ -111,10 +111,21 @@ public record JsonField(String path, @Nullable Codec codec) {
             oldValue, newValue, (item, other) -> collectChanges(field.getElement(), item, other));
       } else if (oldValue.isObject()) {
         for (String name : Sets.union(oldValue.asMap().keySet(), newValue.asMap().keySet())) {
-          collectChanges(
-              field.getChild(name), oldValue.asMap().get(name), newValue.asMap().get(name));
+          collectFieldChanges(field, name, oldValue.asMap().get(name), newValue.asMap().get(name));
         }
       }
+    }
+
+    /** No move can select a name with a dot, although its path may have the same text. */
+    private void collectFieldChanges(
+        JsonField owner, String name, @Nullable JsonValue oldValue, @Nullable JsonValue newValue) {
+      if (owner.isMap() || !name.contains(".")) {
+        collectChanges(owner.getChild(name), oldValue, newValue);
+        return;
+      }
+      Comparison complete = new Comparison(comparedPath, List.of());
+      complete.collectChanges(owner.getChild(name), oldValue, newValue);
+      complete.changesByPath.forEach(changesByPath::putIfAbsent);
     }
 
     /** Naming such a field as a whole would also accept the loss of its other parts. */
@@ -127,7 +138,7 @@ public record JsonField(String path, @Nullable Codec codec) {
       if (value.isArray()) {
         value.asList().forEach(item -> collectChanges(field.getElement(), item, null));
       } else if (value.isObject()) {
-        value.asMap().forEach((name, part) -> collectChanges(field.getChild(name), part, null));
+        value.asMap().forEach((name, part) -> collectFieldChanges(field, name, part, null));
       }
     }
   }
