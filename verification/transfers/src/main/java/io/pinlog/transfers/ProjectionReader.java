@@ -76,8 +76,7 @@ final class ProjectionReader {
         readRows();
       }
     } catch (PinlogException e) {
-      context.checkFailure(
-          name, e.getFailure(), ApplicationOperator.isAnotherRolloutRunning(e.getFailure()));
+      context.checkFailure(name, e.getFailure(), false);
     }
   }
 

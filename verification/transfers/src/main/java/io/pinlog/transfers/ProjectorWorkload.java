@@ -144,11 +144,7 @@ public final class ProjectorWorkload implements ClusterWorkload {
         }
         checkRows();
       } catch (PinlogException e) {
-        context.checkFailure(
-            NAME,
-            e.getFailure(),
-            isRefusedForDeletions(e.getFailure())
-                || ApplicationOperator.isAnotherRolloutRunning(e.getFailure()));
+        context.checkFailure(NAME, e.getFailure(), isRefusedForDeletions(e.getFailure()));
       }
     }
   }

@@ -138,8 +138,10 @@ public final class RolloutTransitions {
                 .formatted(request.getApplication(), active.getGeneration()));
       }
     } else if (!request.hasRollback()) {
+      // A change of builds decides on no code, so it and a rollout can wait for each other.
+      boolean canWait = request.hasChangeBuild() || active.getRequest().hasChangeBuild();
       throw new PinlogException(
-          ErrorCode.CONFLICT,
+          canWait ? ErrorCode.UNAVAILABLE : ErrorCode.CONFLICT,
           "Application %s is rolling out generation %d. Wait for it%s."
               .formatted(
                   request.getApplication(),
