@@ -128,6 +128,9 @@ public final class ApiJson {
           .put("checksum", HexFormat.of().toHexDigits(record.getStateSample().getChecksum()))
           .put("runtimeId", HexFormat.of().toHexDigits(record.getStateSample().getRuntimeId()));
     }
+    if (!record.getPreviousState().isEmpty()) {
+      putData(json, "previousState", record.getPreviousState());
+    }
     if (record.hasReset()) {
       json.set("reset", RepairJson.formatSummary(record.getReset()));
     }

@@ -833,6 +833,7 @@ components:
         sender: {type: string}
         deliveryId: {type: string}
         delivered: {$ref: "#/components/schemas/Payload"}
+        previousState: {description: "With kind MIGRATED or CANCELLED: the state before the record, if it was stored. Any JSON value."}
         stateSample:
           type: object
           description: In some steps, the checksum of the new state and the writer's runtime, in hexadecimal.

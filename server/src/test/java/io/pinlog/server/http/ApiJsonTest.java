@@ -1,0 +1,22 @@
+package io.pinlog.server.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.StreamRecord;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ApiJsonTest {
+  @ParameterizedTest
+  @EnumSource(names = {"MIGRATED", "CANCELLED"})
+  void formatsPreviousStateOnlyIfStored(RecordKind kind) {
+    StreamRecord.Builder record = StreamRecord.newBuilder().setKind(kind);
+    assertThat(ApiJson.formatRecord(record.build()).has("previousState")).isFalse();
+
+    record.setPreviousState(ByteString.copyFromUtf8("{\"balance\":1.10}"));
+    assertThat(ApiJson.formatRecord(record.build()).toString())
+        .contains("\"previousState\":{\"balance\":1.10}");
+  }
+}
