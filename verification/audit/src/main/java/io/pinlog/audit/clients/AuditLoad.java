@@ -13,7 +13,6 @@ import io.pinlog.audit.record.Check;
 import io.pinlog.audit.record.Operation;
 import io.pinlog.audit.record.Probe;
 import io.pinlog.client.ClusterClient;
-import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.local.cluster.CliProcess;
 import java.nio.file.Path;
@@ -110,10 +109,7 @@ public final class AuditLoad implements AutoCloseable {
     scheduler.repeatAction("cutovers", Duration.ofSeconds(1), 1, imports::runCutover);
     scheduler.repeatAction("import gaps", Duration.ofMinutes(5), 1, imports::runGaps);
     scheduler.repeatAction(
-        "projection rebuilds",
-        Duration.ofSeconds(45),
-        1,
-        _ -> await(new ProjectionClient(client.getClient()).startRebuild(accountType)));
+        "projection rebuilds", Duration.ofSeconds(45), 1, _ -> upgrades.startRebuild());
     subscriberScheduler.repeatAction(
         "Java subscriber", Duration.ofMillis(50), 1, subscribers::pollJava);
     subscriberScheduler.repeatAction(

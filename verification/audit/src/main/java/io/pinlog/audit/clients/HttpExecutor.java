@@ -101,6 +101,9 @@ record HttpExecutor(HttpClient http, String address, Duration timeout) implement
           .setRuntimeId(
               HexFormat.fromHexDigits(json.requiredAt("/stateSample/runtimeId").asText()));
     }
+    if (json.has("previousState")) {
+      record.setPreviousState(ByteString.copyFromUtf8(json.required("previousState").toString()));
+    }
     return record
         .setPosition(json.required("position").longValue())
         .setEpoch(json.required("epoch").longValue())

@@ -18,8 +18,11 @@ import io.pinlog.audit.record.AuditRecord;
 import io.pinlog.audit.record.Check;
 import io.pinlog.audit.record.Probe;
 import io.pinlog.client.DeployClient;
+import io.pinlog.client.ProjectionClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +33,9 @@ final class Rollouts {
   private final String application;
   private final DeployClient deploys;
 
+  /** An application refuses a second rollout, and the start of a projection rebuild is one. */
+  private final Lock rolloutLock = new ReentrantLock(/* fair= */ true);
+
   Rollouts(RecordingClient client, AuditRecord record, String application) {
     this.client = client;
     this.record = record;
@@ -38,12 +44,15 @@ final class Rollouts {
   }
 
   void probeRefusal(Check check, Releases.Release release, boolean takeover, ErrorCode expected) {
-    String outcome = tryDeploy(release, takeover);
-    record.addProbe(
-        check,
-        "deploy " + release.jar().getFileName(),
-        expected,
-        outcome.startsWith(expected + ":") ? expected : outcome);
+    runExclusively(
+        () -> {
+          String outcome = tryDeploy(release, takeover);
+          record.addProbe(
+              check,
+              "deploy " + release.jar().getFileName(),
+              expected,
+              outcome.startsWith(expected + ":") ? expected : outcome);
+        });
   }
 
   /** Returns {@link Probe#OK}, or the error's code and message. */
@@ -62,22 +71,41 @@ final class Rollouts {
   }
 
   void deployRelease(Releases.Release release, boolean takeover) {
-    recordOutcome(
-        Check.ROLLOUT_COMPLETES,
-        "deploy " + release.jar().getFileName(),
-        tryDeploy(release, takeover));
+    runExclusively(
+        () ->
+            recordOutcome(
+                Check.ROLLOUT_COMPLETES,
+                "deploy " + release.jar().getFileName(),
+                tryDeploy(release, takeover)));
   }
 
   void rollBack(boolean park) {
     RolloutRequest request =
         createRequest().setRollback(RollbackOptions.newBuilder().setPark(park)).build();
-    probeAction(Check.ROLLOUT_COMPLETES, "roll back", () -> runRollout(request));
+    runExclusively(
+        () -> probeAction(Check.ROLLOUT_COMPLETES, "roll back", () -> runRollout(request)));
   }
 
   void finalizeTakeover() {
     RolloutRequest request =
         createRequest().setFinalizeTakeover(Empty.getDefaultInstance()).build();
-    probeAction(Check.ROLLOUT_COMPLETES, "finalize", () -> runRollout(request));
+    runExclusively(
+        () -> probeAction(Check.ROLLOUT_COMPLETES, "finalize", () -> runRollout(request)));
+  }
+
+  /** Returns once the build has started, so it runs concurrently with the later rollouts. */
+  void startRebuild(String projection) {
+    runExclusively(() -> await(new ProjectionClient(client.getClient()).startRebuild(projection)));
+  }
+
+  /** Runs {@code action} while no other thread starts a rollout through this object. */
+  void runExclusively(Runnable action) {
+    rolloutLock.lock();
+    try {
+      action.run();
+    } finally {
+      rolloutLock.unlock();
+    }
   }
 
   void migrateStreams(int targetVersion) {

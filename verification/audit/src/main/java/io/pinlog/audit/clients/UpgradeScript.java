@@ -52,7 +52,7 @@ final class UpgradeScript {
     rollouts.rollBack(false);
     observeReplacement(refactored, random);
 
-    triggerShadowMismatch(streamId, original);
+    rollouts.runExclusively(() -> triggerShadowMismatch(streamId, original));
 
     rollouts.deployRelease(refactored, true);
     rollouts.finalizeTakeover();
@@ -63,6 +63,10 @@ final class UpgradeScript {
     rollouts.deployRelease(getRelease(Releases.Variant.ORIGINAL), false);
     sleepFor(drawInterval(random));
     rollouts.migrateStreams(logicVersion);
+  }
+
+  void startRebuild() {
+    rollouts.startRebuild(streamType);
   }
 
   /** The signal parks its stream until the automatic rollback, and then commits on the original. */
