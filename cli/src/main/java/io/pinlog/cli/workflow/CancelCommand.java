@@ -1,6 +1,7 @@
 package io.pinlog.cli.workflow;
 
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.FindRecordRequest;
 import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StreamHead;
@@ -46,11 +47,14 @@ final class CancelCommand extends BulkCommand {
 
   @Override
   Outcome changeWorkflow(PinlogClient client, String workflowId) {
+    StreamHead head = readHead(client, workflowId);
+    boolean isOpen = head.getStatus() == StreamStatus.STREAM_OPEN;
     if (dryRun) {
-      StreamHead head = readHead(client, workflowId);
-      return head.getStatus() == StreamStatus.STREAM_OPEN
-          ? createOutcome(head.getNextPosition())
-          : Outcome.SKIPPED;
+      return isOpen ? createOutcome(head.getNextPosition()) : Outcome.SKIPPED;
+    }
+    // A refusal would be stored for seven days, within the application's quota.
+    if (!isOpen && !isRepetition(client, workflowId)) {
+      return Outcome.SKIPPED;
     }
     try {
       return createOutcome(
@@ -67,6 +71,17 @@ final class CancelCommand extends BulkCommand {
   @Override
   String describeAction() {
     return dryRun ? "Would cancel" : "Cancelled";
+  }
+
+  private boolean isRepetition(PinlogClient client, String workflowId) {
+    return Futures.await(
+            new StoreClient(client)
+                .findRecord(
+                    FindRecordRequest.newBuilder()
+                        .setStreamId(workflowId)
+                        .setRequestId(requestId)
+                        .build()))
+        .hasRecord();
   }
 
   private static Outcome createOutcome(long position) {

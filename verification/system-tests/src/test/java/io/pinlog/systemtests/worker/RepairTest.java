@@ -241,6 +241,12 @@ class RepairTest {
       assertThat(countChanges(command + " --ids-from " + file)).isEqualTo(2);
       assertThat(countChanges(command + " --ids-from " + file)).isZero();
     }
+    // Skipping a closed workflow stores no refusal under the request ID.
+    String cancellation = "workflow cancel --request-id again --ids-from " + file;
+    assertThat(countChanges(cancellation)).isZero();
+    assertThat(countChanges("workflow reset --undo-close --ids-from " + file)).isEqualTo(2);
+    assertThat(countChanges(cancellation)).isEqualTo(2);
+    assertThat(countChanges(cancellation)).isEqualTo(2);
     assertThat(accounts.getHead("counter/c").getNextPosition()).isEqualTo(1);
     assertThat(runCommand("workflow cancel --status open").errorOutput())
         .contains("INVALID_ARGUMENT", "--type");
