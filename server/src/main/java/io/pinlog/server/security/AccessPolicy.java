@@ -117,6 +117,7 @@ final class AccessPolicy {
       case READ_STREAM -> forStream(ROLE_READ, query.getReadStream().getStreamId());
       case LOAD_STREAM -> forStream(ROLE_READ, query.getLoadStream().getStreamId());
       case FIND_RECORD -> forStream(ROLE_READ, query.getFindRecord().getStreamId());
+      case FIND_REQUESTS -> forStream(ROLE_READ, query.getFindRequests().getStreamId());
       case LIST_STREAMS -> forStreamType(ROLE_READ, query.getListStreams().getStreamType());
       case READ_CHANGES -> forStreamTypes(ROLE_READ, query.getReadChanges().getStreamTypesList());
       // ResponseFilter removes the other applications.

@@ -40,7 +40,7 @@ class EnvelopeAuthorizationTest {
       READ APPLICATION store_query.read_stream store_query.load_stream store_query.find_record
       READ APPLICATION store_query.list_streams store_query.read_changes workflow.get
       READ APPLICATION projection.get_row projection.list_rows projection.merge_rows
-      READ APPLICATION deploy.list_generations
+      READ APPLICATION deploy.list_generations store_query.find_requests
       READ APPLICATION upcast_query.read_stream upcast_query.read_changes
       READ CLUSTER import_query
       READ APPLICATION delivery.list

@@ -223,7 +223,7 @@ class RolloutPlanningTest {
     assertThatThrownBy(() -> model.startDeploy(releaseC))
         .hasMessageContaining("is rolling out generation 2");
     model.startRollback(0, false).completeJobs();
-    assertThat(model.state).isEqualTo(before);
+    assertThat(model.state).isEqualTo(before.toBuilder().setAbortGeneration(1).build());
   }
 
   @Test
@@ -384,7 +384,7 @@ class RolloutPlanningTest {
     model.startRetirement("G", RetirementStep.RETIREMENT_FENCE, (_, _) -> Optional.empty());
     model.startRollback(0, false).completeJobs();
 
-    assertThat(model.state).isEqualTo(before);
+    assertThat(model.state).isEqualTo(before.toBuilder().setAbortGeneration(5).build());
   }
 
   @Test
