@@ -192,3 +192,21 @@ A model that had not written the change read each of these.
 | The cases `migrations/migration-stores-*`, `upgrades/unfinalized-*`, and `retention/late-*`, `tied-*` and `deletion-*` | The same checks, on the variants that remain open |
 | The cases `checkpoints/restored-*` and `refused-*` | The same checks, on the variants that remain open. The fixed outage with unchanged code has no test |
 | `ProjectionExactnessTest`, in place of two scripts | Weaker: it runs no owner of 0.2.0, and cancels no rebuild by the rollback of a version. Both scripts passed after the fix |
+
+## Tests that feature level 4 replaced
+
+A model that wrote none of these changes compared them with release 0.3.0, by reading.
+
+| Tests | As strict? |
+|---|---|
+| The importer's deploy during a fence, `DelayedMarkerTest`, `DebeziumLogTest`, `PostgresValueTest`, `StoredDataTest`, `RetentionTest` | Yes |
+| `ScrubTest` | The same assertions, with the background replay off, because that repairs a damaged record first |
+| `ErasureTest` | Partly. `ArchiveTest` covers a late upload's key, but no test combines it with a deletion |
+| The transfer model | Looser in three ways: it omits resets that change no balance and loans that another version decides again, and every deploy passes `--bind all` |
+
+Not reviewed yet:
+
+- `ResetTimerPropertyTest`, which is weaker: it skips its oracle when a named timer fires late. `ResetExhaustiveTest` replaces `ResetPeriodicTimerTest`.
+- The simulator and the audit accept a refusal of any state since the request's first attempt. The tests of the attempt fences are deleted.
+- `ProjectorHistory` permits the omission of a newer version's event, and counts `EVENT_DROPPED` more broadly.
+- The supplier tests that `BindingModelTest` and the text scenarios replace, and the projection tests that `LifecycleTest` replaces.

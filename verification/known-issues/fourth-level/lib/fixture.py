@@ -1,0 +1,336 @@
+"""Starts Pinlog nodes as separate processes on loopback ports, and drives them through the CLI and HTTP.
+
+Exit status of a script that uses run_case: 0 if the product is correct, 1 on the bug, 2 on a set-up failure.
+"""
+import atexit, glob, hashlib, http.client, json, os, shutil, signal, subprocess, sys, tempfile, threading, time, traceback
+import urllib.parse, zipfile
+
+JAVA_HOME = os.environ.get("JAVA_HOME") or glob.glob("/usr/lib/jvm/*25*")[0]
+BASE_PORT = int(os.environ.get("BASE_PORT", 18000))
+IS_CONTROL = os.environ.get("CONTROL") == "1"
+PREVIOUS_INSTALLATION = os.environ.get("THIRD_LEVEL_INSTALLATION", "")
+START_TIME = time.monotonic()
+THREAD_STATE = threading.local()
+JAVA_IMPORTS = "import io.pinlog.sdk.*; import java.math.*; import java.time.*; import java.util.*;\n"
+
+
+def log_message(*parts):
+    print("[%6.1f]" % (time.monotonic() - START_TIME), *parts, flush=True)
+
+
+def wait_until(predicate, timeout_seconds, description):
+    deadline = time.monotonic() + timeout_seconds
+    while time.monotonic() < deadline:
+        value = predicate()
+        if value:
+            return value
+        time.sleep(0.2)
+    raise TimeoutError("Timeout after %s s: expected %s" % (timeout_seconds, description))
+
+
+def send_request(port, path, body=None, method=None, timeout_seconds=20):
+    """Returns (HTTP status, JSON body). Status 0 is a transport error with an unknown outcome."""
+    connections = THREAD_STATE.__dict__.setdefault("connections", {})
+    connection = connections.pop(port, None) or http.client.HTTPConnection("127.0.0.1", port, timeout=timeout_seconds)
+    try:
+        data = body if body is None or isinstance(body, bytes) else json.dumps(body).encode()
+        connection.request(method or ("GET" if body is None else "POST"), path, data)
+        response = connection.getresponse()
+        text = response.read()
+        connections[port] = connection
+        return response.status, json.loads(text) if text[:1] in (b"{", b"[") else {"text": text.decode()}
+    except (OSError, http.client.HTTPException) as error:
+        connection.close()
+        return 0, {"code": "TRANSPORT", "message": repr(error), "retryable": True}
+
+
+def build_jar(installation, output_directory, name, source, libraries=None):
+    """Compiles source for Java 17. libraries maps a nested JAR's name to its path."""
+    directory = tempfile.mkdtemp(prefix="build-", dir=output_directory)
+    os.makedirs(directory + "/classes")
+    with open(directory + "/Source.java", "w") as file:
+        file.write(JAVA_IMPORTS + source)
+    class_path = ":".join(glob.glob(installation + "/lib/*sdk*.jar") + list((libraries or {}).values()))
+    subprocess.run(
+        [
+            JAVA_HOME + "/bin/javac",
+            "-J-XX:TieredStopAtLevel=1",
+            "-J-Xmx256m",
+            "-J-XX:+UseSerialGC",
+            "--release",
+            "17",
+            "-cp",
+            class_path,
+            "-d",
+            directory + "/classes",
+            directory + "/Source.java",
+        ],
+        check=True,
+    )
+    jar_path = os.path.join(output_directory, name + ".jar")
+    with zipfile.ZipFile(jar_path, "w") as jar:
+        for path in sorted(glob.glob(directory + "/classes/**/*.class", recursive=True)):
+            jar.writestr(zipfile.ZipInfo(os.path.relpath(path, directory + "/classes")), open(path, "rb").read())
+        for library_name, path in (libraries or {}).items():
+            jar.writestr(zipfile.ZipInfo("lib/" + library_name), open(path, "rb").read())
+        jar.writestr(zipfile.ZipInfo("META-INF/build-name"), name)
+    shutil.rmtree(directory)
+    return jar_path
+
+
+def get_release_id(jar_path):
+    return hashlib.sha256(open(jar_path, "rb").read()).hexdigest()
+
+
+class Cluster:
+    def __init__(self, installation, directory, base_port, node_count=3, environment=None):
+        self.installation = installation
+        self.directory = directory
+        self.ports = [base_port + index for index in range(node_count)]
+        self.processes = {}
+        self.addresses = ",".join("127.0.0.1:%d" % port for port in self.ports)
+        self.environment = dict(
+            os.environ,
+            PINLOG_ADDRESS=self.addresses,
+            PINLOG_JAVA_OPTIONS="-Xmx512m -XX:TieredStopAtLevel=1",
+            PINLOG_WORKER_JAVA_OPTIONS="-XX:TieredStopAtLevel=1",
+            **(environment or {})
+        )
+        os.makedirs(directory, exist_ok=True)
+        atexit.register(self.kill_nodes)
+
+    def get_data_directory(self, index):
+        return "%s/node%d" % (self.directory, index)
+
+    def start_node(self, index, installation=None):
+        with open("%s/node%d.log" % (self.directory, index), "ab") as log_file:
+            self.processes[index] = subprocess.Popen(
+                [
+                    (installation or self.installation) + "/bin/pinlog",
+                    "node",
+                    "--data-dir",
+                    self.get_data_directory(index),
+                    "--listen",
+                    "127.0.0.1:%d" % self.ports[index],
+                    "--join",
+                    ",".join(self.addresses.split(",")[:3]),
+                    "--worker-heap",
+                    "384m",
+                ],
+                env=self.environment,
+                stdout=log_file,
+                stderr=log_file,
+                stdin=subprocess.DEVNULL,
+            )
+
+    def start_nodes(self, installation=None):
+        for index in range(len(self.ports)):
+            self.start_node(index, installation)
+        wait_until(lambda: all(send_request(port, "/health/live")[0] == 200 for port in self.ports), 120, "live nodes")
+
+    def create_cluster(self, partition_count, installation=None):
+        self.start_nodes(installation)
+        self.run_checked(
+            "cluster", "init", "--nodes", len(self.ports), "--partitions", partition_count, installation=installation
+        )
+        self.wait_until_healthy()
+        return self
+
+    def list_node_pids(self, index):
+        pids = [self.processes[index].pid]
+        for pid in pids:
+            for path in glob.glob("/proc/%d/task/*/children" % pid):
+                try:
+                    with open(path) as file:
+                        pids += [int(child) for child in file.read().split()]
+                except OSError:
+                    pass
+        return pids
+
+    def signal_node(self, index, signal_number):
+        for pid in self.list_node_pids(index):
+            try:
+                os.kill(pid, signal_number)
+            except ProcessLookupError:
+                pass
+
+    def kill_node(self, index):
+        if index in self.processes:
+            if self.processes[index].poll() is None:
+                self.signal_node(index, signal.SIGKILL)
+            self.processes.pop(index).wait()
+
+    def kill_nodes(self):
+        for index in list(self.processes):
+            self.kill_node(index)
+
+    def stop_node(self, index):
+        self.processes[index].terminate()
+        self.processes[index].wait(60)
+        del self.processes[index]
+
+    def stop_nodes(self):
+        for process in self.processes.values():
+            process.terminate()
+        for index in list(self.processes):
+            self.processes[index].wait(60)
+            del self.processes[index]
+
+    def replace_build(self, index, installation):
+        """Performs step 2 of docs/upgrades.md for one node."""
+        self.stop_node(index)
+        self.start_node(index, installation)
+        wait_until(lambda: send_request(self.ports[index], "/health/ready")[0] == 200, 150, "a ready node %d" % index)
+        log_message("node %d is ready on %s" % (index, os.path.basename(installation)))
+
+    def start_command(self, *arguments, installation=None, **options):
+        process = subprocess.Popen(
+            [(installation or self.installation) + "/bin/pinlog", *map(str, arguments)],
+            text=True,
+            env=self.environment,
+            stdin=subprocess.DEVNULL,
+            **{"stdout": subprocess.PIPE, "stderr": subprocess.STDOUT, **options}
+        )
+        atexit.register(process.kill)
+        return process
+
+    def run_command(self, *arguments, installation=None, timeout_seconds=150, output_limit=500):
+        """Returns the exit status and the combined output."""
+        process = self.start_command(*arguments, installation=installation)
+        try:
+            output = process.communicate(timeout=timeout_seconds)[0]
+        except subprocess.TimeoutExpired:
+            process.kill()
+            output = process.communicate()[0] + "\nTimeout after %d s" % timeout_seconds
+        summary = " ".join(
+            os.path.basename(str(item)) if str(item).startswith("/") else str(item) for item in arguments
+        )
+        log_message("$ pinlog %s -> %d: %s" % (summary, process.returncode, " ".join(output.split())[-output_limit:]))
+        return process.returncode, output.strip()
+
+    def run_checked(self, *arguments, **options):
+        exit_status, output = self.run_command(*arguments, **options)
+        if exit_status != 0:
+            raise RuntimeError("pinlog %s: expected exit status 0, found %d: %s" % (arguments, exit_status, output))
+        return output
+
+    def call_api(self, path, body=None, method=None, timeout_seconds=60):
+        """Repeats retryable errors on the running nodes. Returns the JSON body."""
+        deadline = time.monotonic() + timeout_seconds
+        while True:
+            for index in list(self.processes):
+                status, response = send_request(self.ports[index], path, body, method)
+                if status == 200 or not response.get("retryable") or time.monotonic() > deadline:
+                    return response
+            time.sleep(0.1)
+
+    def call_checked(self, path, body=None, method=None):
+        response = self.call_api(path, body, method)
+        if "code" in response:
+            raise RuntimeError("%s: expected success, found %s" % (path, response))
+        return response
+
+    def wait_until_healthy(self, timeout_seconds=150):
+        wait_until(lambda: self.call_api("/v1/cluster").get("healthy"), timeout_seconds, "a healthy cluster")
+
+    def send_signal(self, stream_id, request_id, event_type, data, schema_version=1):
+        return self.call_api(
+            "/v1/workflows/%s/signals" % stream_id,
+            {"requestId": request_id, "type": event_type, "schemaVersion": schema_version, "data": data},
+        )
+
+    def read_records(self, stream_id):
+        """Returns the records, or the error code."""
+        records, position = [], 0
+        while position is not None:
+            page = self.call_api("/v1/streams/%s?from=%d" % (stream_id, position))
+            if "code" in page:
+                return page["code"]
+            records += page["records"]
+            position = page["next"]
+        return records
+
+    def list_pages(self, path, key):
+        items, query = [], ""
+        while True:
+            page = self.call_checked(path + query)
+            items += page[key]
+            if not page["cursor"] or page.get("caughtUp"):
+                return items
+            query = "&cursor=" + urllib.parse.quote(page["cursor"])
+
+    def list_heads(self):
+        return self.list_pages("/v1/streams?limit=5000", "streams")
+
+
+def run_case(test_function):
+    """test_function(installation, work_directory) returns the expected and the found value."""
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(2))
+    work_directory = tempfile.mkdtemp(prefix="pl-", dir=os.environ.get("WORK_PARENT"))
+    os.chmod(work_directory, 0o755)
+    if not os.environ.get("KEEP_WORK_DIRECTORY"):
+        atexit.register(shutil.rmtree, work_directory, True)
+    try:
+        expected, found = test_function(os.path.realpath(sys.argv[1]), work_directory)
+    except Exception:
+        traceback.print_exc()
+        sys.exit(2)
+    print("expected:", expected)
+    print("found:   ", found)
+    sys.exit(0 if expected == found else 1)
+
+
+class Postgres:
+    """A private PostgreSQL server with logical decoding."""
+
+    def __init__(self, work_directory, port):
+        self.binary_directory = sorted(glob.glob("/usr/lib/postgresql/*/bin"))[-1]
+        self.port = port
+        self.data_directory = work_directory + "/postgres"
+        os.mkdir(self.data_directory)
+        # PostgreSQL does not run as root.
+        self.user = "postgres" if os.getuid() == 0 else None
+        if self.user:
+            shutil.chown(self.data_directory, self.user)
+        self.run_program("initdb", "-U", "importer", "-A", "trust", "-E", "UTF8", "--locale=C", "--no-sync")
+        options = "-p %d -c listen_addresses=127.0.0.1 -c unix_socket_directories= -c wal_level=logical" % port
+        self.run_program("pg_ctl", "-w", "-l", "server.log", "-o", options, "start")
+        atexit.register(self.stop_server)
+
+    def stop_server(self):
+        if os.path.exists(self.data_directory + "/postmaster.pid"):
+            self.run_program("pg_ctl", "-w", "-m", "immediate", "stop")
+
+    def run_program(self, name, *arguments):
+        subprocess.run(
+            [self.binary_directory + "/" + name, "-D", self.data_directory, *arguments],
+            user=self.user,
+            cwd=self.data_directory,
+            check=True,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL,
+        )
+
+    def run_sql(self, sql):
+        """Returns the output, or the error with its SQLSTATE."""
+        return subprocess.run(
+            [
+                self.binary_directory + "/psql",
+                "-XAt",
+                "-v",
+                "ON_ERROR_STOP=1",
+                "-v",
+                "VERBOSITY=sqlstate",
+                "-h",
+                "127.0.0.1",
+                "-p",
+                str(self.port),
+                "-U",
+                "importer",
+                "postgres",
+            ],
+            input=sql,
+            text=True,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+        ).stdout.strip()
