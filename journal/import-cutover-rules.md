@@ -20,6 +20,8 @@ Only the marker's SQL does. Its output is compared for columns and encodings, wh
 The trial also protects the programs written for 0.3.0. Such a program stops the writers when the request file appears, and may answer without an ID. That file now appears only after
 an operator has followed a prompt that says what the program must do. A warning could go unread, and renaming the setting would have stopped the feed of a running import.
 An importer of 0.3.0 knows no trial, so this release's `import cutover` refuses to ask one.
+That check first covered only change logs, so such an importer cut over from PostgreSQL without awaiting its standbys. It now covers every request for more buckets.
+The trial also first passed a table that the log lacked entirely, because it looked for absent columns only in imported rows.
 Appending the trial to the log was rejected, because the connector is writing to it.
 
 What remains: DDL after the trial, a first unverifiable value after the request, and a masked column, whose mismatch looks like a missing change.

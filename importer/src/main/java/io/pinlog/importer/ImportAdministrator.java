@@ -171,8 +171,11 @@ public final class ImportAdministrator {
           progress -> {
             if (progress.getPhase() != ImportPhase.IMPORT_PHASE_COMPLETED) {
               requireInProgress(progress.getPhase());
+              if (progress.getPhase() != ImportPhase.IMPORT_PHASE_CUTTING_OVER
+                  || bucketCount > progress.getCutoverBucketCount()) {
+                requireCurrentImporter(progress);
+              }
               if (source.getFence() instanceof Fence.Manual) {
-                requireTrial(progress);
                 CutoverIds.assignId(progress);
               }
               recordAction(progress, "cutover", environment)
@@ -183,10 +186,12 @@ public final class ImportAdministrator {
     }
   }
 
-  /** An earlier importer would let the writers stop for a marker that lacks this cutover's ID. */
-  private void requireTrial(ImportProgress.Builder progress) {
-    if (progress.getPhase() != ImportPhase.IMPORT_PHASE_CUTTING_OVER
-        && progress.getTrialOwnerEpoch() != ImporterEpochs.getOwnerEpoch(progress)) {
+  /**
+   * An importer of release 0.3.0 would not await the source's standbys, and would let a change
+   * log's writers stop for a marker that lacks this cutover's ID.
+   */
+  private void requireCurrentImporter(ImportProgress.Builder progress) {
+    if (progress.getTrialOwnerEpoch() != ImporterEpochs.getOwnerEpoch(progress)) {
       throw createConflict(
           "was last run by an earlier release; run pinlog import start with this one first");
     }

@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.importer.cutover.FenceWatchdog;
+import io.pinlog.importer.state.ImportRegistry;
 import io.pinlog.local.cluster.Processes;
 import io.pinlog.local.postgres.LocalPostgres;
 import java.io.IOException;
@@ -63,6 +64,26 @@ final class SourceFailoverTest extends PostgresTestBase {
         }
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void importerOfAnEarlierReleaseIsAskedForNoFurtherBucket(int liveBucketCount) throws Exception {
+    RunningImporter importer = startStreaming();
+    if (liveBucketCount > 0) {
+      administrator.cutOverBuckets(liveBucketCount, _ -> {});
+    }
+    importer.stopImporter();
+    // A takeover by release 0.3.0 raises importer_epoch, but not trial_owner_epoch.
+    ImportRegistry registry = new ImportRegistry(cluster);
+    registry.updateProgress(
+        "test", progress -> progress.setImporterEpoch(progress.getImporterEpoch() + 1));
+
+    assertFails(ErrorCode.CONFLICT, "an earlier release", () -> administrator.requestCutover(256));
+    assertThat(registry.getProgress("test").getCutoverBucketCount()).isEqualTo(liveBucketCount);
+
+    startImporter();
+    assertThat(administrator.cutOverImport(_ -> {}).verified()).isTrue();
   }
 
   @Test

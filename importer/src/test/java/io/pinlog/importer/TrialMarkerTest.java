@@ -79,6 +79,31 @@ final class TrialMarkerTest extends PostgresTestBase {
   }
 
   @Test
+  void tableThatTheLogLacksIsReportedBeforeTheWritersStop() throws Exception {
+    executeSql("CREATE TABLE visits AS SELECT 1 AS id");
+    executeSql("CREATE TABLE notes AS SELECT generate_series(1, 3) AS id");
+    editConfiguration("tables: [", "tables: [{name: notes, streamKey: id}, ");
+    appendRow(1, "{\"id\":1}");
+    saveTrialMarker();
+    RunningImporter importer = startImporter();
+    administrator.requestCutover(256);
+    assertFails(
+        ErrorCode.INVALID_ARGUMENT,
+        "table notes: expected 3 rows, found none in the log",
+        () -> awaitPrompt("stop the legacy writers"));
+    assertFails(ErrorCode.INVALID_ARGUMENT, "Keep the legacy writers running", importer::awaitExit);
+    assertThat(requestFile).doesNotExist();
+
+    executeSql("DELETE FROM notes");
+    saveTrialMarker();
+    RunningImporter restarted = startImporter();
+    awaitPrompt("stop the legacy writers");
+    appendMarker();
+    restarted.awaitExit();
+    assertThat(administrator.getStatus().verified()).isTrue();
+  }
+
+  @Test
   void startRefusesWhatAnExistingTrialMarkerCannotVerify() throws Exception {
     executeSql("CREATE TABLE visits AS SELECT 1 AS id, interval '1 s' AS extra");
     saveTrialMarker();

@@ -104,10 +104,11 @@ public final class ConfigurationParser {
             verification.getBoolean("enabled", true),
             verification.getInteger("maxRowsPerSecond", verificationRate, 0, Integer.MAX_VALUE)),
         new Exemptions(
-            parseColumnsByTable(verification.getSection("excludeColumns"), mapping.tables()),
+            parseColumnsByTable(
+                verification.getOptionalSection("excludeColumns"), mapping.tables()),
             cutover.getBoolean("allowUnverified", false),
             source.findText("firstCutoverId").orElse(""),
-            source.hasSetting("ignoreStandbys") ? source.getTexts("ignoreStandbys") : List.of()));
+            source.getOptionalTexts("ignoreStandbys")));
   }
 
   private static ImportMapping.Source parseSource(
@@ -145,7 +146,9 @@ public final class ConfigurationParser {
       Section section, List<ImportMapping.Table> tables) {
     List<String> names = tables.stream().map(ImportMapping.Table::name).toList();
     section.allowSettings(names.toArray(String[]::new));
-    return Maps.toMap(names.stream().filter(section::hasSetting).toList(), section::getTexts);
+    return Maps.toMap(
+        names.stream().filter(name -> !section.getOptionalTexts(name).isEmpty()).toList(),
+        section::getTexts);
   }
 
   private static ImportMapping.Postgres parsePostgres(Section source) {

@@ -1,6 +1,7 @@
 package io.pinlog.importer.config;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -41,6 +42,13 @@ final class Section {
     return new Section(qualifyName(name), node.path(name));
   }
 
+  /** Like {@link #getSection}, but also accepts an empty list as a section without settings. */
+  Section getOptionalSection(String name) {
+    return isEmptyList(node.path(name))
+        ? new Section(qualifyName(name), MissingNode.getInstance())
+        : getSection(name);
+  }
+
   List<Section> getSections(String name) {
     JsonNode list = node.path(name);
     if (!list.isArray() || list.isEmpty()) {
@@ -69,6 +77,12 @@ final class Section {
     return value.isArray() && !value.isEmpty()
         ? value.valueStream().map(element -> convertToText(name, element)).toList()
         : List.of(getText(name));
+  }
+
+  /** Like {@link #getTexts}, but an absent setting or an empty list gives no values. */
+  List<String> getOptionalTexts(String name) {
+    JsonNode value = node.path(name);
+    return isAbsent(value) || isEmptyList(value) ? List.of() : getTexts(name);
   }
 
   int getInteger(String name, int defaultValue, int minimum, int maximum) {
@@ -111,6 +125,10 @@ final class Section {
 
   private String qualifyName(String name) {
     return path.isEmpty() ? name : path + "." + name;
+  }
+
+  private static boolean isEmptyList(JsonNode value) {
+    return value.isArray() && value.isEmpty();
   }
 
   private static boolean isAbsent(JsonNode value) {

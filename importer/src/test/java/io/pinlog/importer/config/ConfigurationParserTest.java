@@ -46,6 +46,20 @@ final class ConfigurationParserTest {
   }
 
   @Test
+  void emptyListOfExemptionsEqualsAnAbsentSetting() throws IOException {
+    ImportConfiguration expected = parseText(YAML);
+    for (String variant :
+        List.of(
+            YAML.replace("user: importer", "user: importer\n  ignoreStandbys: []"),
+            YAML + "verification: {excludeColumns: {claims: []}}",
+            YAML + "verification: {excludeColumns: []}")) {
+      assertThat(parseText(variant)).as(variant).isEqualTo(expected);
+    }
+    assertThatThrownBy(() -> parseText(YAML.replace("streamKey: id", "streamKey: []")))
+        .hasMessageContaining("streamKey");
+  }
+
+  @Test
   void aliasesAndMergeKeysHaveTheValuesOfTheirAnchors() throws IOException {
     String tables =
         """

@@ -56,14 +56,14 @@ final class MarkerComparison {
     }
   }
 
-  /** Throws if the log lacks a column, so that a marker with the final totals would not match. */
-  void requireLoggedColumns() {
+  /** Throws if the log lacks a table or a column, so that the final marker would not match. */
+  void requireLoggedData() {
     List<String> reasons = new ArrayList<>();
-    tables.forEach(table -> reasons.addAll(table.listAbsentColumns()));
+    tables.forEach(table -> reasons.addAll(table.listAbsentData()));
     if (!reasons.isEmpty()) {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT,
-          "a fence marker would not match: %s. If the connector omits them, name them in verification.excludeColumns. Otherwise wait until it has logged them, and save a new trial marker. Then run pinlog import start again"
+          "a fence marker would not match: %s. If the connector omits a table, make it capture that table with a snapshot. If it omits columns, name them in verification.excludeColumns. Otherwise wait until it has logged them, and save a new trial marker. Then run pinlog import start again"
               .formatted(String.join("; ", reasons)));
     }
   }

@@ -138,8 +138,13 @@ final class TableComparison {
     return reasons;
   }
 
-  /** Returns the columns that have values in the source, but none in the log's rows. */
-  List<String> listAbsentColumns() {
+  /** Reports a table or columns that have values in the source, but none in the log's rows. */
+  List<String> listAbsentData() {
+    long expectedRowCount = parseOptionalTotal("rows");
+    if (expectedRowCount > 0 && getImported(TableTotals.ROW_COUNT) == 0) {
+      return List.of(
+          describe("expected %d rows, found none in the log".formatted(expectedRowCount)));
+    }
     List<String> absent =
         columns.stream()
             .filter(

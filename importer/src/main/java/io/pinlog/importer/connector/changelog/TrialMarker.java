@@ -56,7 +56,7 @@ final class TrialMarker {
       MarkerComparison comparison =
           new MarkerComparison(mapping, exemptions, format, marker, totalsReader.get());
       if (hasCaughtUp) {
-        comparison.requireLoggedColumns();
+        comparison.requireLoggedData();
       }
       comparison.requireVerifiable();
       return Optional.empty();
