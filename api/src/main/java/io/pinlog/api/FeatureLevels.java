@@ -14,9 +14,6 @@ public final class FeatureLevels {
   /** The level of every map, log entry and replica that names none. */
   public static final int FIRST_LEVEL = 1;
 
-  /** The level of the format and state machine changes of release 0.2.0. */
-  public static final int SECOND_LEVEL = 2;
-
   /** The level of the format and state machine changes of release 0.3.0. */
   public static final int THIRD_LEVEL = 3;
 
