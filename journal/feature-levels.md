@@ -35,3 +35,20 @@ node's stores at level 4.
 Table IDs encoded their behavior in a split, so only two IDs with slots were left, and a new table touched seven files. `Table` now
 declares the slot's offset, and the behavior in a backup and a deletion. The first version missed that the store flushed and hashed only
 IDs below 64; a test over every declared table now covers that.
+
+## The main job at level 4
+
+`scripts/bench deploy` at its full size, on 32 cores, in three alternating runs. All six passed their audits.
+
+| | Release 0.3.0 | c74bfac8 |
+|---|---|---|
+| Worst step, ms | 1,841; 458; 387 | 599; 1,011; 749 |
+| p99, ms | 893; 201; 131 | 334; 534; 347 |
+| Takeover, s | 87.1; 48.4; 35.9 | 46.3; 47.2; 68.8 |
+| Rollback, s | 0.30; 0.21; 0.10 | 0.31; 0.39; 0.13 |
+
+The first run of 0.3.0 is an outlier. Without it, the p99 has about doubled. The cause is not traced; the candidates are the write hashes, the state checksums,
+the background replay and the lookup of stored refusals.
+
+`scripts/audit --small-jvms` held all 17 verdicts with seed 220902 (3 nodes, 4 faults) and seed 220903 (4 nodes, 10 faults). Seed 1 had failed twice before, on saturated cores:
+HTTP records lacked two new fields, which is fixed, and writes took up to 5.1 s.
