@@ -28,6 +28,7 @@ A generation named a current release and suppliers, and the planner derived both
 | A projector's history and lock belong to its projection version | Raising or lowering the version escaped both | They span the versions |
 | A rollback keeps an entry whose earlier release is retired | The handler that it was meant to withdraw kept running | It is refused until `--bind` decides |
 | A rollback restores a suspended entry | It broke the converter chain of the version that it left running | The runnable entry stays |
+| A withdrawn entry is replaced without a check | `rollback --to --keep` withdrew a converter with its fix, and a stale branch brought the defect back. The model's first generation always had the converter | It has a history and a stale check, unless the JAR has the code that the rollback left active. `WithdrawnConverterModelTest` enumerates it |
 | An omitted list upcaster is refused | | Not needed: a bound upcaster can deliver a batch |
 
 A projector is bound for each event schema. One record can therefore have several projectors, and a hotfix reaches the old events of a ramp's records. The alternative, one projector for each record, cannot be written as a table.

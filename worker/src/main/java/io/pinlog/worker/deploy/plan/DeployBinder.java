@@ -265,7 +265,10 @@ final class DeployBinder {
   }
 
   private void checkReplacement(Cell cell, Entry entry) {
-    if (!entry.isActive() || code.haveSameCode(release, entry.release(), cell.key())) {
+    if (code.haveSameCode(release, entry.release(), cell.key())) {
+      return;
+    } else if (!entry.isActive()) {
+      draft.checkWithdrawnFix(cell, entry);
       return;
     }
     draft.checkLock(cell, entry);

@@ -95,6 +95,24 @@ final class DeployDraft {
     }
   }
 
+  /** A rollback that withdraws a fix with the code that it replaced has chosen neither. */
+  void checkWithdrawnFix(Cell cell, Entry entry) {
+    if (histories.hasOlderClasses(release, entry.release(), cell.key())
+        && !hasActiveClasses(cell.key())) {
+      conflicts.addConflict(cell, Reason.STALE, entry.release());
+    }
+  }
+
+  /** Returns whether the JAR has the classes that a rollback has left active for {@code key}. */
+  private boolean hasActiveClasses(BindingKey key) {
+    return current.getBindingTable().getBindingsList().stream()
+        .anyMatch(
+            binding ->
+                binding.getKey().equals(key)
+                    && new Entry(binding).isActive()
+                    && code.haveSameClasses(release, binding.getRelease(), key));
+  }
+
   /** Remembers a ramp's change, so that the deploy that ends the ramp cannot drop it unnoticed. */
   void recordPendingCode(Cell cell, Entry entry) {
     String streamType = cell.key().getStreamType();
@@ -153,6 +171,9 @@ final class DeployDraft {
             predecessors.add(
                 new Predecessor(
                     entry.release(), isBoundToJar(cell), isHigher || isLocked(cell, entry)));
+          } else if (!entry.isActive() && isBoundToJar(cell) && !hasActiveClasses(cell.key())) {
+            predecessors.add(
+                new Predecessor(entry.release(), /* isReplaced= */ true, /* isConcurrent= */ true));
           }
         });
     histories.recordDeploy(release, key, predecessors);
