@@ -21,6 +21,7 @@ The trial also protects the programs written for 0.3.0. Such a program stops the
 an operator has followed a prompt that says what the program must do. A warning could go unread, and renaming the setting would have stopped the feed of a running import.
 An importer of 0.3.0 knows no trial, so this release's `import cutover` refuses to ask one.
 That check first covered only change logs, so such an importer cut over from PostgreSQL without awaiting its standbys. It now covers every request for more buckets.
+A request from before `finalize-upgrade`, or by the command of 0.3.0, still escaped it, so the partitions now refuse to arm a bucket for an importer that does not declare that it awaits standbys.
 The trial also first passed a table that the log lacked entirely, because it looked for absent columns only in imported rows.
 Appending the trial to the log was rejected, because the connector is writing to it.
 

@@ -61,6 +61,7 @@ final class TrialMarkerTest extends PostgresTestBase {
           interval DEFAULT '1 s'                  | {"id":1,"extra":1000}   | the columns [extra]
           inet[] DEFAULT '{}'                     | {"id":1,"extra":[]}     | the columns [extra]
           numeric DEFAULT 1                       | {"id":1,"extra":"AQ=="} | the columns [extra]
+          int[] DEFAULT '{{1},{2}}'               | {"id":1,"extra":[1,2]}  | the columns [extra]
           text DEFAULT 'secret'                   | {"id":1}                | no value in the columns [extra]
           """)
   void columnThatNoMarkerVerifiesMustBeNamedBeforeTheWritersStop(
@@ -76,6 +77,26 @@ final class TrialMarkerTest extends PostgresTestBase {
 
     excludeExtraColumn();
     assertCutoverIsUnverified();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          'NaN'::numeric(10,2)     | 1
+          ARRAY[1, 'NaN'::numeric] | 1
+          12300::numeric(5,-2)     | 1
+          123.45::numeric(10,2)    | 0
+          ARRAY[1.5, NULL]         | 0
+          """)
+  void markerCountsTheDecimalsThatDebeziumCannotLog(String value, int expectedCount)
+      throws Exception {
+    executeSql("CREATE TABLE visits AS SELECT 1 AS id, %s AS extra".formatted(value.strip()));
+    saveTrialMarker();
+    assertThat(Files.readString(directory.resolve("log.trial")))
+        .contains("\"unloggableValues\":{\"extra\":\"%d\"}".formatted(expectedCount));
   }
 
   @Test

@@ -21,6 +21,8 @@ public interface ImportContext {
 
   SlotRange getPartitionSlots();
 
+  int getFeatureLevel();
+
   /** Returns the highest installed deployment of the type's application, if it has one. */
   @Nullable Deployment findDeployment(String streamType);
 

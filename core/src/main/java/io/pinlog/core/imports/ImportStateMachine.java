@@ -1,5 +1,6 @@
 package io.pinlog.core.imports;
 
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
@@ -48,6 +49,12 @@ public final class ImportStateMachine implements ImportHandler {
       }
       case ARM -> {
         bucket.requireImporterAfterRetraction(command.getImporterEpoch());
+        if (context.getFeatureLevel() >= FeatureLevels.FOURTH_LEVEL
+            && !command.getArm().getAwaitsStandbys()) {
+          throw bucket.createError(
+              ErrorCode.CONFLICT,
+              "an importer of release 0.3.0 does not await the source's standbys; run pinlog import start with the cluster's release");
+        }
         bucket.armAttempt(command.getArm());
       }
       case COMPLETE -> {

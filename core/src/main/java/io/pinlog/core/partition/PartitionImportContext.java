@@ -45,6 +45,11 @@ record PartitionImportContext(CommandContext context) implements ImportContext {
   }
 
   @Override
+  public int getFeatureLevel() {
+    return context.featureLevel;
+  }
+
+  @Override
   public SlotRange getPartitionSlots() {
     return context.slots;
   }

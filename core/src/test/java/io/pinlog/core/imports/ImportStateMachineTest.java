@@ -186,6 +186,15 @@ final class ImportStateMachineTest {
   }
 
   @Test
+  void importerThatAwaitsNoStandbysCannotArmABucket() {
+    loadSlice();
+    ImportCommand.Builder arm =
+        ImportCommand.newBuilder().setArm(createAttempt(1).toBuilder().clearAwaitsStandbys());
+    assertThat(applyCommand(arm).getFailure().getMessage()).contains("run pinlog import start");
+    assertThat(getState(appendMarker(1, 1)).getPhase()).isEqualTo(BucketPhase.BUCKET_IMPORTING);
+  }
+
+  @Test
   void firstOfMarkerAndAbortDecidesTheAttempt() {
     assertThat(
             applyCommand(ImportCommand.newBuilder().setArm(createAttempt(1)))
@@ -400,7 +409,7 @@ final class ImportStateMachineTest {
   }
 
   private static FenceAttempt createAttempt(long attempt) {
-    return FenceAttempt.newBuilder().setAttempt(attempt).build();
+    return FenceAttempt.newBuilder().setAttempt(attempt).setAwaitsStandbys(true).build();
   }
 
   private static LoadSliceRequest.Builder createPart(String data) {

@@ -346,7 +346,10 @@ public final class CutoverCoordinator {
         state.getBucket(),
         ImportCommand.newBuilder()
             .setArm(
-                FenceAttempt.newBuilder().setAttempt(state.getAttempt() + 1).setTimeMs(timeMs)));
+                FenceAttempt.newBuilder()
+                    .setAttempt(state.getAttempt() + 1)
+                    .setTimeMs(timeMs)
+                    .setAwaitsStandbys(true)));
   }
 
   /** The sender's state can predate a rollback, so only a newer attempt counts. */

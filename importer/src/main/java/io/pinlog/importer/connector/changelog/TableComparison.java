@@ -60,6 +60,13 @@ final class TableComparison {
     listNames("checksums").forEach(this::compareScalars);
     listNames("floatChecksums").forEach(this::compareFloats);
     listNames("arrayChecksums").forEach(this::compareArrays);
+    listNames("unloggableValues")
+        .filter(column -> parseTotal("unloggableValues", column) > 0)
+        .forEach(
+            column -> {
+              comparedColumns.remove(column);
+              differingColumns.remove(column);
+            });
     columns.removeIf(this::isExcluded);
     differingColumns.removeIf(
         column -> isExcluded(column) || (hasPartialImages && !isKeyColumn(column)));

@@ -65,7 +65,11 @@ BEGIN
         $$CASE WHEN %1$I IS NOT NULL THEN array_to_string(ARRAY(SELECT '"' || replace(%2$s COLLATE "C", '"', '""') || '"'
           FROM unnest(%1$I) WITH ORDINALITY AS elements (element, ordinal) ORDER BY ordinal), ',', 'NULL') END$$,
         name, format(expression, 'element'))
-      ELSE format(expression, quote_ident(name)) END AS expression
+      ELSE format(expression, quote_ident(name)) END AS expression,
+      -- Debezium logs these values as others. Bit 10 of a numeric's modifier is its scale's sign.
+      concat_ws(' OR ', CASE WHEN is_array THEN format('array_ndims(%I) > 1', name) END,
+        CASE WHEN typname = 'numeric' THEN format(CASE WHEN modifier >= 0 AND (modifier - 4) & 1024 <> 0
+          THEN '%I IS NOT NULL' ELSE $$%I::text ~ 'NaN|Inf'$$ END, name) END) AS is_unloggable
     FROM typed_columns JOIN pg_type ON oid = type_oid AND typtype <> 'd',
       LATERAL (VALUES
         (typtype = 'e' OR typname IN
@@ -118,7 +122,8 @@ BEGIN
     $$SELECT jsonb_build_object('rows', count(*), 'checksums', jsonb_object(ARRAY[%s]),
       'floatChecksums', jsonb_object(ARRAY[%s]::text[]), 'outOfRange', jsonb_object(ARRAY[%s]::text[]),
       'values', jsonb_object(ARRAY[%s]::text[]), 'duplicateRowIds', %s,
-      'arrayChecksums', jsonb_object(ARRAY[%s]::text[]), 'rowChecksum', %s) FROM %s$$,
+      'arrayChecksums', jsonb_object(ARRAY[%s]::text[]), 'unloggableValues', jsonb_object(ARRAY[%s]::text[]),
+      'rowChecksum', %s) FROM %s$$,
     string_agg(checksum, ', ') FILTER (WHERE NOT is_exact_float AND NOT is_array),
     string_agg(checksum, ', ') FILTER (WHERE is_exact_float),
     string_agg(format('%L, (count(%I) - count(%s))::text', name, name, expression), ', ')
@@ -129,6 +134,8 @@ BEGIN
       $$(SELECT count(*) - count(DISTINCT concat_ws('|', %s) COLLATE "C") FROM %s)$$, parts, scan) END
       FROM table_scan, row_id),
     string_agg(checksum, ', ') FILTER (WHERE is_array),
+    string_agg(format('%L, (count(*) FILTER (WHERE %s))::text', name, is_unloggable), ', ')
+      FILTER (WHERE is_unloggable <> ''),
     (SELECT CASE WHEN has_unique_row_id THEN 'NULL' ELSE format(template, parts, row_values.text) END
       FROM table_scan, row_id, checksum_template, row_values),
     (SELECT scan FROM table_scan))

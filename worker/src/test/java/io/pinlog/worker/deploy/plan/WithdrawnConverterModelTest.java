@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Enumerates the deploys and rollbacks of a converter that the first generation lacks, which {@link
- * BindingModel} does not have. No deploy without a flag binds code that the bound code has replaced.
+ * BindingModel} does not have. No deploy without a flag binds code that the bound code has
+ * replaced.
  */
 final class WithdrawnConverterModelTest {
   private static final int DEPTH = 5;
