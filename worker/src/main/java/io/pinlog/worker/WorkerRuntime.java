@@ -38,6 +38,7 @@ import io.pinlog.worker.stream.StreamListener;
 import io.pinlog.worker.stream.StreamService;
 import io.pinlog.worker.task.DeliveryReceiver;
 import io.pinlog.worker.task.EffectRunner;
+import io.pinlog.worker.task.LargeTaskBudget;
 import io.pinlog.worker.task.StreamSweeper;
 import io.pinlog.worker.task.TaskRepair;
 import io.pinlog.worker.task.TaskScanner;
@@ -67,6 +68,7 @@ public final class WorkerRuntime implements AutoCloseable {
   private final ReleaseCache releases;
   private final HandlerExecutors handlers;
   private final EffectRunner effects;
+  private final LargeTaskBudget largeTaskBudget;
   private final StreamService streams;
   private final StandbyService standbys;
   private final WorkflowRequestHandler workflowHandler;
@@ -100,6 +102,7 @@ public final class WorkerRuntime implements AutoCloseable {
             ? new HandlerProcesses(releases::downloadJar, config.stepTimeout())
             : _ -> localExecutor;
     effects = new EffectRunner(releases, handlers, environment);
+    largeTaskBudget = new LargeTaskBudget(config.memoryBytes() / 16);
     link =
         new StoreLink(
             cluster.linkSender(), cluster.executor(), watchdog.getStepExecutor(), new LinkEvents());
@@ -256,7 +259,8 @@ public final class WorkerRuntime implements AutoCloseable {
     OutcomeSweeper.startSweeping(partition, link::executeLocally);
     return new AssignedPartitions.Entry(
         partition,
-        new TaskScanner(partition, cluster.executor(), link::executeLocally, streams, effects),
+        new TaskScanner(
+            partition, cluster.executor(), link::executeLocally, streams, effects, largeTaskBudget),
         new StreamSweeper(partition, cluster.executor(), streams));
   }
 

@@ -33,7 +33,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
@@ -58,11 +57,11 @@ public final class EffectRunner {
   private final ReleaseCache releases;
   private final HandlerExecutors executors;
   private final WorkerEnvironment environment;
-  private final LoadingCache<EffectDefinition, Semaphore> permits =
+  private final LoadingCache<EffectDefinition, HandlerPermits> permits =
       Caffeine.newBuilder()
           .weakKeys()
           .executor(Runnable::run)
-          .build(effect -> new Semaphore(effect.getMaxConcurrency(), true));
+          .build(effect -> new HandlerPermits(effect.getMaxConcurrency()));
 
   /** A fingerprint takes an analysis of the handler's code. */
   private final Cache<EffectDefinition, ByteString> fingerprints =
@@ -75,7 +74,8 @@ public final class EffectRunner {
               .executor(Runnable::run)
               .<TaskKey, Boolean>build()
               .asMap());
-  private final Map<String, Semaphore> quarantinePermitsByApplication = new ConcurrentHashMap<>();
+  private final Map<String, HandlerPermits> quarantinePermitsByApplication =
+      new ConcurrentHashMap<>();
 
   public EffectRunner(
       ReleaseCache releases, HandlerExecutors executors, WorkerEnvironment environment) {
@@ -86,7 +86,7 @@ public final class EffectRunner {
 
   /** {@code isRunnable} checks again, after a wait for a permit, that {@code task} may run. */
   Optional<TaskHost.Handler> findHandler(
-      TaskContext context, Task task, BooleanSupplier isRunnable) {
+      TaskContext context, Task task, TaskQueue queue, BooleanSupplier isRunnable) {
     Decision decision = task.getDecision();
     return new Bindings(context.deployment(), id -> releases.getRelease(id).getManifest())
         .findHandler(
@@ -95,7 +95,7 @@ public final class EffectRunner {
             decision.getName(),
             new SchemaKey(
                 decision.getPayload().getType(), decision.getPayload().getSchemaVersion()))
-        .map(release -> new Handler(release, task, isRunnable));
+        .map(release -> new Handler(release, task, queue, isRunnable));
   }
 
   /** The handler of one task. Its calls block for a permit, and then for the handler's process. */
@@ -103,11 +103,13 @@ public final class EffectRunner {
     private final ByteString release;
     private final EffectDefinition definition;
     private final Task task;
+    private final TaskQueue queue;
     private final BooleanSupplier isRunnable;
 
-    Handler(ByteString release, Task task, BooleanSupplier isRunnable) {
+    Handler(ByteString release, Task task, TaskQueue queue, BooleanSupplier isRunnable) {
       this.release = release;
       this.task = task;
+      this.queue = queue;
       this.isRunnable = isRunnable;
       definition =
           releases.getRelease(release).findEffect(task.getDecision().getName()).orElseThrow();
@@ -134,7 +136,7 @@ public final class EffectRunner {
               .setRunEffect(HandlerRequest.Attempt.newBuilder().setTask(task).setNumber(attempt))
               .build();
       HandlerResponse response;
-      try (Invocation invocation = new Invocation(release, task)) {
+      try (Invocation invocation = new Invocation(release, task, queue)) {
         invocation.acquirePermit(permits.get(definition));
         invocation.selectProcess();
         if (invocation.hasWaited && !isRunnable.getAsBoolean()) {
@@ -165,7 +167,7 @@ public final class EffectRunner {
               .setCreateFailureEvent(
                   HandlerRequest.FailedEffect.newBuilder().setTask(task).setMessage(message))
               .build();
-      try (Invocation invocation = new Invocation(release, task)) {
+      try (Invocation invocation = new Invocation(release, task, queue)) {
         invocation.selectProcess();
         HandlerResponse response = invocation.runCall(request, HandlerExecutor.CALL_TIMEOUT);
         return response.hasEvent() ? Optional.of(response.getEvent()) : Optional.empty();
@@ -183,30 +185,29 @@ public final class EffectRunner {
   private final class Invocation implements AutoCloseable {
     private final ByteString release;
     private final TaskKey key;
-    private final List<Semaphore> heldPermits = new ArrayList<>(2);
+    private final TaskQueue queue;
+    private final List<HandlerPermits> heldPermits = new ArrayList<>(2);
     private String processName;
     private HandlerExecutor.@Nullable Call call;
     private boolean hasWaited;
 
-    Invocation(ByteString release, Task task) {
+    Invocation(ByteString release, Task task, TaskQueue queue) {
+      this.queue = queue;
       this.release = release;
       key = new TaskKey(task.getStreamId(), task.getTaskId());
       processName = releases.getRelease(release).getManifest().getApplication();
     }
 
-    void acquirePermit(Semaphore semaphore) throws InterruptedException {
-      if (!semaphore.tryAcquire(0, TimeUnit.NANOSECONDS)) {
-        hasWaited = true;
-        semaphore.acquire();
-      }
-      heldPermits.add(semaphore);
+    void acquirePermit(HandlerPermits source) throws InterruptedException {
+      hasWaited |= source.acquirePermit(queue);
+      heldPermits.add(source);
     }
 
     void selectProcess() throws InterruptedException {
       if (quarantinedTasks.contains(key)) {
         acquirePermit(
             quarantinePermitsByApplication.computeIfAbsent(
-                processName, _ -> new Semaphore(1, true)));
+                processName, _ -> new HandlerPermits(1)));
         processName += " (quarantine)";
       }
     }
@@ -257,9 +258,11 @@ public final class EffectRunner {
     @Override
     public void close() {
       if (call == null) {
-        heldPermits.forEach(Semaphore::release);
+        heldPermits.forEach(HandlerPermits::releasePermit);
       } else {
-        var _ = call.result().whenComplete((_, _) -> heldPermits.forEach(Semaphore::release));
+        var _ =
+            call.result()
+                .whenComplete((_, _) -> heldPermits.forEach(HandlerPermits::releasePermit));
         call.interruptIfRunning();
       }
     }

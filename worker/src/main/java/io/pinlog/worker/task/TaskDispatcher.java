@@ -1,9 +1,10 @@
 package io.pinlog.worker.task;
 
+import static io.pinlog.worker.task.TaskQuotas.computeWeight;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.pinlog.api.PinlogException;
-import io.pinlog.api.StreamIds;
 import io.pinlog.api.TaskKind;
 import io.pinlog.api.TaskTable;
 import io.pinlog.api.Tasks;
@@ -31,15 +32,11 @@ import org.slf4j.LoggerFactory;
  * Admits the due tasks of one partition, and runs each attempt on a thread of its own. The store is
  * the queue: a task that is not admitted stays there until a scan offers it again. Thread-safe.
  *
- * <p>Each effect handler, and each stream type's timers and signals, has its own quota. A task does
- * not count against the quota during its backoff, and retries get only half of it, so slow or
- * failing tasks do not starve others. Of the signals from one stream to another, one runs at a
- * time.
+ * <p>{@link TaskQuotas} limits the running tasks. A task does not count during its backoff. Of the
+ * signals from one stream to another, one runs at a time.
  */
 final class TaskDispatcher {
   private static final Logger LOG = LoggerFactory.getLogger(TaskDispatcher.class);
-  private static final int TASK_OVERHEAD_BYTES = 4 << 10;
-  private static final long QUOTA_BYTES = 2 << 20;
   private static final long MAX_WAITING_BYTES = 4 << 20;
   private static final int MAX_SUCCESSOR_COUNT = 128;
   private static final int MAX_RETRY_STATE_COUNT = 100_000;
@@ -53,8 +50,6 @@ final class TaskDispatcher {
 
   private record TaskKey(String streamId, String taskId, long position) {}
 
-  private record QuotaKey(String streamType, TaskKind kind, String effectName) {}
-
   private record SignalRoute(String sourceId, String targetId) {}
 
   private record RetryState(int failureCount, long dueNanos) {}
@@ -66,9 +61,9 @@ final class TaskDispatcher {
   private final Consumer<Task> scanRequester;
 
   // Guarded by this.
-  private final Set<TaskKey> runningTasks = new HashSet<>();
-  private final Map<QuotaKey, Long> usedBytes = new HashMap<>();
-  private final Set<QuotaKey> backloggedQuotas = new HashSet<>();
+  private final Map<TaskKey, TaskQuotas.Admission> runningTasks = new HashMap<>();
+  private final TaskQuotas quotas;
+  private final Set<SignalRoute> truncatedRoutes = new HashSet<>();
   // Has an entry while a signal of the route runs.
   private final Map<SignalRoute, NavigableSet<Task>> successors = new HashMap<>();
   private final Cache<TaskKey, RetryState> retryStates =
@@ -84,43 +79,61 @@ final class TaskDispatcher {
       OwnedPartition partition,
       TaskRunner runner,
       TimerRunner timers,
+      LargeTaskBudget budget,
       Consumer<Task> scanRequester) {
     this.partition = partition;
     this.environment = partition.getEnvironment();
     this.runner = runner;
     this.timers = timers;
+    this.quotas = new TaskQuotas(budget);
     this.scanRequester = scanRequester;
   }
 
   /**
    * Starts {@code task}, unless it is running, in its backoff or over its quota. Returns false if
-   * it is over its quota. It does not block.
+   * it is over its quota. {@code firstQueue} applies to a first attempt. It does not block.
    */
-  synchronized boolean offerTask(Task task) {
+  synchronized boolean offerTask(Task task, TaskQueue firstQueue) {
     TaskKey key = createKey(task);
     RetryState retry = findRetryState(key, task);
-    if (runningTasks.contains(key)
+    if (partition.isRevoked()
+        || runningTasks.containsKey(key)
         || (retry != null && retry.dueNanos() - environment.getNanoTime() > 0)
         || (TaskTable.isTimer(task) && timers.offerTimer(task))) {
       return true;
     }
     NavigableSet<Task> queue = isSignal(task) ? successors.get(createRoute(task)) : null;
-    QuotaKey quota = createQuotaKey(task);
     if (queue != null) {
       addSuccessor(queue, task);
-    } else if (usedBytes.getOrDefault(quota, 0L)
-        >= (retry == null ? QUOTA_BYTES : QUOTA_BYTES / 2)) {
-      backloggedQuotas.add(quota);
-      return false;
-    } else {
-      partition.startThread(() -> runAttempt(task, retry == null ? 0 : retry.failureCount()));
-      runningTasks.add(key);
-      usedBytes.merge(quota, computeWeight(task), Long::sum);
-      if (isSignal(task)) {
-        successors.put(createRoute(task), new TreeSet<>(DECISION_ORDER));
-      }
+      return true;
     }
+    int failureCount = retry == null ? 0 : retry.failureCount();
+    TaskQuotas.Admission admission =
+        quotas.admitTask(
+            task,
+            retry == null ? firstQueue : TaskQueue.getRetryQueue(failureCount),
+            retry == null ? null : retry.dueNanos(),
+            environment.getNanoTime());
+    if (admission == null) {
+      return false;
+    }
+    runningTasks.put(key, admission);
+    if (isSignal(task)) {
+      successors.put(createRoute(task), new TreeSet<>(DECISION_ORDER));
+    }
+    partition.startThread(() -> runAttempt(task, admission.queue(), failureCount));
     return true;
+  }
+
+  /** Returns whether another full scan would start retries that this one could not. */
+  synchronized boolean finishFullScan() {
+    return quotas.finishFullScan(environment.getNanoTime());
+  }
+
+  /** Returns the worker's budget that attempts still hold. Call it after the revocation. */
+  synchronized void releaseAdmissions() {
+    runningTasks.values().forEach(quotas::releaseTask);
+    runningTasks.clear();
   }
 
   /** Ends the backoff of {@code task}, and offers it. */
@@ -130,7 +143,7 @@ final class TaskDispatcher {
     if (retry != null) {
       retryStates.put(key, createRetryState(retry.failureCount(), Duration.ZERO));
     }
-    offerTask(task);
+    offerTask(task, TaskQueue.PUNCTUAL);
   }
 
   /** Continues from the attempts that an earlier owner has stored. */
@@ -163,15 +176,16 @@ final class TaskDispatcher {
     successorBytes += queue.add(task) ? computeWeight(task) : 0;
     while (queue.size() > (successorBytes > MAX_WAITING_BYTES ? 1 : MAX_SUCCESSOR_COUNT)) {
       successorBytes -= computeWeight(queue.removeLast());
-      backloggedQuotas.add(createQuotaKey(task));
+      truncatedRoutes.add(createRoute(task));
     }
   }
 
-  private void runAttempt(Task task, int failureCount) throws InterruptedException {
+  private void runAttempt(Task task, TaskQueue queue, int failureCount)
+      throws InterruptedException {
     boolean finished = false;
     RetryState retry = null;
     try {
-      switch (runner.runAttempt(task, failureCount + 1)) {
+      switch (runner.runAttempt(task, queue, failureCount + 1)) {
         case AttemptResult.Finished _ -> finished = true;
         case AttemptResult.Failed(TaskAttempts attempts) ->
             retry = createRetryState(failureCount + 1, Duration.ofMillis(attempts.getBackoffMs()));
@@ -191,14 +205,17 @@ final class TaskDispatcher {
 
   private synchronized void releaseTask(Task task, boolean finished, @Nullable RetryState retry) {
     TaskKey key = createKey(task);
-    QuotaKey quota = createQuotaKey(task);
-    runningTasks.remove(key);
-    long remainingBytes = usedBytes.merge(quota, -computeWeight(task), Long::sum);
-    boolean hasSuccessor = isSignal(task) && startSuccessor(task, finished);
-    if (finished
-        && !hasSuccessor
-        && remainingBytes < QUOTA_BYTES / 2
-        && backloggedQuotas.remove(quota)) {
+    TaskQuotas.Admission admission = runningTasks.remove(key);
+    if (admission == null) {
+      return;
+    }
+    boolean needsScan = quotas.releaseTask(admission);
+    if (isSignal(task) && !startSuccessor(task, finished)) {
+      // A retried signal has also left its successors in the store.
+      needsScan |= truncatedRoutes.remove(createRoute(task)) && finished;
+      needsScan |= finished && retryStates.getIfPresent(key) != null;
+    }
+    if (needsScan && (finished || retry != null)) {
       scanRequester.accept(task);
     }
     if (finished) {
@@ -217,13 +234,13 @@ final class TaskDispatcher {
     if (queue == null || queue.isEmpty()) {
       return false;
     }
-    successorBytes -= queue.stream().mapToLong(TaskDispatcher::computeWeight).sum();
+    successorBytes -= queue.stream().mapToLong(TaskQuotas::computeWeight).sum();
     if (!finished && DECISION_ORDER.compare(task, queue.first()) < 0) {
-      backloggedQuotas.add(createQuotaKey(task));
       return false;
     }
-    queue.forEach(this::offerTask);
-    return true;
+    // The first signal of a busy route must not keep the quota from a route that waits for it.
+    queue.forEach(successor -> offerTask(successor, TaskQueue.BULK));
+    return successors.containsKey(createRoute(task));
   }
 
   /** Beyond the memory limit, a retry starts with the first scan after its backoff. */
@@ -240,7 +257,7 @@ final class TaskDispatcher {
 
   private synchronized void offerDelayedTask(Task task) {
     delayedBytes -= computeWeight(task);
-    offerTask(task);
+    offerTask(task, TaskQueue.PUNCTUAL);
   }
 
   private RetryState createRetryState(int failureCount, Duration backoff) {
@@ -258,20 +275,5 @@ final class TaskDispatcher {
 
   private static SignalRoute createRoute(Task task) {
     return new SignalRoute(task.getStreamId(), task.getDecision().getName());
-  }
-
-  private static QuotaKey createQuotaKey(Task task) {
-    TaskKind kind = TaskKind.getKind(task);
-    return new QuotaKey(
-        StreamIds.getType(task.getStreamId()),
-        kind,
-        switch (kind) {
-          case EFFECT -> task.getDecision().getName();
-          case TIMER, SIGNAL -> "";
-        });
-  }
-
-  private static long computeWeight(Task task) {
-    return (long) task.getSerializedSize() + TASK_OVERHEAD_BYTES;
   }
 }

@@ -208,7 +208,7 @@ public final class TaskRepair {
     Task task = Futures.await(store.getTask(request.getStreamId(), request.getTaskId()));
     TaskHost.Handler handler =
         Futures.await(streams.prepareTask(partition, task))
-            .flatMap(context -> effects.findHandler(context, task, () -> true))
+            .flatMap(context -> effects.findHandler(context, task, TaskQueue.PUNCTUAL, () -> true))
             .orElse(null);
     if (handler == null) {
       return false;

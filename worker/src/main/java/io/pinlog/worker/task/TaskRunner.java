@@ -106,12 +106,12 @@ final class TaskRunner {
   }
 
   /** Blocks for {@code attempt}, which counts from 1, and appends the outcome if it is final. */
-  AttemptResult runAttempt(Task task, int attempt) throws InterruptedException {
+  AttemptResult runAttempt(Task task, TaskQueue queue, int attempt) throws InterruptedException {
     // A timer must not wait for a backlog that may be another application's.
     if (!TaskTable.isTimer(task) || partition.getApplications().size() == 1) {
       streams.yieldToFailoverBacklog(partition);
     }
-    return TaskMachine.runAttempt(task, attempt, new Attempt(task, attempt));
+    return TaskMachine.runAttempt(task, attempt, new Attempt(task, queue, attempt));
   }
 
   private static PinlogException createMissingHandlerException(Task task) {
@@ -144,10 +144,12 @@ final class TaskRunner {
   /** The host of one attempt. */
   private final class Attempt implements TaskHost {
     private final Task task;
+    private final TaskQueue queue;
     private final int number;
     private @Nullable TaskContext context;
 
-    Attempt(Task task, int number) {
+    Attempt(Task task, TaskQueue queue, int number) {
+      this.queue = queue;
       this.task = task;
       this.number = number;
     }
@@ -232,7 +234,8 @@ final class TaskRunner {
       TaskContext prepared = requireNonNull(context);
       // A deploy during the wait for a permit may have replaced the handler.
       return effects
-          .findHandler(prepared, task, () -> findContext().filter(prepared::equals).isPresent())
+          .findHandler(
+              prepared, task, queue, () -> findContext().filter(prepared::equals).isPresent())
           .orElseThrow(() -> createMissingHandlerException(task));
     }
 

@@ -2,6 +2,7 @@ package io.pinlog.worker.task;
 
 import static io.pinlog.api.TaskTable.isTimer;
 
+import com.google.common.collect.Sets;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.StreamIds;
@@ -21,13 +22,16 @@ import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +42,7 @@ import org.slf4j.LoggerFactory;
  * have just become due, so timers are punctual behind any backlog; it sleeps until the next known
  * due time. Another reads all overdue tasks, which alone guarantees that every task runs. A stream
  * type with a backlog of timers gets a third thread, which reads them as fast as they fire. The
- * other scans skip them meanwhile.
+ * scan of all overdue tasks skips them meanwhile.
  */
 public final class TaskScanner {
   private static final Logger LOG = LoggerFactory.getLogger(TaskScanner.class);
@@ -74,7 +78,8 @@ public final class TaskScanner {
       RequestExecutor executor,
       RequestExecutor localExecutor,
       StreamService streams,
-      EffectRunner effects) {
+      EffectRunner effects,
+      LargeTaskBudget budget) {
     this.partition = partition;
     this.environment = partition.getEnvironment();
     this.scanRequests = new WakeupSignal(environment);
@@ -84,12 +89,19 @@ public final class TaskScanner {
     TimerRunner timers = new TimerRunner(partition, streams, store);
     this.runner =
         new TaskRunner(partition, streams, effects, timers, new WorkflowClient(executor), store);
-    this.dispatcher = new TaskDispatcher(partition, runner, timers, this::resumeScan);
+    this.dispatcher = new TaskDispatcher(partition, runner, timers, budget, this::resumeScan);
   }
 
   /** Scans until the partition is revoked. */
   public void startScanning() {
-    partition.startThread(this::runRecentScans);
+    partition.startThread(
+        () -> {
+          try {
+            runRecentScans();
+          } finally {
+            dispatcher.releaseAdmissions();
+          }
+        });
     partition.startThread(this::runFullScans);
   }
 
@@ -125,7 +137,10 @@ public final class TaskScanner {
     for (Task task : TaskTable.listCreatedTasks(streamId, records)) {
       // A task that a later append deletes is dropped when it is about to run.
       if (task.getDueTimeMs() <= nowMs) {
-        dispatcher.offerTask(task);
+        if (!dispatcher.offerTask(task, TaskQueue.PUNCTUAL)) {
+          // The store has it, and a scan offers it to another quota.
+          requestFullScan();
+        }
       } else {
         recordDueTime(task.getDueTimeMs());
       }
@@ -150,7 +165,7 @@ public final class TaskScanner {
       partition.startThread(
           () -> {
             try {
-              if (scanTasks(localStore, minDueTimeMs, nowMs)) {
+              if (scanTasks(localStore, minDueTimeMs, nowMs, TaskQueue.PUNCTUAL)) {
                 recordDueTime(nowMs + 1);
               }
             } finally {
@@ -178,7 +193,10 @@ public final class TaskScanner {
     while (!partition.isRevoked()) {
       scanRequests.awaitWakeup(tasksPending ? FULL_SCAN_INTERVAL : IDLE_SCAN_INTERVAL);
       long startNanos = environment.getNanoTime();
-      tasksPending = scanTasks(store, Long.MIN_VALUE, environment.getTimeMs());
+      tasksPending = scanTasks(store, Long.MIN_VALUE, environment.getTimeMs(), TaskQueue.OVERDUE);
+      if (dispatcher.finishFullScan()) {
+        requestFullScan();
+      }
       // A large backlog is scanned for at most half of the time.
       environment.sleepFor(
           Duration.ofNanos(
@@ -192,20 +210,25 @@ public final class TaskScanner {
   }
 
   /** Returns false if no task is due in the range, and true if one is or the scan fails. */
-  private boolean scanTasks(StoreClient source, long minDueTimeMs, long maxDueTimeMs)
+  private boolean scanTasks(
+      StoreClient source, long minDueTimeMs, long maxDueTimeMs, TaskQueue queue)
       throws InterruptedException {
     Map<String, Integer> timerCounts = new HashMap<>();
+    // A scan of recent tasks skips only a burst in its own range, so later timers are punctual.
+    Set<String> skippedTypes =
+        new HashSet<>(queue == TaskQueue.PUNCTUAL ? Set.of() : timerBacklogs.keySet());
     return readTasks(
         source,
         minDueTimeMs,
         maxDueTimeMs,
-        "",
+        () -> skippedTypes,
         task -> {
-          boolean admitted = dispatcher.offerTask(task);
+          boolean admitted = dispatcher.offerTask(task, queue);
           if (isTimer(task)
               && (!admitted
                   || timerCounts.merge(getStreamType(task), 1, Integer::sum)
                       >= BACKLOG_TIMER_COUNT)) {
+            skippedTypes.add(getStreamType(task));
             startBacklogScan(getStreamType(task));
           }
         });
@@ -227,11 +250,11 @@ public final class TaskScanner {
           store,
           Long.MIN_VALUE,
           environment.getTimeMs(),
-          streamType,
+          () -> Sets.difference(timerBacklogs.keySet(), Set.of(streamType)),
           task -> {
             while (isTimer(task)
                 && getStreamType(task).equals(streamType)
-                && !dispatcher.offerTask(task)) {
+                && !dispatcher.offerTask(task, TaskQueue.OVERDUE)) {
               hasWaited.set(true);
               quotaReleases.awaitWakeup(RECENT_SCAN_INTERVAL);
             }
@@ -257,15 +280,12 @@ public final class TaskScanner {
     void visitTask(Task task) throws InterruptedException;
   }
 
-  /**
-   * Skips every backlog of timers except that of {@code backlogType}. Returns what {@link
-   * #scanTasks} does.
-   */
+  /** Returns what {@link #scanTasks} does. */
   private boolean readTasks(
       StoreClient source,
       long minDueTimeMs,
       long maxDueTimeMs,
-      String backlogType,
+      Supplier<Set<String>> skippedTimerTypes,
       TaskVisitor visitor)
       throws InterruptedException {
     if (partition.getApplications().isEmpty()) {
@@ -279,10 +299,9 @@ public final class TaskScanner {
               .setMaxDueTimeMs(maxDueTimeMs)
               .setMaxTaskCount(BACKLOG_TIMER_COUNT);
       do {
-        request.clearSkippedTimerTypes();
-        timerBacklogs.keySet().stream()
-            .filter(type -> !type.equals(backlogType))
-            .forEach(request::addSkippedTimerTypes);
+        request
+            .clearSkippedTimerTypes()
+            .addAllSkippedTimerTypes(List.copyOf(skippedTimerTypes.get()));
         ListDueTasksResponse page =
             Futures.await(source.listDueTasks(partition.getGroupId(), request.build()));
         for (Task task : page.getTasksList()) {

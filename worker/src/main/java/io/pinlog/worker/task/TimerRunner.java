@@ -1,6 +1,7 @@
 package io.pinlog.worker.task;
 
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.StreamIds;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.PendingTask;
@@ -11,27 +12,39 @@ import io.pinlog.client.StoreClient;
 import io.pinlog.engine.task.TaskRecords;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Fires the due timers of one partition, with one thread per stream. Only a stream's state knows
  * their order, and it refuses a timer that is not its first. Thread-safe.
+ *
+ * <p>A stream can keep starting timers that are already due. So it leaves its task's thread and
+ * quota after a few batches, and takes turns with the other such streams of its type.
  */
 final class TimerRunner {
+  private static final Logger LOG = LoggerFactory.getLogger(TimerRunner.class);
   private static final int MAX_BATCH_COUNT = 512;
   private static final int MAX_BATCH_BYTES = 256 << 10;
+  private static final int INITIAL_BATCH_COUNT = 2;
+  private static final int MAX_ROTATION_THREAD_COUNT = 64;
+  private static final int MAX_ROTATION_STREAM_COUNT = 100_000;
   private static final long NONE_OFFERED = Long.MIN_VALUE;
 
   private final OwnedPartition partition;
   private final StreamService streams;
   private final StoreClient store;
-  // For each stream with a running thread: the latest due time of the timers left to that thread.
+  // For each stream with a thread or in a rotation: the latest due time of the timers left to it.
   private final Map<String, Long> offeredDueTimesMs = new ConcurrentHashMap<>();
+  private final Map<String, Rotation> rotationsByType = new ConcurrentHashMap<>();
 
   TimerRunner(OwnedPartition partition, StreamService streams, StoreClient store) {
     this.partition = partition;
@@ -61,10 +74,14 @@ final class TimerRunner {
       if (!awaitStep(startStep(timer))) {
         offerTimer(timer);
       }
-      long firedTimeMs = NONE_OFFERED;
-      while (!offeredDueTimesMs.remove(streamId, firedTimeMs)) {
-        firedTimeMs = offeredDueTimesMs.getOrDefault(streamId, NONE_OFFERED);
-        fireDueTimers(streamId, firedTimeMs);
+      StreamTimers remaining = new StreamTimers(streamId);
+      for (int batchCount = 0; remaining.fireBatch(); ) {
+        if (++batchCount == INITIAL_BATCH_COUNT) {
+          rotationsByType
+              .computeIfAbsent(StreamIds.getType(streamId), _ -> new Rotation())
+              .addStream(streamId);
+          return;
+        }
       }
     } catch (RuntimeException | Error e) {
       offeredDueTimesMs.remove(streamId);
@@ -72,18 +89,76 @@ final class TimerRunner {
     }
   }
 
-  private void fireDueTimers(String streamId, long timeMs) {
+  /** The offered timers of one stream. Not thread-safe. */
+  private final class StreamTimers {
+    private final String streamId;
     // One record may have started all of the timers, so it is not read again for each batch.
-    StreamRecord record = null;
-    while (true) {
+    private @Nullable StreamRecord record;
+
+    StreamTimers(String streamId) {
+      this.streamId = streamId;
+    }
+
+    /** Returns false, and stops accepting offers, if no offered timer is pending. */
+    boolean fireBatch() {
+      long timeMs = offeredDueTimesMs.getOrDefault(streamId, NONE_OFFERED);
       List<PendingTask> timers =
-          Futures.await(streams.listDueTimers(partition, streamId, timeMs, MAX_BATCH_COUNT));
+          timeMs == NONE_OFFERED
+              ? List.of()
+              : Futures.await(streams.listDueTimers(partition, streamId, timeMs, MAX_BATCH_COUNT));
       if (timers.isEmpty()) {
-        return;
+        return !offeredDueTimesMs.remove(streamId, timeMs);
       }
       List<CompletableFuture<?>> steps = new ArrayList<>();
       record = startSteps(streamId, timers, record, steps);
       steps.forEach(TimerRunner::awaitStep);
+      return true;
+    }
+  }
+
+  /** The streams of one type that fire one batch each, round-robin. Thread-safe. */
+  private final class Rotation {
+    private final Queue<String> streamIds = new ArrayDeque<>();
+    private int threadCount;
+
+    synchronized void addStream(String streamId) {
+      if (streamIds.size() >= MAX_ROTATION_STREAM_COUNT) {
+        // A later scan finds its timers.
+        offeredDueTimesMs.remove(streamId);
+        return;
+      }
+      streamIds.add(streamId);
+      if (threadCount < MAX_ROTATION_THREAD_COUNT) {
+        threadCount++;
+        partition.startThread(this::serveStreams);
+      }
+    }
+
+    private void serveStreams() {
+      StreamTimers timers = switchStream(null);
+      while (timers != null && !partition.isRevoked()) {
+        boolean hasTimers = false;
+        try {
+          hasTimers = timers.fireBatch();
+        } catch (RuntimeException | OutOfMemoryError e) {
+          LOG.debug("Stream {}: leaving its timers to a later scan", timers.streamId, e);
+          offeredDueTimesMs.remove(timers.streamId);
+        }
+        timers = switchStream(hasTimers ? timers : null);
+      }
+    }
+
+    /** Returns the stream whose turn is next, or null if the calling thread must end. */
+    private synchronized @Nullable StreamTimers switchStream(@Nullable StreamTimers unfinished) {
+      String nextId = streamIds.poll();
+      if (nextId == null) {
+        threadCount -= unfinished == null ? 1 : 0;
+        return unfinished;
+      }
+      if (unfinished != null) {
+        streamIds.add(unfinished.streamId);
+      }
+      return new StreamTimers(nextId);
     }
   }
 
