@@ -16,7 +16,9 @@ A projector got resets but not the migrations that they undo, so the documented 
 - `applyCancellation` takes no new SDK type. A JAR can therefore declare it under 0.3.0, before the upgrade; the audit's workload needs that.
 - Both records store the previous state. Older ones get it by replay, which fails once their release is gone. A projector then gets an empty state.
 - The first version only refused later cancellations. A model tester showed 1,560 instead of 1,030 after an upgrade: the rows had missed a record under 0.3.0, and then got its undo. Each such build now searches its streams once, and fails reads if the projector uses a row for a missed record. Reads are served until that search finds one, and it cannot see deleted streams.
-- A projector without `applyReset` counts as a fold of events. Nothing in its code tells whether it mirrors state through those events.
+- A projector without `applyReset` first counted as a fold of events. That was a guess: nothing in its code tells whether it mirrors state through those events. It now declares `ignoresStateChanges`, or the three operations are refused.
+  Refusing its deploy would stop every JAR of 0.3.0, most of which never meet such a record. A build that passes one anyway is marked incomplete instead of stopped, because a stopped build blocks deletions, and the declaration then repairs it without a rebuild.
+  The declaration is not in the manifest, whose bytes must equal those that 0.3.0 computes.
 
 ## Splits
 

@@ -23,6 +23,9 @@ public final class ProjectionBuilds {
   public static final String FORGETTING_ADVICE =
       "To accept their loss, deploy it with @Projection(forgetsDeletedStreams = true).";
 
+  public static final String STATE_USE_ADVICE =
+      "If its rows depend only on events, deploy it with @Projection(ignoresStateChanges = true). If they mirror a state or a status, add applyReset and applyCancellation";
+
   private ProjectionBuilds() {}
 
   /** Throws if {@code request} reads rows that have {@code incompleteReason}, and must not. */

@@ -73,6 +73,7 @@ public final class ProjectionDefinition {
   private final boolean receivesRowChanges;
 
   private final boolean mirrorsState;
+  private final boolean ignoresStateChanges;
   private final boolean receivesCancellations;
 
   /** Reads with the upcasters of the projector's class and those of {@code workflow}. */
@@ -110,6 +111,10 @@ public final class ProjectionDefinition {
         mirrorsState
             || !(receivesCancellations || overridesMethod(type, sdkInterface, "applyMigration")),
         "a projector with applyMigration or applyCancellation needs applyReset too, because a reset undoes both");
+    ignoresStateChanges = annotation.ignoresStateChanges();
+    UserCode.checkDeclaration(
+        !(mirrorsState && ignoresStateChanges),
+        "expected either applyReset or ignoresStateChanges, found both");
     eventType = codecs.resolveTypeArgument(type, sdkInterface, 0);
     // A JDBC projector has no row class.
     rowType =
@@ -176,6 +181,15 @@ public final class ProjectionDefinition {
   /** Returns whether the projector receives resets, migrations and cancellations. */
   public boolean mirrorsState() {
     return mirrorsState;
+  }
+
+  public boolean ignoresStateChanges() {
+    return ignoresStateChanges;
+  }
+
+  /** Returns whether it is unknown if a reset, a migration or a cancellation changes the rows. */
+  public boolean isStateUseUndeclared() {
+    return !mirrorsState && !ignoresStateChanges;
   }
 
   /** Returns whether a cancellation would leave the rows wrong, and therefore stops them. */

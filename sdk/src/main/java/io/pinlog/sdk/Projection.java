@@ -28,4 +28,11 @@ public @interface Projection {
    * type has been deleted without an archived copy.
    */
   boolean forgetsDeletedStreams() default false;
+
+  /**
+   * Declares that the rows depend only on events, so that no reset, migration or cancellation
+   * changes them. Those operations are refused while a projector of the type neither declares this
+   * nor implements {@code applyReset}.
+   */
+  boolean ignoresStateChanges() default false;
 }

@@ -19,6 +19,7 @@ import io.pinlog.worker.extension.RecordConverter;
 import io.pinlog.worker.extension.WorkerContext;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,6 +64,8 @@ class ProjectedStateTest extends WorkerTestBase {
                 sql.addStatement("cancel " + getBalance(state) + " for " + reason);
               }
               """));
+
+  private long generation = 1000;
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
@@ -114,6 +117,31 @@ class ProjectedStateTest extends WorkerTestBase {
   }
 
   @Test
+  void stateChangesAreRefusedUntilTheProjectorDeclaresThatItIgnoresThem() {
+    String source = SOURCE.replace("void applyReset", "void ignoreReset");
+    deployRelease(AccountReleases.compileRelease(source), FeatureLevels.FOURTH_LEVEL);
+    worker.sendDeposit(STREAM, 1500);
+    WorkerContext context = worker.runtime.getContext();
+    List<Consumer<String>> operations =
+        List.of(
+            id -> context.migrateStream(STREAM, "migration" + id, Set.of(1), 2, false, _ -> {}),
+            id -> resetStream("reset" + id, reset -> reset.setToPosition(0)),
+            id -> await(worker.client.cancelWorkflow(STREAM, "cancellation" + id, "fraud")));
+    for (Consumer<String> operation : operations) {
+      assertThatThrownBy(() -> operation.accept("1"))
+          .hasMessageContainingAll("balances", "ignoresStateChanges", "applyReset");
+    }
+    assertThat(partition.readRecords(STREAM)).hasSize(1);
+
+    deployRelease(
+        AccountReleases.compileRelease(
+            source.replace("jdbcSecret =", "ignoresStateChanges = true, jdbcSecret =")),
+        FeatureLevels.FOURTH_LEVEL);
+    operations.forEach(operation -> operation.accept("2"));
+    assertThat(partition.readRecords(STREAM)).hasSize(4);
+  }
+
+  @Test
   void refusesAProjectorThatReceivesMigrationsButNoResets() {
     ByteString release =
         AccountReleases.compileRelease(
@@ -131,7 +159,7 @@ class ProjectedStateTest extends WorkerTestBase {
     Deployment.Builder deployment =
         Deployment.newBuilder()
             .setApplication("account")
-            .setGeneration(1000 + featureLevel)
+            .setGeneration(++generation)
             .setCurrentRelease(release)
             .addProjections(getProjector(release).getManifest());
     deployment

@@ -86,6 +86,10 @@ record BuildTargets(Deployment deployment, ProjectionManifest declared) {
       cause =
           "a release before 0.4.0 did not give it a migration or a cancellation. Deploy it with applyCancellation, and run `pinlog projection rebuild %s`."
               .formatted(name);
+    } else if (stored.getStateChangeSearch().getHasUndeclaredRecord()) {
+      cause =
+          "it has passed a reset, a migration or a cancellation without applyReset. %s, and run `pinlog projection rebuild %s`."
+              .formatted(ProjectionBuilds.STATE_USE_ADVICE, name);
     } else if (stored.getHasMissedDeletions()) {
       cause =
           "it has missed deletions whose notice period has ended, and may still have the rows of those streams. Run `pinlog projection rebuild %s`."

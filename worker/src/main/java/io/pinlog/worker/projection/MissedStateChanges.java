@@ -11,6 +11,7 @@ import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StateChangeSearch;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.SubscriptionCursor;
 import io.pinlog.client.StoreClient;
@@ -20,7 +21,9 @@ import java.util.function.Predicate;
 
 /**
  * Searches once, a page at a time, for a migration or a cancellation that a build of release 0.3.0
- * has passed without delivering it, although its projector mirrors state. Blocks.
+ * has passed without delivering it, although its projector mirrors state. It also marks a build
+ * that passes any state change while its projector does not declare whether the rows depend on it.
+ * Blocks.
  *
  * @param usesRows whether any of the steps reads or writes a row
  */
@@ -47,10 +50,33 @@ record MissedStateChanges(
     }
     search.setLowIndex(build.getCursor().getLowIndex()).setLastKey(build.getCursor().getLastKey());
     // Below feature level 4, such a projector skips the record.
-    if (changes.stream().anyMatch(change -> change.getRecord().getKind() == RecordKind.CANCELLED)
-        && code.getDefinition(build.build()).missesCancellations()) {
+    if (hasUndeclaredRecord(build, changes)
+        || (changes.stream()
+                .anyMatch(change -> change.getRecord().getKind() == RecordKind.CANCELLED)
+            && code.getDefinition(build.build()).missesCancellations())) {
       search.setMaxLogIndex(BuildFeed.getHighestIndex(build.getCursor()));
     }
+  }
+
+  /** Must follow each page from feature level 4, where a deploy can add the declaration. */
+  void checkDeclaration(ProjectionBuild.Builder build, List<StreamChange> changes) {
+    if (hasUndeclaredRecord(build, changes)) {
+      build.getStateChangeSearchBuilder().setHasUndeclaredRecord(true);
+    } else if (build.getStateChangeSearch().getHasUndeclaredRecord()
+        && code.getDefinition(build).ignoresStateChanges()) {
+      build.getStateChangeSearchBuilder().clearHasUndeclaredRecord();
+    }
+  }
+
+  private boolean hasUndeclaredRecord(ProjectionBuild.Builder build, List<StreamChange> changes) {
+    return changes.stream().anyMatch(change -> isStateChange(change.getRecord()))
+        && code.getDefinition(build).isStateUseUndeclared();
+  }
+
+  private static boolean isStateChange(StreamRecord record) {
+    return record.getKind() == RecordKind.RESET
+        || record.getKind() == RecordKind.MIGRATED
+        || record.getKind() == RecordKind.CANCELLED;
   }
 
   /** Advances the search that {@code build} holds. Returns whether it has finished. */
@@ -58,7 +84,7 @@ record MissedStateChanges(
     StateChangeSearch.Builder search = build.getStateChangeSearchBuilder();
     if (search.getIsFinished()
         || search.getMaxLogIndex() == 0
-        || !code.getDefinition(build.build()).mirrorsState()) {
+        || code.getDefinition(build).ignoresStateChanges()) {
       search.setIsFinished(true);
       return true;
     }
@@ -75,10 +101,12 @@ record MissedStateChanges(
         page.getHeadsList().stream()
             .filter(head -> head.getMigrated() || head.getStatus() == StreamStatus.STREAM_CANCELLED)
             .anyMatch(head -> hasMissedRecord(build, head));
-    search
-        .setCursor(page.getCursor())
-        .setHasMissedRecord(hasMissed)
-        .setIsFinished(hasMissed || page.getCursor().isEmpty());
+    if (hasMissed && code.getDefinition(build).mirrorsState()) {
+      search.setHasMissedRecord(true);
+    } else if (hasMissed) {
+      search.setHasUndeclaredRecord(true);
+    }
+    search.setCursor(page.getCursor()).setIsFinished(hasMissed || page.getCursor().isEmpty());
     return search.getIsFinished();
   }
 
@@ -90,13 +118,19 @@ record MissedStateChanges(
               .scanRecords(head.getStreamId(), 0)
               .takeWhile(
                   record -> record.getLogIndex() <= build.getStateChangeSearch().getMaxLogIndex())
-              .filter(
-                  record ->
-                      record.getKind() == RecordKind.MIGRATED
-                          || record.getKind() == RecordKind.CANCELLED)
+              .filter(MissedStateChanges::isStateChange)
               .map(record -> change.setRecord(record).build())
               .toList();
-      return usesRows.test(code.createSteps(build, passed));
+      if (code.getDefinition(build).isStateUseUndeclared()) {
+        return !passed.isEmpty();
+      }
+      // Release 0.3.0 delivered resets.
+      return usesRows.test(
+          code.createSteps(
+              build,
+              passed.stream()
+                  .filter(missed -> missed.getRecord().getKind() != RecordKind.RESET)
+                  .toList()));
     } catch (PinlogException e) {
       if (e.getCode() != ErrorCode.LOGIC_FAILED) {
         throw e;

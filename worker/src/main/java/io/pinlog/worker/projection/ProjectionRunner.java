@@ -140,6 +140,9 @@ abstract class ProjectionRunner implements AutoCloseable {
     if (build.getDeployedId() == 0) {
       missedChanges.finishPage(build, page.changes());
     }
+    if (isNamed || isFinalized()) {
+      missedChanges.checkDeclaration(build, page.changes());
+    }
     if (role == Role.PENDING && build.getDeployedId() == 0 && page.isLast()) {
       build.setHasCaughtUp(true);
     }

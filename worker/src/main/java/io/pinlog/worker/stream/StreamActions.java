@@ -13,6 +13,7 @@ import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.FindRequestsResponse;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.PendingTask;
+import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StoredRequest;
 import io.pinlog.api.v1.StreamHead;
@@ -70,9 +71,10 @@ final class StreamActions {
               .build());
     }
     requireNoQuarantine(session);
-    Cancellations.checkProjectors(partition, session);
+    StateChangeChecks.checkProjectors(partition, session, RecordKind.CANCELLED);
     return appendWithoutLogic(
-        session, input.toBuilder().setPreviousState(Cancellations.encodeState(session)).build());
+        session,
+        input.toBuilder().setPreviousState(StateChangeChecks.encodeState(session)).build());
   }
 
   /** Deletes a pending timer or effect, and unparks the stream. The logic receives no event. */

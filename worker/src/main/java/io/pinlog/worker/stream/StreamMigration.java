@@ -5,6 +5,7 @@ import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Pin;
+import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.engine.MigrationDiff;
@@ -13,6 +14,7 @@ import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.LogicWatchdog;
+import io.pinlog.worker.ownership.OwnedPartition;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -43,7 +45,7 @@ final class StreamMigration {
   }
 
   /** Returns false if the stream is closed or is not on a source version. */
-  boolean migrateStream(StreamSession session) {
+  boolean migrateStream(OwnedPartition partition, StreamSession session) {
     StreamActions.requireRecords(session);
 
     int version = session.getHead().getPin().getLogicVersion();
@@ -52,6 +54,7 @@ final class StreamMigration {
       return false;
     }
     StreamActions.requireNoQuarantine(session);
+    StateChangeChecks.checkProjectors(partition, session, RecordKind.MIGRATED);
     VersionAssignment target =
         Deployments.findAssignment(session.getDeployment(), session.streamType, targetVersion);
     if (target == null || target.getRetiring()) {

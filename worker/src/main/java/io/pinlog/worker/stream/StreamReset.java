@@ -39,6 +39,7 @@ import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.InputConversion;
 import io.pinlog.worker.logic.LogicWatchdog;
+import io.pinlog.worker.ownership.OwnedPartition;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -65,7 +66,7 @@ final class StreamReset implements ResetPlanner.InputExecutor {
     watchdog = session.services.watchdog();
   }
 
-  ResetWorkflowResponse resetStream() {
+  ResetWorkflowResponse resetStream(OwnedPartition partition) {
     StreamActions.requireRecords(session);
     FindRecordResponse found =
         Futures.await(
@@ -79,6 +80,7 @@ final class StreamReset implements ResetPlanner.InputExecutor {
     }
     session.checkHead(found.getOwnership(), found.getNextPosition());
     StreamActions.requireNoQuarantine(session);
+    StateChangeChecks.checkProjectors(partition, session, RecordKind.RESET);
 
     ResetTarget target = ResetTarget.findTarget(request, scanHistory().iterator());
     int version = target.pin().getLogicVersion();

@@ -143,7 +143,7 @@ public final class StreamService {
     return submitAction(
         partition,
         request.getStreamId(),
-        session -> new StreamReset(session, request).resetStream());
+        session -> new StreamReset(session, request).resetStream(partition));
   }
 
   /** Deletes a pending timer or effect without an event for the logic. */
@@ -205,7 +205,9 @@ public final class StreamService {
     var migration =
         new StreamMigration(requestId, sourceVersions, targetVersion, dryRun, changeCheck);
     Supplier<CompletableFuture<Boolean>> attempt =
-        () -> submitAction(partition, streamId, migration::migrateStream);
+        () ->
+            submitAction(
+                partition, streamId, session -> migration.migrateStream(partition, session));
     RequestIdentity identity = RequestIdentity.fromMigration(streamId, requestId);
     return (dryRun ? attempt.get() : outcomes.executeAttempt(partition, identity, attempt))
         .thenCompose(

@@ -31,6 +31,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A read uses one build and has each record below its watermark exactly once, or it fails. */
 class LifecycleTest {
@@ -185,7 +187,48 @@ class LifecycleTest {
     model = new LifecycleModel(FeatureLevels.THIRD_LEVEL);
     applyActions(WRITE_HISTORIES);
     model.checkConvergence();
-    // A runner of release 0.3.0 advances a cursor, but not this field.
+    clearStateChangeSearches();
+
+    finalizeUpgrade(ModelRelease.FIXED);
+    advanceBuilds();
+
+    assertReadFails("a migration or a cancellation");
+    model.applyAction(Action.REBUILD);
+    advanceBuilds();
+    assertThat(model.checkRead()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void rowsThatPassedAStateChangeFailReadsUntilTheProjectorDeclaresThatItIgnoresThem(
+      boolean precedesUpgrade) {
+    model = new LifecycleModel(FeatureLevels.THIRD_LEVEL);
+    if (precedesUpgrade) {
+      applyActions(WRITE_HISTORIES);
+      model.checkConvergence();
+      clearStateChangeSearches();
+    }
+    finalizeUpgrade(ModelRelease.UNDECLARED);
+    advanceBuilds();
+    if (!precedesUpgrade) {
+      assertThat(model.checkRead()).isTrue();
+      model.applyAction(WRITE_HISTORIES);
+      advanceBuilds();
+    }
+    assertReadFails("ignoresStateChanges");
+
+    assertThat(model.deployRelease(ModelRelease.FIXED, RolloutRequest.newBuilder())).isTrue();
+    advanceBuilds();
+    assertReadFails("projection rebuild");
+
+    assertThat(model.deployRelease(ModelRelease.IGNORING, RolloutRequest.newBuilder())).isTrue();
+    advanceBuilds();
+    assertThat(new ProjectionClient(model.cluster).listRows(ModelRelease.NAME, null, 1))
+        .succeedsWithin(Duration.ZERO);
+  }
+
+  /** A runner of release 0.3.0 advances a cursor, but not this field. */
+  private void clearStateChangeSearches() {
     for (int groupId : model.cluster.listGroupIds()) {
       RowTables tables = model.cluster.createTables(groupId);
       ProjectionCheckpoint stored = tables.readCheckpoint();
@@ -193,21 +236,18 @@ class LifecycleTest {
       earlier.getLiveBuilder().clearStateChangeSearch();
       tables.commitRows(stored, earlier.build(), RowSet.getDefaultInstance(), Map.of());
     }
+  }
 
-    finalizeUpgrade(ModelRelease.FIXED);
-    Runnable advance =
-        () ->
-            Collections.nCopies(8, List.of(ADVANCE_LOWER, ADVANCE_UPPER, Action.POLL_COORDINATOR))
-                .forEach(round -> round.forEach(model::applyAction));
-    advance.run();
+  private void advanceBuilds() {
+    Collections.nCopies(8, List.of(ADVANCE_LOWER, ADVANCE_UPPER, Action.POLL_COORDINATOR))
+        .forEach(round -> round.forEach(model::applyAction));
+  }
 
+  private void assertReadFails(String expectedMessage) {
     assertThat(new ProjectionClient(model.cluster).listRows(ModelRelease.NAME, null, 1))
         .failsWithin(Duration.ZERO)
         .withThrowableThat()
-        .withMessageContaining("a migration or a cancellation");
-    model.applyAction(Action.REBUILD);
-    advance.run();
-    assertThat(model.checkRead()).isTrue();
+        .withMessageContaining(expectedMessage);
   }
 
   @Test

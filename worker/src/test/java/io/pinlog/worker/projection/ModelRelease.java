@@ -12,13 +12,19 @@ enum ModelRelease {
   FIRST("version = 1"),
   FIXED("version = 1"),
   FORGETTING("version = 1, forgetsDeletedStreams = true"),
-  SECOND("version = 2");
+  SECOND("version = 2"),
+  UNDECLARED("version = 1", /* mirrorsState= */ false),
+  IGNORING("version = 1, ignoresStateChanges = true", /* mirrorsState= */ false);
 
   static final String NAME = "order";
 
   final Release release;
 
   ModelRelease(String options) {
+    this(options, /* mirrorsState= */ true);
+  }
+
+  ModelRelease(String options, boolean mirrorsState) {
     String source =
         """
       import io.pinlog.sdk.*;
@@ -45,7 +51,12 @@ enum ModelRelease {
       }
       """
             .formatted(options, name());
-    release = Release.load(ReleaseCompiler.compileRelease(source));
+    release =
+        Release.load(
+            ReleaseCompiler.compileRelease(
+                mirrorsState
+                    ? source
+                    : source.replaceAll("apply(Reset|Cancellation)", "ignore$1")));
   }
 
   static ModelRelease fromId(ByteString id) {

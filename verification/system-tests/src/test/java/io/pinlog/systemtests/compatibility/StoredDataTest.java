@@ -27,6 +27,7 @@ import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.local.cluster.LocalCluster;
 import io.pinlog.local.cluster.LocalClusterOptions;
 import io.pinlog.systemtests.worker.AccountClient;
+import io.pinlog.testkit.ReleaseCompiler;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -124,7 +125,10 @@ class StoredDataTest {
       cluster.getNode(0).start();
       cluster.waitUntilHealthy();
       runCommand(cluster, "cluster", "scrub");
-      assertContent(cluster, client, release, /* hasIncompleteRows= */ false);
+      // The later fixtures have a reset, and the projector does not declare that it ignores one.
+      boolean hasReset = !release.equals("0.1.0");
+      waitUntil(() -> hasIncompleteRows(client) == hasReset);
+      assertContent(cluster, client, release, hasReset);
 
       boolean needsResync = !release.equals("0.3.0");
       completeImport(client, needsResync);
@@ -135,7 +139,12 @@ class StoredDataTest {
                   == (needsResync ? 33 : 31));
       runCommand(cluster, "finalize", "wallet");
       runCommand(cluster, "replay");
-      await(new WorkflowClient(client).cancelWorkflow("wallet/completed:1", "cancel", ""));
+      WorkflowClient workflows = new WorkflowClient(client);
+      assertThatThrownBy(() -> await(workflows.cancelWorkflow("wallet/completed:1", "early", "")))
+          .hasMessageContaining("ignoresStateChanges");
+      deployIgnoringProjector(cluster);
+      waitUntil(() -> !hasIncompleteRows(client));
+      await(workflows.cancelWorkflow("wallet/completed:1", "cancel", ""));
       // The later fixtures have this policy.
       if (release.equals("0.1.0")) {
         runCommand(cluster, "retention", "set", "wallet", "--closed-after", "1s");
@@ -185,11 +194,23 @@ class StoredDataTest {
     assertHistories(cluster, client, isFirstRelease ? 20 : 21);
     ProjectionClient projections = new ProjectionClient(client);
     waitUntil(() -> await(projections.getStatus("deposits")).getLagMs() == 0);
-    assertThat(await(projections.getStatus("deposits")).getIsIncomplete())
-        .isEqualTo(hasIncompleteRows);
+    assertThat(hasIncompleteRows(client)).isEqualTo(hasIncompleteRows);
     if (!isFirstRelease) {
       assertResetsAndDeletions(cluster, client);
     }
+  }
+
+  private static boolean hasIncompleteRows(PinlogClient client) {
+    return await(new ProjectionClient(client).getStatus("deposits")).getIsIncomplete();
+  }
+
+  private void deployIgnoringProjector(LocalCluster cluster) throws IOException {
+    String source =
+        Files.readString(Path.of("src/test/resources/compatibility/Wallet.java.txt"))
+            .replace("name = \"deposits\"", "name = \"deposits\", ignoresStateChanges = true");
+    Path jar =
+        Files.write(directory.resolve("ignoring.jar"), ReleaseCompiler.compileRelease(source));
+    runCommand(cluster, "deploy", jar.toString(), "--takeover");
   }
 
   private void assertResetsAndDeletions(LocalCluster cluster, PinlogClient client) {

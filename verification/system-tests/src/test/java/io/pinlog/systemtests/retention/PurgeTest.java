@@ -141,7 +141,7 @@ final class PurgeTest {
     // The ticket's row is the last of many, and no deletion removes it.
     String projection =
         """
-        @Projection(type = "$NAME", name = "$NAME")
+        @Projection(type = "$NAME", name = "$NAME", ignoresStateChanges = true)
         class Notes implements Projector<Note, String> {
           public void applyEvent(Note note, RecordInfo record, Rows<String> rows) {
             rows.putRow(record.streamId(), note.text());

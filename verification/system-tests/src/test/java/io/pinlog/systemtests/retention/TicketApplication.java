@@ -34,7 +34,7 @@ record TicketApplication(ClusterExtension cluster, String name) {
   /** Keeps each ticket's last note, which an expiry only marks. */
   static final String ROW_PROJECTION =
       """
-      @Projection(type = "$NAME", name = "$NAME", forgetsDeletedStreams = true)
+      @Projection(type = "$NAME", name = "$NAME", forgetsDeletedStreams = true, ignoresStateChanges = true)
       class Notes implements Projector<Note, String> {
         public void applyEvent(Note note, RecordInfo record, Rows<String> rows) {
           rows.putRow(record.streamId(), note.text());
@@ -52,7 +52,7 @@ record TicketApplication(ClusterExtension cluster, String name) {
 
   static final String JDBC_PROJECTION =
       """
-      @Projection(type = "$NAME", name = "$NAME-sql", jdbcSecret = "reports")
+      @Projection(type = "$NAME", name = "$NAME-sql", jdbcSecret = "reports", ignoresStateChanges = true)
       class Report implements JdbcProjector<Note> {
         public void createTables(SqlBatch sql) { sql.addStatement("CREATE TABLE notes (id text)"); }
         public void applyEvent(Note note, RecordInfo record, SqlBatch sql) {

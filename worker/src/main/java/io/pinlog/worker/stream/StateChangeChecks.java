@@ -3,9 +3,11 @@ package io.pinlog.worker.stream;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.ProjectionBuilds;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.ProjectionManifest;
+import io.pinlog.api.v1.RecordKind;
 import io.pinlog.engine.ProjectionDefinition;
 import io.pinlog.engine.StateChanges;
 import io.pinlog.engine.WorkflowInstance;
@@ -16,16 +18,17 @@ import io.pinlog.worker.logic.LogicRunner.CallKind;
 import io.pinlog.worker.logic.ReleaseCache;
 import io.pinlog.worker.ownership.OwnedApplication;
 import io.pinlog.worker.ownership.OwnedPartition;
+import java.util.Locale;
 
-/** What projections need of a workflow's cancellation. */
-final class Cancellations {
-  private Cancellations() {}
+/** What projections need of a workflow's reset, migration or cancellation. */
+final class StateChangeChecks {
+  private StateChangeChecks() {}
 
   /**
-   * Throws if the cancellation would stop a projection. Below feature level 4, no deploy could add
-   * the method, and the projection ignores the record.
+   * Throws if a record of {@code kind} would stop a projection, or might leave its rows wrong.
+   * Below feature level 4, no deploy could add the method, and the projection ignores the record.
    */
-  static void checkProjectors(OwnedPartition partition, StreamSession session) {
+  static void checkProjectors(OwnedPartition partition, StreamSession session, RecordKind kind) {
     if (partition.getFeatureLevel() < FeatureLevels.FOURTH_LEVEL) {
       return;
     }
@@ -34,25 +37,36 @@ final class Cancellations {
       Bindings bindings =
           new Bindings(application.deployment(), id -> releases.getRelease(id).getManifest());
       for (ProjectionManifest projection : application.deployment().getProjectionsList()) {
-        if (projection.getStreamType().equals(session.streamType)
-            && bindings
-                .findMainProjector(projection)
-                .flatMap(id -> releases.getRelease(id).findProjection(projection.getName()))
-                .filter(ProjectionDefinition::missesCancellations)
-                .isPresent()) {
-          throw new PinlogException(
-              Failure.newBuilder()
-                  .setCode(ErrorCode.CONFLICT)
-                  .setReason("PROJECTOR_INCOMPLETE")
-                  .setMessage(
-                      "Stream %s cannot be cancelled: %s"
-                          .formatted(
-                              session.streamId,
-                              ProjectionDefinition.describeMissingMethod(projection)))
-                  .build());
+        if (projection.getStreamType().equals(session.streamType)) {
+          bindings
+              .findMainProjector(projection)
+              .flatMap(id -> releases.getRelease(id).findProjection(projection.getName()))
+              .ifPresent(projector -> checkProjector(session.streamId, projector, kind));
         }
       }
     }
+  }
+
+  private static void checkProjector(
+      String streamId, ProjectionDefinition projector, RecordKind kind) {
+    String cause;
+    if (projector.isStateUseUndeclared()) {
+      cause =
+          "the projector of %s does not declare whether that changes its rows. %s"
+              .formatted(projector.getManifest().getName(), ProjectionBuilds.STATE_USE_ADVICE);
+    } else if (kind == RecordKind.CANCELLED && projector.missesCancellations()) {
+      cause = ProjectionDefinition.describeMissingMethod(projector.getManifest());
+    } else {
+      return;
+    }
+    throw new PinlogException(
+        Failure.newBuilder()
+            .setCode(ErrorCode.CONFLICT)
+            .setReason("PROJECTOR_INCOMPLETE")
+            .setMessage(
+                "Stream %s cannot be %s: %s"
+                    .formatted(streamId, kind.name().toLowerCase(Locale.ROOT), cause))
+            .build());
   }
 
   /** Returns nothing for a stream that is parked or cannot be replayed, which must still close. */
