@@ -14,13 +14,14 @@ import java.util.concurrent.CompletableFuture;
 
 /** Sends {@code Add} signals of about 512 bytes to workflows of the counter example. */
 public final class CounterWorkload implements Workload {
-  /** 488 characters in Base64. */
-  private static final int NOTE_RANDOM_BYTES = 366;
+  /** The JSON around the note. */
+  private static final int ENVELOPE_BYTES = 24;
 
   private final WorkflowClient workflows;
   private final int streamCount;
   private final long seed;
   private final String streamIdPrefix;
+  private int payloadBytes = 512;
 
   /** The streams, {@code counter/KEY_PREFIX-INDEX}, must not exist yet. */
   public CounterWorkload(RequestExecutor executor, String keyPrefix, int streamCount, long seed) {
@@ -36,6 +37,11 @@ public final class CounterWorkload implements Workload {
     this.streamIdPrefix = streamType + "/" + keyPrefix + "-";
   }
 
+  /** Must precede the first write. */
+  public void setPayloadBytes(int payloadBytes) {
+    this.payloadBytes = payloadBytes;
+  }
+
   @Override
   public int getStreamCount() {
     return streamCount;
@@ -48,7 +54,9 @@ public final class CounterWorkload implements Workload {
 
   @Override
   public Payload createPayload(long requestNumber) {
-    byte[] note = RandomBytes.createBytes(seed + requestNumber, NOTE_RANDOM_BYTES);
+    byte[] note =
+        RandomBytes.createBytes(
+            seed + requestNumber, Math.max(0, payloadBytes - ENVELOPE_BYTES) / 4 * 3);
     String json =
         "{\"amount\":"
             + getAmount(requestNumber)

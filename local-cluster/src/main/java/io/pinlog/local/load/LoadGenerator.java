@@ -196,6 +196,30 @@ public final class LoadGenerator implements AutoCloseable {
         });
   }
 
+  /**
+   * Sends {@code count} random earlier writes again, one at a time. Each must get its first answer.
+   */
+  public void repeatWrites(int count) {
+    stopLoad();
+    for (int index = 0; index < count; index++) {
+      int number = random.nextInt(getSentCount());
+      Acknowledgement expected = requestLog.findAcknowledgement(number);
+      if (expected != null) {
+        int streamIndex = requestLog.getStreamIndex(number);
+        Acknowledgement found =
+            workload
+                .sendWrite(streamIndex, Integer.toString(number), workload.createPayload(number))
+                .join();
+        if (!found.equals(expected)) {
+          violations.addViolation(
+              Violations.Kind.DUPLICATED,
+              "Stream %s, repeated request %d: expected %s, found %s"
+                  .formatted(workload.getStreamId(streamIndex), number, expected, found));
+        }
+      }
+    }
+  }
+
   /** Stops sending, and waits for every write in flight. */
   public void stopLoad() {
     if (run != null) {

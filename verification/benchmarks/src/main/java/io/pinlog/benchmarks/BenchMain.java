@@ -9,6 +9,7 @@ import io.pinlog.benchmarks.faults.FaultsScenario;
 import io.pinlog.benchmarks.faults.IsolationScenario;
 import io.pinlog.benchmarks.faults.RestartScenario;
 import io.pinlog.benchmarks.floor.FloorScenario;
+import io.pinlog.benchmarks.history.HistoryScenario;
 import io.pinlog.benchmarks.imports.ImportCrashesScenario;
 import io.pinlog.benchmarks.imports.ImportScenario;
 import io.pinlog.benchmarks.interfaces.InterfacesScenario;
@@ -44,6 +45,7 @@ import picocli.CommandLine.ScopeType;
       FailoverScenario.class,
       FaultsScenario.class,
       FloorScenario.class,
+      HistoryScenario.class,
       HotStreamScenario.class,
       ImportCrashesScenario.class,
       ImportScenario.class,

@@ -21,7 +21,8 @@ public final class Commands {
     return runCommand(command);
   }
 
-  static String runCommand(List<String> command) {
+  /** Returns the output and the error output. */
+  public static String runCommand(List<String> command) {
     try {
       Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
       String output = new String(process.getInputStream().readAllBytes(), UTF_8);
