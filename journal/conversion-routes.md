@@ -25,9 +25,11 @@ The deploy check had a second search, which could disagree with the first.
   held that several need a new engine version. That was wrong: the engine belongs to Pinlog, not to the release, and one payload of a reserved type
   can hold the list. The digest's encoding is unchanged. Each element's data is a string, because parsing it would turn `-0.0` into `0.0`.
 - **Level 3.** A worker of 0.3.0 cannot replay such a record, and no deploy can add a route during an upgrade. So a generation without a
-  binding table stores no batch, and still lets a logic upcast a downcast input. Projectors never do.
-- **Shadows.** A takeover that reads `Fee` 2 upcasts the `Fee` 1 that is downcast for its shadow. That is allowed, because it must decide as the
-  shadow does, which reads `Fee` 1 directly.
+  binding table stores no batch.
+- **Shadows.** A takeover that reads `Fee` 2 upcasts the `Fee` 1 that is downcast for its shadow. That was first allowed, like any upcast at level 3, because it must decide as the
+  shadow does. But its state then held `"USD"` for a payment in euros. Refusing every such signal would stop the new schema until `finalize`, even for a lossless pair of converters.
+  Now admission prefers a route that no reader upcasts. Otherwise it compares what each reader gets with the result of that reader's own route, and refuses a difference.
+  This rule is exact, because it has a reference: values can refuse an input, but select no route.
 - **Partly applied batches.** The applied events of a converted batch may already contain defaults, so a consumer splits the original again, or stops.
 
 ## What is given up

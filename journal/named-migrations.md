@@ -19,6 +19,7 @@ No such rule exists. `new State(old.cents() > 0)` may convert an amount to a fla
 ## Details that mattered
 
 - With `--accept-change` alone, a rename would accept any value. `--move OLD=NEW` compares the two paths, through lists and maps.
+- A move first exempted its old path, so `--move total=cents` hid that `total` became 0. A field that the new state still has is now compared there too, unless another move fills it.
 - The innermost move decides. `--accept-change .` does not disable a move, but naming the moved path does, so the printed flags always suffice.
 - A removed object that contains a moved field is reported by its other parts. Otherwise flattening `address.city` would need
   `--accept-change address`, which also accepts the loss of `address.zip`.

@@ -54,6 +54,7 @@ final class Conversion {
   private final ConversionRoutes routes;
   private final Consumer<Class<?>> sourceCheck;
   private final Map<ConverterKey, BoundConverter> converters = new HashMap<>();
+  private boolean hasDowncast;
 
   /** {@code sourceCheck} gets the parameter class of each converter before that runs. */
   Conversion(
@@ -83,6 +84,15 @@ final class Conversion {
     return convertEvent(new Event(payload, null, null), allowsDowncasts, new HashSet<>(), results)
         ? Optional.of(encodeEvents(results))
         : Optional.empty();
+  }
+
+  boolean hasRoute(Payload payload) {
+    return routes.hasRoute(ConversionRoutes.getSchema(payload));
+  }
+
+  /** Returns whether a downcaster has run. */
+  boolean hasDowncast() {
+    return hasDowncast;
   }
 
   /**
@@ -131,6 +141,7 @@ final class Conversion {
     if (step == ConversionRoutes.Step.DELIVER) {
       return results.add(event);
     } else if (step == ConversionRoutes.Step.DOWNCAST && allowsDowncasts) {
+      hasDowncast = true;
       Event result = event;
       for (int count = routes.listDowncastSchemas(schema).size(); count > 0; count--) {
         result = runConverter(false, result).get(0);

@@ -2,6 +2,7 @@ package io.pinlog.engine;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamRecord;
@@ -26,10 +27,7 @@ public final class EventConverter {
     /** Finds the one release whose upcaster or downcaster converts from a schema. May block. */
     Optional<Release> findConverterRelease(boolean isUpcaster, Payload schema);
 
-    /**
-     * Returns false for a generation of release 0.3.0. Its records must deliver one event, and a
-     * logic may upcast a downcast input, because no deploy could add a route through a batch.
-     */
+    /** Returns false for a generation of release 0.3.0. Its records must deliver one event. */
     default boolean isFourthLevel() {
       return true;
     }
@@ -72,22 +70,76 @@ public final class EventConverter {
       return input;
     }
     boolean isFourthLevel = environment.isFourthLevel();
+    List<LogicManifest> manifests = readers.stream().map(WorkflowDefinition::getManifest).toList();
+    Conversion conversion = createAdmission(input, ConversionRoutes.describeEachReader(manifests));
+    if (!conversion.hasRoute(input.getPayload())) {
+      conversion = createAdmission(input, ConversionRoutes.describeLogic(manifests, isFourthLevel));
+    }
+    Optional<List<Payload>> events =
+        conversion
+            .convertPayload(input.getPayload(), /* allowsDowncasts= */ true)
+            .filter(results -> isFourthLevel || results.size() == 1);
+    if (events.isEmpty()) {
+      return input;
+    }
+    if (conversion.hasDowncast()) {
+      readers.forEach(reader -> checkUpcastEvents(input.getPayload(), events.get(), reader));
+    }
+    return input.toBuilder()
+        .setDeliveredPayload(DeliveredEvents.encodeEvents(events.get()))
+        .build();
+  }
+
+  private Conversion createAdmission(StreamRecord input, Function<Payload, Access> receiver) {
     return new Conversion(
-            streamType,
-            environment,
-            ConversionRoutes.describeLogic(
-                readers.stream().map(WorkflowDefinition::getManifest).toList(), isFourthLevel),
-            /* allowsLists= */ isFourthLevel,
-            sourceClass -> {
-              if (input.getKind() == RecordKind.SIGNAL) {
-                WorkflowDefinition.checkSignalClass(sourceClass, input);
-              }
-            })
-        .convertPayload(input.getPayload(), /* allowsDowncasts= */ true)
-        .filter(events -> isFourthLevel || events.size() == 1)
-        .map(DeliveredEvents::encodeEvents)
-        .map(delivered -> input.toBuilder().setDeliveredPayload(delivered).build())
-        .orElse(input);
+        streamType,
+        environment,
+        receiver,
+        /* allowsLists= */ environment.isFourthLevel(),
+        sourceClass -> {
+          if (input.getKind() == RecordKind.SIGNAL) {
+            WorkflowDefinition.checkSignalClass(sourceClass, input);
+          }
+        });
+  }
+
+  /**
+   * A record has one delivered payload, which is also that of the shadow and of release 0.3.0. So
+   * {@code reader} may upcast it, but only to the very events that its own route would give it.
+   */
+  private void checkUpcastEvents(
+      Payload original, List<Payload> delivered, WorkflowDefinition reader) {
+    Optional<Payload> upcastSource = delivered.stream().filter(reader::needsUpcasting).findFirst();
+    if (upcastSource.isEmpty()) {
+      return;
+    }
+    Optional<List<Payload>> ownEvents =
+        reader.canReadPayload(original)
+            ? Optional.of(List.of(original))
+            : createConversion(ConversionRoutes.describeEachReader(List.of(reader.getManifest())))
+                .convertPayload(original, /* allowsDowncasts= */ true);
+    if (ownEvents.isEmpty()) {
+      throw Conversion.createForbiddenRouteException(original, upcastSource.get());
+    }
+    if (!readEvents(ownEvents.get(), reader).equals(readEvents(delivered, reader))) {
+      throw new PinlogException(
+          ErrorCode.UNKNOWN_VERSION,
+          "%s (schema version %d) must be downcast to %s (schema version %d), from which release %s would upcast other values; send it again after `%s`"
+              .formatted(
+                  original.getType(),
+                  original.getSchemaVersion(),
+                  upcastSource.get().getType(),
+                  upcastSource.get().getSchemaVersion(),
+                  reader.getRelease(),
+                  environment.isFourthLevel()
+                      ? "pinlog finalize"
+                      : "pinlog cluster finalize-upgrade"));
+    }
+  }
+
+  private List<Payload> readEvents(List<Payload> payloads, WorkflowDefinition reader) {
+    return environment.runLogic(
+        () -> payloads.stream().flatMap(event -> reader.upcastPayload(event).stream()).toList());
   }
 
   /** Returns {@code payload} in the schemas of {@code target}. A newer schema is not converted. */

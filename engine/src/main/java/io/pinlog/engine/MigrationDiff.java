@@ -73,7 +73,69 @@ public final class MigrationDiff {
             }
           }
         });
+    for (FieldChange change : listRetainedChanges(newPaths)) {
+      if (changes.stream().noneMatch(known -> known.getPath().equals(change.getPath()))) {
+        changes.add(
+            change.toBuilder()
+                .setStreamId(streamId)
+                .setStreamCount(1)
+                .setUnnamed(!FieldChanges.isAccepted(change, acceptedPaths))
+                .build());
+      }
+    }
     return changes;
+  }
+
+  /**
+   * Returns the changes of moved fields that the new state still has at their old path, or where an
+   * enclosing move puts them. A path that another move fills is checked by that move.
+   */
+  private List<FieldChange> listRetainedChanges(Map<String, String> newPaths) {
+    List<Map.Entry<String, String>> outerMoves = new ArrayList<>(newPaths.entrySet());
+    outerMoves.add(Map.entry(FieldChanges.ROOT_PATH, FieldChanges.ROOT_PATH));
+    List<FieldChange> changes = new ArrayList<>();
+    for (Map.Entry<String, String> outer : outerMoves.stream().distinct().toList()) {
+      Map<String, String> innerMoves = new TreeMap<>(newPaths);
+      innerMoves.entrySet().remove(outer);
+      innerMoves.keySet().removeIf(path -> !FieldChanges.coversPath(outer.getKey(), path));
+      if (innerMoves.isEmpty()) {
+        continue;
+      }
+      JsonValue newValue = newState.root().selectPath(newState.json(), outer.getValue());
+      for (FieldChange change :
+          oldState.root().comparePath(oldState.json(), outer.getKey(), newValue, List.of())) {
+        String newPath = movePath(change.getPath(), outer);
+        boolean isRetained =
+            change.getKind() == FieldChangeKind.FIELD_CHANGED
+                || (change.getKind() == FieldChangeKind.FIELD_REMOVED
+                    && newState.root().declaresPath(newPath));
+        if (isRetained
+            && innerMoves.keySet().stream()
+                .anyMatch(path -> FieldChanges.coversPath(path, change.getPath()))
+            && newPaths.values().stream().noneMatch(path -> fillsPath(path, newPath, outer))) {
+          changes.add(change);
+        }
+      }
+    }
+    return changes;
+  }
+
+  /** Returns whether a move to {@code target}, other than one around {@code outer}, overlaps. */
+  private static boolean fillsPath(String target, String path, Map.Entry<String, String> outer) {
+    return !FieldChanges.coversPath(target, outer.getValue())
+        && (FieldChanges.coversPath(target, path) || FieldChanges.coversPath(path, target));
+  }
+
+  /** Requires that the old path of {@code move} covers {@code path}. */
+  private static String movePath(String path, Map.Entry<String, String> move) {
+    if (path.equals(move.getKey())) {
+      return move.getValue();
+    }
+    String suffix =
+        move.getKey().equals(FieldChanges.ROOT_PATH)
+            ? path
+            : path.substring(move.getKey().length() + 1);
+    return move.getValue().equals(FieldChanges.ROOT_PATH) ? suffix : move.getValue() + "." + suffix;
   }
 
   private static List<String> listInnerPaths(String outerPath, Set<String> paths) {

@@ -13,9 +13,11 @@ import io.pinlog.engine.WorkflowInstance;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A fee of 99 cents completes the workflow. Only schema version 2 of an event has a currency. */
 class ConversionTest {
@@ -24,6 +26,8 @@ class ConversionTest {
       "@Upcaster static Fee2 addCurrency(Fee1 fee) { return new Fee2(fee.cents(), \"USD\"); }";
   private static final String DROP_CURRENCY =
       "@Downcaster static Fee1 dropCurrency(Fee2 fee) { return new Fee1(fee.cents()); }";
+  private static final String DOWNCAST_THIRD =
+      "@Downcaster static Fee1 dropCurrency(Fee3 fee) { return new Fee1(fee.cents()); }";
   private static final String SPLIT_FIRST =
       "@Upcaster static List<Fee1> splitBatch(Batch1 batch) { return batch.amounts().stream().map(Fee1::new).toList(); }";
   private static final String SPLIT_SECOND =
@@ -87,8 +91,10 @@ class ConversionTest {
     WorkflowDefinition logic = release.getWorkflow("account", 1);
     String batch = "{\"amounts\":[%d,500],\"currency\":\"%s\"}".formatted(firstCents, currency);
     StreamRecord input =
-        createThirdLevelConverter(release)
-            .convertInput(createSignal("Batch", 2, batch), List.of(logic));
+        createSignal("Batch", 2, batch).toBuilder()
+            .setDeliveredPayload(
+                Ledgers.createPayload("Batch", 1, "{\"amounts\":[%d,500]}".formatted(firstCents)))
+            .build();
     StreamRecord record =
         logic.createInstance(STREAM_ID).executeInput(input).requireAccepted().record();
 
@@ -111,18 +117,46 @@ class ConversionTest {
         .isEqualTo(signal);
   }
 
-  @Test
-  void takeoverMayUpcastWhatItsShadowReadsDirectly() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takeoverOrShadowUpcastsADowncastEventOnlyToTheOriginal(boolean isRolledBack) {
     Release takeover = compileRelease(1, "Fee2", ADD_CURRENCY + DROP_CURRENCY);
-    List<WorkflowDefinition> readers =
-        List.of(
-            takeover.getWorkflow("account", 1),
-            compileRelease(1, "Fee1", "").getWorkflow("account", 1));
-    assertThat(
-            EventConverter.fromReleases("account", List.of(takeover))
-                .convertInput(createSignal("Fee", 2, "{\"cents\":1,\"currency\":\"EUR\"}"), readers)
-                .getDeliveredPayload())
+    List<WorkflowDefinition> readers = listReaders(takeover, compileRelease(1, "Fee1", ""));
+    List<WorkflowDefinition> ordered =
+        isRolledBack ? List.of(readers.get(1), readers.get(0)) : readers;
+    EventConverter converter = EventConverter.fromReleases("account", List.of(takeover));
+    assertThat(converter.convertInput(createFee(2, "USD"), ordered).getDeliveredPayload())
         .isEqualTo(Ledgers.createPayload("Fee", 1, "{\"cents\":1}"));
+    assertThatThrownBy(() -> converter.convertInput(createFee(2, "EUR"), ordered))
+        .hasMessageContainingAll("would upcast other values", "pinlog finalize");
+  }
+
+  @Test
+  void takeoverNeverUpcastsTheDowncastOfASchemaThatItCannotRead() {
+    Release takeover = compileRelease(1, "Fee2", ADD_CURRENCY);
+    List<WorkflowDefinition> readers = listReaders(takeover, compileRelease(1, "Fee1", ""));
+    EventConverter converter =
+        EventConverter.fromReleases("account", List.of(compileRelease(3, "Fee3", DOWNCAST_THIRD)));
+    assertThatThrownBy(() -> converter.convertInput(createFee(3, "EUR"), readers))
+        .hasMessageContaining("Fee (schema version 3) is downcast to Fee (schema version 1)");
+  }
+
+  @Test
+  void thirdLevelUpcastsADowncastEventOnlyToTheEventsOfARouteWithoutIt() {
+    String converters = ADD_CURRENCY + SPLIT_FIRST + DOWNCAST_BATCH;
+    List<WorkflowDefinition> readers = listReaders(compileRelease(1, "Fee2", converters));
+    StreamRecord dollars = createSignal("Batch", 2, "{\"amounts\":[1,2],\"currency\":\"USD\"}");
+    StreamRecord euros = createSignal("Batch", 2, "{\"amounts\":[1,2],\"currency\":\"EUR\"}");
+    EventConverter withoutRoute = createThirdLevelConverter(compileRelease(2, "Fee2", converters));
+    assertThatThrownBy(() -> withoutRoute.convertInput(dollars, readers))
+        .hasMessageContaining("Batch (schema version 2) is downcast to Batch (schema version 1)");
+
+    EventConverter withRoute =
+        createThirdLevelConverter(compileRelease(2, "Fee2", converters + SPLIT_SECOND));
+    assertThat(withRoute.convertInput(dollars, readers).getDeliveredPayload())
+        .isEqualTo(Ledgers.createPayload("Batch", 1, "{\"amounts\":[1,2]}"));
+    assertThatThrownBy(() -> withRoute.convertInput(euros, readers))
+        .hasMessageContainingAll("would upcast other values", "finalize-upgrade");
   }
 
   @Test
@@ -174,6 +208,15 @@ class ConversionTest {
         });
   }
 
+  private static List<WorkflowDefinition> listReaders(Release... releases) {
+    return Stream.of(releases).map(release -> release.getWorkflow("account", 1)).toList();
+  }
+
+  private static StreamRecord createFee(int schemaVersion, String currency) {
+    return createSignal(
+        "Fee", schemaVersion, "{\"cents\":1,\"currency\":\"%s\"}".formatted(currency));
+  }
+
   private static StreamRecord createSignal(String type, int schemaVersion, String json) {
     return Inputs.createSignal("signal", Ledgers.createPayload(type, schemaVersion, json), 0);
   }
@@ -188,6 +231,7 @@ class ConversionTest {
         @Schema(name = "Batch", version = 2) record Batch2(List<Long> amounts, String currency) {}
         @Schema(name = "Fee") record Fee1(long cents) {}
         @Schema(name = "Fee", version = 2) record Fee2(long cents, String currency) {}
+        @Schema(name = "Fee", version = 3) record Fee3(long cents, String currency) {}
         @Workflow(type = "account", version = %1$d, startsOn = %2$s.class)
         class AccountLogic implements Logic<State, %2$s> {
           public State createInitialState() { return new State(List.of()); }

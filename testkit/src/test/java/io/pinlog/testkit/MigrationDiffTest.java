@@ -105,7 +105,8 @@ class MigrationDiffTest {
 
   private static Set<String> predictUnnamedPaths(Order old, Order next, Set<String> movedPaths) {
     Set<String> paths = new TreeSet<>();
-    if (old.total() != (movedPaths.contains("total") ? next.cents() : next.total())) {
+    if (old.total() != next.total()
+        || (movedPaths.contains("total") && old.total() != next.cents())) {
       paths.add("total");
     }
     if (old.hasNote() != next.hasNote()) {
@@ -167,7 +168,14 @@ class MigrationDiffTest {
       textBlock =
           """
           long a, long b      | {'a':1,'b':2}                    | long a, long b        | {'a':2,'b':1}                  | a=b,b=a            | ""   | ""
-          long a, long b      | {'a':1,'b':2}                    | long a, long b        | {'a':0,'b':1}                  | a=b                | ""   | b
+          long a, long b      | {'a':1,'b':2}                    | long a, long b        | {'a':0,'b':1}                  | a=b                | ""   | a,b
+          long a              | {'a':1}                          | long a, long b        | {'a':0,'b':1}                  | a=b                | ""   | a
+          long a              | {'a':1}                          | long a, long b        | {'a':1,'b':1}                  | a=b                | ""   | ""
+          long a              | {'a':1}                          | Optional<Long> a, long b | {'b':1}                     | a=b                | ""   | a
+          long a              | {'a':1}                          | Item a                | {'a':{'price':1,'count':0}}    | a=a.price          | ""   | ""
+          long price, long count | {'price':1,'count':2}         | Item item, long price | {'item':{'price':1,'count':2},'price':0} | .=item   | ""   | price
+          List<Item> a        | {'a':[{'price':1,'count':1}]}    | List<Item> b          | {'b':[{'price':0,'count':1}]}  | a=b,a.price=b.count | ""  | a.price
+          Item a              | {'a':{'price':1,'count':2}}      | Item a, Item b        | {'a':{'price':1,'count':0},'b':{'price':1,'count':2}} | a=b | "" | a.count
           long a              | {'a':1}                          | long b                | {'b':2}                        | a=b                | .    | a
           long a              | {'a':0}                          | long b                | {'b':0}                        | a=typo             | ""   | a
           String iban         | {'iban':null}                    | String iban           | {'iban':'none'}                | ""                 | ""   | iban

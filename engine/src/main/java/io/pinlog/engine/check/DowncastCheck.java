@@ -59,12 +59,8 @@ final class DowncastCheck {
         findings.addFinding(
             false,
             "%s cannot be delivered to %s".formatted(source, version),
-            "%s, which would upcast the downcaster's %s. Add an upcaster from the first."
-                .formatted(
-                    version.assignment().getShadowRelease().isEmpty()
-                        ? ""
-                        : " once its takeover is finalized",
-                    target.get()));
+            ", which would upcast the downcaster's %s. Add an upcaster from the first."
+                .formatted(target.get()));
       }
     }
   }

@@ -50,6 +50,19 @@ public record JsonField(String path, @Nullable Codec codec) {
     return selectNames(value, splitPath(selectedPath));
   }
 
+  /** Returns whether the type has a record field or a variant at {@code fieldPath}. */
+  public boolean declaresPath(String fieldPath) {
+    Codec current = codec;
+    for (String name : splitPath(fieldPath)) {
+      // Only a container has a child without a name. An untyped value is its own child.
+      while (current != null && current.findChild("") != null) {
+        current = current == JsonValueCodec.INSTANCE ? null : current.findChild("");
+      }
+      current = current == null ? null : current.findChild(name);
+    }
+    return current != null;
+  }
+
   private JsonValue selectNames(JsonValue value, List<String> names) {
     if (names.isEmpty()) {
       return value;

@@ -76,8 +76,8 @@ public final class ConversionRoutes {
   }
 
   /**
-   * Returns how the releases that execute one step read a schema. A takeover decides as its shadow
-   * does, so its upcaster adds nothing to what the shadow reads directly, and the reverse.
+   * Returns how the releases that execute one step read a schema. It is direct if one of them reads
+   * it directly, so admission must check what the upcaster of another makes of a downcast event.
    *
    * @param forbidsOwnUpcasts false in a generation of release 0.3.0, which counts them as direct
    */
@@ -92,6 +92,17 @@ public final class ConversionRoutes {
           ? Access.UPCAST
           : Access.DIRECT;
     };
+  }
+
+  /** Like {@link #describeLogic}, but a schema is direct only if no reader upcasts it. */
+  public static Function<Payload, Access> describeEachReader(List<LogicManifest> readers) {
+    Function<Payload, Access> access = describeLogic(readers, /* forbidsOwnUpcasts= */ false);
+    return schema ->
+        access.apply(schema) == Access.NONE
+            ? Access.NONE
+            : readers.stream().anyMatch(logic -> findUpcaster(logic, schema).isPresent())
+                ? Access.UPCAST
+                : Access.DIRECT;
   }
 
   public static boolean containsSchema(List<EventSchema> schemas, Payload schema) {
