@@ -15,7 +15,9 @@ A projector got resets but not the migrations that they undo, so the documented 
 
 - `applyCancellation` takes no new SDK type. A JAR can therefore declare it under 0.3.0, before the upgrade; the audit's workload needs that.
 - Both records store the previous state. Older ones get it by replay, which fails once their release is gone. A projector then gets an empty state.
-- The first version only refused later cancellations. A model tester showed 1,560 instead of 1,030 after an upgrade: the rows had missed a record under 0.3.0, and then got its undo. Each such build now searches its streams once, and fails reads if the projector uses a row for a missed record. Reads are served until that search finds one, and it cannot see deleted streams.
+- The first version only refused later cancellations. A model tester showed 1,560 instead of 1,030 after an upgrade: the rows had missed a record under 0.3.0, and then got its undo. Each such build now searches its streams once, and fails reads if the projector uses a row for a missed record.
+  At first it began at level 4, and reads were served meanwhile. Failing them for its duration would stop every projection at each upgrade, so it now runs at level 3, `finalize-upgrade` waits for it, and only an unfinished one fails reads.
+  It also reads the archives. A deletion without an archive leaves nothing to search, and failing those rows for good would leave no way to compute them again.
 - A projector without `applyReset` first counted as a fold of events. That was a guess: nothing in its code tells whether it mirrors state through those events. It now declares `ignoresStateChanges`, or the three operations are refused.
   Refusing its deploy would stop every JAR of 0.3.0, most of which never meet such a record. A build that passes one anyway is marked incomplete instead of stopped, because a stopped build blocks deletions, and the declaration then repairs it without a rebuild.
   The declaration is not in the manifest, whose bytes must equal those that 0.3.0 computes.
@@ -40,6 +42,7 @@ A build shared the cores during the last run with fragments. A key of one stream
 A cache of merged rows would restore the listing's speed, but needs the deltas of `mergeRow`, because a hot key changes with every page. It is not built.
 
 Rows of 0.3.0 do not record their streams, and `mergeRows` has no inverse, so they stay undivided until a rebuild. An automatic one at the upgrade was dropped: with changed code or `forgetsDeletedStreams` it changes answers unasked.
+No job can divide them after an unarchived deletion either: they hold that stream's part, its records are gone, and a projector that calls `findRow` needs the other parts by slot.
 
 ## Archives
 

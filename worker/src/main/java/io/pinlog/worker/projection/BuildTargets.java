@@ -8,6 +8,7 @@ import io.pinlog.api.v1.ProjectionBuild;
 import io.pinlog.api.v1.ProjectionBuildOrBuilder;
 import io.pinlog.api.v1.ProjectionChange;
 import io.pinlog.api.v1.ProjectionManifest;
+import io.pinlog.api.v1.SearchState;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.SubscriptionCursor;
 import java.util.Optional;
@@ -19,6 +20,9 @@ import java.util.Optional;
  * themselves. The builds that they have stored then advance, but none is replaced.
  */
 record BuildTargets(Deployment deployment, ProjectionManifest declared) {
+  static final String UNSEARCHED_CAUSE =
+      "the search for state changes that a release before 0.4.0 has withheld from it is not finished.";
+
   enum Role {
     LIVE,
     PENDING
@@ -100,11 +104,18 @@ record BuildTargets(Deployment deployment, ProjectionManifest declared) {
           "streams were deleted before it applied their records. If all are archived, `pinlog projection rebuild %s` reads them. "
                   .formatted(name)
               + ProjectionBuilds.FORGETTING_ADVICE;
+    } else if (MissedStateChanges.getState(stored) != SearchState.SEARCH_IDLE
+        && findDeployed().isPresent()) {
+      cause = UNSEARCHED_CAUSE;
     } else {
       return "";
     }
+    return describeIncompleteness(cause);
+  }
+
+  String describeIncompleteness(String cause) {
     return "The rows of projection %s %s: %s"
-        .formatted(name, ProjectionBuilds.INCOMPLETE_PHRASE, cause);
+        .formatted(declared.getName(), ProjectionBuilds.INCOMPLETE_PHRASE, cause);
   }
 
   /** Returns whether, at feature level 3, a withdrawn release may have computed {@code stored}. */

@@ -30,6 +30,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -131,13 +132,13 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     long watermark = reported.map(ReportedWatermark.Report::watermark).orElse(applied);
     if (watermark < applied || !isKnown) {
       served =
-          served.toBuilder()
-              .setCursor(
-                  SubscriptionCursor.newBuilder()
-                      .setSlots(ownership.slots())
-                      .setLowIndex(watermark)
-                      .setHighIndex(watermark))
-              .build();
+          MissedStateChanges.replaceCursor(
+              served,
+              SubscriptionCursor.newBuilder()
+                  .setSlots(ownership.slots())
+                  .setLowIndex(watermark)
+                  .setHighIndex(watermark)
+                  .build());
     }
     BuildProgress progress = describeBuild(Role.LIVE, served, scanned == null ? served : scanned);
     boolean isPublished = isLiveBuild(served);
@@ -294,6 +295,18 @@ final class JdbcProjectionRunner extends ProjectionRunner {
               }
             });
     hasOwnership = true;
+  }
+
+  @Override
+  void editLiveBuild(Predicate<ProjectionBuild.Builder> editor) {
+    ProjectionBuild stored = builds.published().orElse(ProjectionBuild.getDefaultInstance());
+    ProjectionBuild.Builder next = stored.toBuilder();
+    if (editor.test(next)) {
+      hasOwnership = false;
+      catalog.commitPage(stored, next.build(), List.of());
+      refreshBuilds();
+      hasOwnership = true;
+    }
   }
 
   /** Only the live build can be the first, which gets the projection's schema name at once. */

@@ -12,6 +12,7 @@ import io.pinlog.api.v1.ProjectionBuildOrBuilder;
 import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.ProjectionRequest;
 import io.pinlog.api.v1.ProjectionResponse;
+import io.pinlog.api.v1.SearchState;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.internal.Partitions;
 import io.pinlog.engine.ProjectionStep;
@@ -23,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * Feeds one partition's records to the builds of one projection that its generation names, and
@@ -47,6 +49,7 @@ abstract class ProjectionRunner implements AutoCloseable {
   final BackgroundLoop loop;
 
   private final RetryingStep loading;
+  private final RetryingStep searchStep;
   private final RetryingStep liveStep;
   private final RetryingStep pendingStep;
   private final RetryingStep cleanup;
@@ -65,9 +68,11 @@ abstract class ProjectionRunner implements AutoCloseable {
     feed = new BuildFeed(store, context.getEnvironment());
     archive = new ArchiveFeed(store, ownership.groupId(), context.getEnvironment());
     code = new BuildCode(context, targets);
-    missedChanges = new MissedStateChanges(store, ownership.groupId(), code, this::usesRows);
+    missedChanges =
+        new MissedStateChanges(store, ownership.groupId(), archive, code, this::usesRows);
     String name = "projection-" + manifest.getName() + "-" + ownership.groupId();
     loading = new RetryingStep(context.getEnvironment(), name, this::loadBuilds);
+    searchStep = new RetryingStep(context.getEnvironment(), name + "-search", this::runSearch);
     liveStep = new RetryingStep(context.getEnvironment(), name, () -> runBuild(Role.LIVE));
     pendingStep =
         new RetryingStep(context.getEnvironment(), name + "-pending", () -> runBuild(Role.PENDING));
@@ -83,6 +88,9 @@ abstract class ProjectionRunner implements AutoCloseable {
 
   /** Applies a page to the build that has {@code role}, if there is one. */
   abstract void advanceBuild(Role role);
+
+  /** Stores the live build, with its rows unchanged, if {@code editor} returns true. */
+  abstract void editLiveBuild(Predicate<ProjectionBuild.Builder> editor);
 
   /** Does the work on which no read depends, such as deleting rows. */
   abstract void cleanUp();
@@ -100,7 +108,7 @@ abstract class ProjectionRunner implements AutoCloseable {
     context.yieldToFailoverBacklog();
     pollInterval = Comparators.min(pollInterval.multipliedBy(2), MAX_POLL_INTERVAL);
     if (loading.runIfDue()) {
-      for (RetryingStep step : List.of(liveStep, pendingStep, cleanup)) {
+      for (RetryingStep step : List.of(searchStep, liveStep, pendingStep, cleanup)) {
         hasBacklog = false;
         if (step.runIfDue() && hasBacklog) {
           loop.wakeUp();
@@ -108,6 +116,29 @@ abstract class ProjectionRunner implements AutoCloseable {
       }
     }
     return pollInterval;
+  }
+
+  private void runSearch() {
+    editLiveBuild(
+        live -> {
+          hasBacklog = missedChanges.advanceSearch(live, isAtFourthLevel());
+          return hasBacklog;
+        });
+  }
+
+  /** From feature level 4, refuses a read of rows that may have missed a state change. */
+  void checkSearched(ProjectionBuild live) {
+    if (MissedStateChanges.getState(live) != SearchState.SEARCH_IDLE && isAtFourthLevel()) {
+      loop.wakeUp();
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          (targets.describeIncompleteness(BuildTargets.UNSEARCHED_CAUSE)
+              + searchStep.findFailure().map(failure -> " " + failure.getMessage()).orElse("")));
+    }
+  }
+
+  private boolean isAtFourthLevel() {
+    return targets.findDeployed().isPresent() || isFinalized();
   }
 
   private void runBuild(Role role) {
@@ -120,14 +151,10 @@ abstract class ProjectionRunner implements AutoCloseable {
       Role role, ProjectionBuild.Builder build, int maxRecordCount, BooleanSupplier wasAwaited) {
     code.assignRelease(role, build);
     boolean isAwaited = isAwaited(role, build);
-    // A runner of release 0.3.0 may continue a build until the generation names it.
-    boolean isNamed = targets.findDeployed().isPresent();
-    boolean isSearching = false;
     if (build.getDeployedId() == 0) {
       MissedStateChanges.startPage(build);
-      isSearching = isNamed && !missedChanges.searchPage(build);
     }
-    if (BuildFeed.hasReadNothing(build) && (isNamed || isFinalized())) {
+    if (BuildFeed.hasReadNothing(build) && isAtFourthLevel()) {
       archive.startReading(build);
     }
     BuildFeed.Page page =
@@ -140,13 +167,13 @@ abstract class ProjectionRunner implements AutoCloseable {
     if (build.getDeployedId() == 0) {
       missedChanges.finishPage(build, page.changes());
     }
-    if (isNamed || isFinalized()) {
+    if (isAtFourthLevel()) {
       missedChanges.checkDeclaration(build, page.changes());
     }
     if (role == Role.PENDING && build.getDeployedId() == 0 && page.isLast()) {
       build.setHasCaughtUp(true);
     }
-    hasBacklog = !page.isLast() || isSearching;
+    hasBacklog = !page.isLast();
     if (!page.changes().isEmpty()) {
       pollInterval = MIN_POLL_INTERVAL;
     }
@@ -219,7 +246,12 @@ abstract class ProjectionRunner implements AutoCloseable {
         .setLagMs(progress.getLagMs())
         .setError(progress.getError())
         .setIncompleteReason(targets.explainIncompleteness(served))
-        .setWarning(cleanup.findFailure().map(Failure::getMessage).orElse(""));
+        .setSearchState(
+            loading.findFailure().or(searchStep::findFailure).isEmpty()
+                ? MissedStateChanges.getState(served)
+                : SearchState.SEARCH_IDLE)
+        .setWarning(
+            cleanup.findFailure().or(searchStep::findFailure).map(Failure::getMessage).orElse(""));
   }
 
   static void checkEpoch(String name, OwnedApplication ownership, long storedEpoch) {

@@ -30,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -159,6 +160,9 @@ final class RowProjectionRunner extends ProjectionRunner {
 
   private void addRows(
       ProjectionRequest request, ProjectionBuild live, ProjectionResponse.Builder response) {
+    if (!request.getAllowIncomplete()) {
+      checkSearched(live);
+    }
     RowSet rows = RowFragments.getRowSet(live);
     RowTables.RowPage page =
         request.hasGetRow()
@@ -276,6 +280,14 @@ final class RowProjectionRunner extends ProjectionRunner {
       caughtUpBuildIds.add(buildId);
     } else {
       caughtUpBuildIds.remove(buildId);
+    }
+  }
+
+  @Override
+  void editLiveBuild(Predicate<ProjectionBuild.Builder> editor) {
+    ProjectionCheckpoint.Builder next = checkpoint.toBuilder();
+    if (editor.test(next.getLiveBuilder())) {
+      commitRows(next, RowSet.getDefaultInstance(), Map.of());
     }
   }
 

@@ -14,6 +14,7 @@ import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.ProjectionResponse;
+import io.pinlog.api.v1.SearchState;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamInspection;
 import io.pinlog.client.StoreClient;
@@ -79,7 +80,10 @@ public record ProjectionCheck(RequestExecutor executor, LedGroup group) {
     ProjectionResponse status =
         new RetentionStore(executor, group.getSlots())
             .readProjectionStatus(group.getGroupId(), reader.name());
-    if (status.getGeneration() != reader.generation() || status.getBuildsCount() == 0) {
+    // A running search still has to read the streams.
+    if (status.getGeneration() != reader.generation()
+        || status.getBuildsCount() == 0
+        || status.getSearchState() == SearchState.SEARCH_RUNNING) {
       return 0;
     }
     return Stream.concat(

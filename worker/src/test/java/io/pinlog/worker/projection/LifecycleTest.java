@@ -19,6 +19,7 @@ import io.pinlog.api.v1.ProjectionCheckpoint;
 import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.RowSet;
+import io.pinlog.api.v1.SearchState;
 import io.pinlog.client.ProjectionClient;
 import io.pinlog.worker.projection.LifecycleModel.Action;
 import java.time.Duration;
@@ -190,12 +191,40 @@ class LifecycleTest {
     clearStateChangeSearches();
 
     finalizeUpgrade(ModelRelease.FIXED);
+    assertReadFails("is not finished");
     advanceBuilds();
 
     assertReadFails("a migration or a cancellation");
     model.applyAction(Action.REBUILD);
     advanceBuilds();
     assertThat(model.checkRead()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void searchBeforeTheFinalizationKeepsOnlyExactRowsReadable(boolean hasMissedRecords) {
+    model = new LifecycleModel(FeatureLevels.THIRD_LEVEL);
+    if (!hasMissedRecords) {
+      assertThat(model.deployRelease(ModelRelease.IGNORING, RolloutRequest.newBuilder())).isTrue();
+    }
+    advanceBuilds();
+    clearStateChangeSearches();
+    assertThat(listSearchStates()).containsOnly(SearchState.SEARCH_RUNNING);
+
+    advanceBuilds();
+    assertThat(listSearchStates()).doesNotContain(SearchState.SEARCH_RUNNING);
+    ProjectionClient projections = new ProjectionClient(model.cluster);
+    assertThat(projections.listRows(ModelRelease.NAME, null, 1)).isCompleted();
+
+    model.cluster.featureLevel = FeatureLevels.FOURTH_LEVEL;
+    assertThat(projections.listRows(ModelRelease.NAME, null, 1).isCompletedExceptionally())
+        .isEqualTo(hasMissedRecords);
+  }
+
+  private List<SearchState> listSearchStates() {
+    return model.readStatus(ModelRelease.NAME).getPartitionsList().stream()
+        .map(ProjectionResponse::getSearchState)
+        .toList();
   }
 
   @ParameterizedTest
