@@ -31,9 +31,10 @@ The options were decided by counterexamples. Only the chosen one was measured.
 - **A deletion removes one page of outcomes.** A flood can put 11 million on one stream, and one command for all would stall the partition.
 - **Undeployed types store nothing**, because each name would get a quota. Repairs have their own, so that a failing migration cannot use up that of signals.
 - **`cancel-task` of a signal reserves its ID first**, because the receiver's log decides it, and the sender may store no record.
-
-Handoffs, deletions and `fail-delivery` lose the fences without a replacement, and their errors say that they are not final. A deletion that was refused
-can thus still run from a delayed attempt. The Java client still reports `UNAVAILABLE` if one of its own attempts is unanswered.
+- **Handoffs, deletions and `fail-delivery` first lost the fences without a replacement.** A handoff's refusal now shares the ring of its successes, and the other two accept a request ID.
+  A random ID for each call would not protect a program that repeats `deleteWorkflow(id)`, so a call without an ID is a dry run and then a compare-and-set of the record count.
+- **A refused deletion must not count as the stream's data.** Otherwise the second deletion of a mistyped ID would succeed, and reserve that ID for good.
+- **The bulk reset of 0.3.0 reads `NOTHING_TO_UNDO` as "skip".** Not storing the refusals of its derived IDs would miss `--request-id`, so a stored refusal loses that reason when a dry run finds a match.
 
 ## Cost
 

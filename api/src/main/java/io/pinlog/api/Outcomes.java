@@ -13,6 +13,9 @@ public final class Outcomes {
   /** The reason of an {@code OVERLOADED} that replaces a refusal. Routing does not retry it. */
   public static final String TOO_MANY_REFUSALS = "TOO_MANY_REFUSALS";
 
+  /** Keeps the request IDs of deletions apart from those of records. */
+  public static final String DELETION_ID_PREFIX = Tasks.RESERVED_REQUEST_ID_PREFIX + "deletion:";
+
   private Outcomes() {}
 
   /**

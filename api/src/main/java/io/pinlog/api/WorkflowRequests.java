@@ -10,6 +10,9 @@ public final class WorkflowRequests {
   /** The reason with which a reset is rejected if no record matches its target. */
   public static final String NOTHING_TO_UNDO = "NOTHING_TO_UNDO";
 
+  /** Replaces a stored {@link #NOTHING_TO_UNDO} once a record matches. */
+  public static final String REFUSED_EARLIER = "REFUSED_EARLIER";
+
   static final int MAX_REASON_LENGTH = 4096;
 
   private WorkflowRequests() {}
@@ -55,6 +58,13 @@ public final class WorkflowRequests {
       checkReason(checker, request.getCancelTask().getReason());
     }
     return streamId;
+  }
+
+  /** Throws {@code INVALID_ARGUMENT} or {@code LIMIT_EXCEEDED}. */
+  public static void validateRequestId(String streamId, String requestId, int maxLength) {
+    FieldChecker checker = new FieldChecker("Stream", streamId);
+    checker.checkText("request_id", requestId, maxLength);
+    checkRequestId(checker, requestId);
   }
 
   /** Returns the reset of either operation that carries one. */

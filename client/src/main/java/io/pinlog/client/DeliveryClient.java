@@ -1,12 +1,14 @@
 package io.pinlog.client;
 
 import io.pinlog.api.Deliveries;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.DeliveryRequest;
 import io.pinlog.api.v1.DeliveryResponse;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FailDeliveryRequest;
 import io.pinlog.api.v1.ListDeliveriesRequest;
 import io.pinlog.api.v1.ListDeliveriesResponse;
@@ -54,9 +56,26 @@ public final class DeliveryClient {
    * CONFLICT} if the receiver has applied the signal.
    */
   public CompletableFuture<Delivery> failDelivery(DeliveryId id, String reason) {
-    var request = FailDeliveryRequest.newBuilder().setId(id).setReason(reason);
+    return failDelivery(FailDeliveryRequest.newBuilder().setId(id).setReason(reason).build());
+  }
+
+  /** With a request ID, an error that the sender's owner decides is final. */
+  public CompletableFuture<Delivery> failDelivery(FailDeliveryRequest request) {
+    if (request.getDryRun()) {
+      return CompletableFuture.failedFuture(
+          new PinlogException(
+              ErrorCode.INVALID_ARGUMENT, "Expected no dry_run, which is internal, found it set"));
+    }
+    return request.getRequestId().isEmpty()
+        ? executeFailure(request.toBuilder().setDryRun(true).build())
+            .thenCompose(found -> executeFailure(request))
+        : executeFailure(request);
+  }
+
+  private CompletableFuture<Delivery> executeFailure(FailDeliveryRequest request) {
     return execute(
-            Slots.computeSlot(id.getSenderId()), DeliveryRequest.newBuilder().setFail(request))
+            Slots.computeSlot(request.getId().getSenderId()),
+            DeliveryRequest.newBuilder().setFail(request))
         .thenApply(DeliveryResponse::getDelivery);
   }
 

@@ -30,6 +30,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -45,20 +47,47 @@ public final class RetentionClient {
 
   /** Deletes a closed workflow that has no pending tasks, also from its archive. Safe to repeat. */
   public CompletableFuture<DeleteStreamResponse> deleteWorkflow(String streamId) {
-    return executeForStream(
-            streamId,
-            RetentionRequest.newBuilder()
-                .setDeleteWorkflow(DeleteStreamRequest.newBuilder().setStreamId(streamId)))
-        .thenApply(RetentionResponse::getDeletion);
+    return deleteWorkflow(DeleteStreamRequest.newBuilder().setStreamId(streamId).build());
+  }
+
+  /** With a request ID, a refusal is final. */
+  public CompletableFuture<DeleteStreamResponse> deleteWorkflow(DeleteStreamRequest request) {
+    return executeDeletion(request, RetentionRequest.Builder::setDeleteWorkflow);
   }
 
   /** Deletes a stream that belongs to no application. Safe to repeat. */
   public CompletableFuture<DeleteStreamResponse> deleteStream(String streamId) {
-    return executeForStream(
-            streamId,
-            RetentionRequest.newBuilder()
-                .setDeleteStream(DeleteStreamRequest.newBuilder().setStreamId(streamId)))
-        .thenApply(RetentionResponse::getDeletion);
+    return deleteStream(DeleteStreamRequest.newBuilder().setStreamId(streamId).build());
+  }
+
+  /** With a request ID, a refusal is final. */
+  public CompletableFuture<DeleteStreamResponse> deleteStream(DeleteStreamRequest request) {
+    return executeDeletion(request, RetentionRequest.Builder::setDeleteStream);
+  }
+
+  private CompletableFuture<DeleteStreamResponse> executeDeletion(
+      DeleteStreamRequest request,
+      BiFunction<RetentionRequest.Builder, DeleteStreamRequest, RetentionRequest.Builder> wrapper) {
+    Function<DeleteStreamRequest.Builder, CompletableFuture<DeleteStreamResponse>> sender =
+        attempt ->
+            executeForStream(
+                    request.getStreamId(),
+                    wrapper.apply(RetentionRequest.newBuilder(), attempt.build()))
+                .thenApply(RetentionResponse::getDeletion);
+    if (request.getDryRun() || request.hasExpectedRecordCount()) {
+      return CompletableFuture.failedFuture(
+          new PinlogException(
+              ErrorCode.INVALID_ARGUMENT,
+              "Expected only stream_id and request_id in a deletion, found an internal field"));
+    }
+    return request.getRequestId().isEmpty()
+        ? sender
+            .apply(request.toBuilder().setDryRun(true))
+            .thenCompose(
+                found ->
+                    sender.apply(
+                        request.toBuilder().setExpectedRecordCount(found.getRecordCount())))
+        : sender.apply(request.toBuilder());
   }
 
   /**

@@ -68,7 +68,7 @@ final class DeliveryExtension implements WorkerExtension {
     DeliveryResponse.Builder response = DeliveryResponse.newBuilder();
     switch (operation.getOperationCase()) {
       case LIST -> response.setList(listDeliveries(operation.getList()));
-      case FAIL -> response.setDelivery(failDelivery(operation.getFail(), null));
+      case FAIL -> response.setDelivery(decideFailure(operation.getFail()));
       case OPERATION_NOT_SET ->
           throw new PinlogException(
               ErrorCode.INVALID_ARGUMENT, "Expected a known delivery operation, found none");
@@ -93,6 +93,26 @@ final class DeliveryExtension implements WorkerExtension {
     return page.build();
   }
 
+  private Delivery decideFailure(FailDeliveryRequest request) {
+    Deliveries.validateFailRequest(request);
+    OwnedPartition partition =
+        partitions.getPartitionOfSlot(Slots.computeSlot(request.getId().getSenderId()));
+    RequestIdentity identity = RequestIdentity.findIdentity(request);
+    if (request.getDryRun()) {
+      return Deliveries.fromTask(readTask(request.getId()));
+    } else if (identity == null || partition.getFeatureLevel() < FeatureLevels.FOURTH_LEVEL) {
+      return failDelivery(request, null);
+    }
+    return outcomes.executeAndWait(
+        partition.getEnvironment(),
+        identity,
+        () -> {
+          readTask(request.getId());
+          reserveRequestId(partition, identity);
+          return failDelivery(request, null);
+        });
+  }
+
   /** {@code requestId} is that of a {@code cancel-task}. */
   Delivery failDelivery(FailDeliveryRequest request, @Nullable String requestId) {
     Deliveries.validateFailRequest(request);
@@ -101,7 +121,9 @@ final class DeliveryExtension implements WorkerExtension {
     Task task = readTask(id);
     boolean reservesId = partition.getFeatureLevel() >= FeatureLevels.FOURTH_LEVEL;
     if (requestId != null && reservesId) {
-      reserveRequestId(partition, task, requestId);
+      reserveRequestId(
+          partition,
+          RequestIdentity.fromTaskCancellation(task.getStreamId(), requestId, task.getTaskId()));
     }
     Failure failure = Deliveries.createOperatorRefusal(request.getReason());
     Delivery outcome =
@@ -136,14 +158,12 @@ final class DeliveryExtension implements WorkerExtension {
    * The receiver's log decides the request, and the sender may store no record for it. So the ID is
    * bound first. The caller finds out whether a record with that ID is this request's.
    */
-  private void reserveRequestId(OwnedPartition partition, Task task, String requestId) {
-    var identity =
-        RequestIdentity.fromTaskCancellation(task.getStreamId(), requestId, task.getTaskId());
+  private void reserveRequestId(OwnedPartition partition, RequestIdentity identity) {
     if (!Futures.await(outcomes.reserveRequestId(partition, identity))) {
       throw new PinlogException(
           ErrorCode.CONFLICT,
           "Stream %s: expected a new request ID, found %s"
-              .formatted(task.getStreamId(), requestId));
+              .formatted(identity.streamId(), identity.requestId()));
     }
   }
 

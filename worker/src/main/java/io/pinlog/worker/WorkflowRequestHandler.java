@@ -1,10 +1,13 @@
 package io.pinlog.worker;
 
+import io.pinlog.api.Outcomes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StateParts;
 import io.pinlog.api.WorkflowRequests;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.GetWorkflowRequest;
 import io.pinlog.api.v1.GetWorkflowResponse;
+import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
@@ -102,8 +105,42 @@ final class WorkflowRequestHandler {
     }
     // A reset refuses deliveries ahead of its record.
     return workflow.hasReset() || workflow.hasResetWithActions()
-        ? outcomes.executeUnlessRefused(partition, identity, attempt)
+        ? outcomes
+            .executeUnlessRefused(partition, identity, attempt)
+            .exceptionallyCompose(
+                error -> recheckResetTarget(partition, WorkflowRequests.getReset(workflow), error))
         : outcomes.executeAttempt(partition, identity, attempt);
+  }
+
+  /**
+   * Callers skip a workflow that has nothing to undo. So a stored refusal loses that reason once it
+   * is no longer true.
+   */
+  private CompletableFuture<Response> recheckResetTarget(
+      OwnedPartition partition, ResetWorkflowRequest reset, Throwable error) {
+    Failure stored = PinlogException.from(error).getFailure();
+    if (!stored.getFinal() || !stored.getReason().equals(WorkflowRequests.NOTHING_TO_UNDO)) {
+      return CompletableFuture.failedFuture(error);
+    }
+    return streams
+        .resetWorkflow(partition, reset.toBuilder().setDryRun(true).build())
+        .handle(
+            (_, dryRunError) -> {
+              Failure current =
+                  dryRunError == null ? null : PinlogException.from(dryRunError).getFailure();
+              if (current != null && current.getReason().equals(stored.getReason())) {
+                throw PinlogException.fromRemoteFailure(stored);
+              } else if (current != null && !Outcomes.isStoredRefusal(current.getCode())) {
+                throw PinlogException.fromRemoteFailure(current);
+              }
+              throw PinlogException.fromRemoteFailure(
+                  stored.toBuilder()
+                      .setReason(WorkflowRequests.REFUSED_EARLIER)
+                      .setMessage(
+                          "Stream %s: request ID %s was refused when the workflow had nothing to undo. To reset it now, pass a new --request-id"
+                              .formatted(reset.getStreamId(), reset.getRequestId()))
+                      .build());
+            });
   }
 
   private CompletableFuture<Response> executeRequest(

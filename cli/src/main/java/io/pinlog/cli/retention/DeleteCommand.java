@@ -4,6 +4,7 @@ import static io.pinlog.client.Futures.await;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.DeleteStreamRequest;
 import io.pinlog.api.v1.DeleteStreamResponse;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.cli.ClientCommand;
@@ -23,8 +24,9 @@ public abstract class DeleteCommand extends ClientCommand {
       description = "Delete a closed workflow permanently, also from its archive.")
   public static final class ForWorkflow extends DeleteCommand {
     @Override
-    CompletableFuture<DeleteStreamResponse> startDeletion(RetentionClient client, String streamId) {
-      return client.deleteWorkflow(streamId);
+    CompletableFuture<DeleteStreamResponse> startDeletion(
+        RetentionClient client, DeleteStreamRequest request) {
+      return client.deleteWorkflow(request);
     }
   }
 
@@ -32,8 +34,9 @@ public abstract class DeleteCommand extends ClientCommand {
   @Command(name = "delete", description = "Delete a stream that is not a workflow, permanently.")
   public static final class ForStream extends DeleteCommand {
     @Override
-    CompletableFuture<DeleteStreamResponse> startDeletion(RetentionClient client, String streamId) {
-      return client.deleteStream(streamId);
+    CompletableFuture<DeleteStreamResponse> startDeletion(
+        RetentionClient client, DeleteStreamRequest request) {
+      return client.deleteStream(request);
     }
   }
 
@@ -43,8 +46,14 @@ public abstract class DeleteCommand extends ClientCommand {
   @Option(names = "--yes", description = "Confirm the deletion.")
   private boolean confirmed;
 
+  @Option(
+      names = "--request-id",
+      paramLabel = "ID",
+      description = "Makes a refusal final for every attempt with this ID.")
+  private String requestId = "";
+
   abstract CompletableFuture<DeleteStreamResponse> startDeletion(
-      RetentionClient client, String streamId);
+      RetentionClient client, DeleteStreamRequest request);
 
   @Override
   protected final void runCommand(PinlogClient client) {
@@ -54,7 +63,9 @@ public abstract class DeleteCommand extends ClientCommand {
           ErrorCode.INVALID_ARGUMENT,
           "Deleting " + streamId + " cannot be undone; repeat the command with --yes");
     }
-    DeleteStreamResponse response = await(startDeletion(new RetentionClient(client), streamId));
+    var request = DeleteStreamRequest.newBuilder().setStreamId(streamId).setRequestId(requestId);
+    DeleteStreamResponse response =
+        await(startDeletion(new RetentionClient(client), request.build()));
     printResult(
         ApiJson.formatMessage(response),
         "Deleted %s, which had %,d records".formatted(streamId, response.getRecordCount()));

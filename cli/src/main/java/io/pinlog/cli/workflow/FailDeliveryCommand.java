@@ -2,6 +2,7 @@ package io.pinlog.cli.workflow;
 
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.v1.Delivery;
+import io.pinlog.api.v1.FailDeliveryRequest;
 import io.pinlog.cli.ClientCommand;
 import io.pinlog.client.DeliveryClient;
 import io.pinlog.client.Futures;
@@ -34,12 +35,23 @@ final class FailDeliveryCommand extends ClientCommand {
       description = "A reason to store with the refusal.")
   private String reason = "";
 
+  @Option(
+      names = "--request-id",
+      paramLabel = "ID",
+      description = "Makes a refusal final for every attempt with this ID.")
+  private String requestId = "";
+
   @Override
   protected void runCommand(PinlogClient client) {
     Delivery refusal =
         Futures.await(
             new DeliveryClient(client)
-                .failDelivery(Deliveries.parseId(senderId, deliveryId), reason));
+                .failDelivery(
+                    FailDeliveryRequest.newBuilder()
+                        .setId(Deliveries.parseId(senderId, deliveryId))
+                        .setReason(reason)
+                        .setRequestId(requestId)
+                        .build()));
     printResult(
         DeliveryJson.formatDelivery(refusal),
         "%s from %s to %s is refused: %s"

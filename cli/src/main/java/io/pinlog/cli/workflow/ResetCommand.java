@@ -9,6 +9,7 @@ import io.pinlog.api.WorkflowRequests;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.FindRecordRequest;
 import io.pinlog.api.v1.FindRecordResponse;
 import io.pinlog.api.v1.ResetAction;
@@ -175,9 +176,10 @@ final class ResetCommand extends BulkCommand {
       }
       startedWorkflowIds.add(workflowId);
       if (!dryRun) {
-        // Otherwise each workflow with nothing to undo would store a refusal.
-        Futures.await(
-            new WorkflowClient(client).resetWorkflow(request.toBuilder().setDryRun(true).build()));
+        // Otherwise each workflow with nothing to undo, or with an undecided task, would store a
+        // refusal.
+        ResetWorkflowRequest preview = request.toBuilder().setDryRun(true).build();
+        checkDecided(Futures.await(new WorkflowClient(client).resetWorkflow(preview)).getRecord());
       }
       return describeOutcome(
           Futures.await(new WorkflowClient(client).resetWorkflow(request)).getRecord());
@@ -260,11 +262,27 @@ final class ResetCommand extends BulkCommand {
             .formatted(position));
   }
 
+  /** The summary lists the undecided tasks first. */
+  private void checkDecided(StreamRecord preview) {
+    String needs = describeNeeds(preview);
+    if (!needs.isEmpty()) {
+      throw new PinlogException(
+          Failure.newBuilder()
+              .setCode(ErrorCode.CONFLICT)
+              .setReason(ResetActions.UNDECIDED_REASON)
+              .setMessage(
+                  "Expected an action for each task that the reset creates, re-arms or drops"
+                      + needs)
+              .build());
+    }
+  }
+
   private static boolean isUndecided(ResetTask task) {
     return task.getAction() == ResetAction.RESET_UNDECIDED;
   }
 
-  private Outcome describeOutcome(StreamRecord record) {
+  /** Counts and returns the flags that {@code record} lacks. */
+  private String describeNeeds(StreamRecord record) {
     Map<String, String> descriptionsByFlags = new LinkedHashMap<>();
     for (ResetTask task : record.getReset().getTasksList()) {
       if (isUndecided(task)) {
@@ -272,14 +290,22 @@ final class ResetCommand extends BulkCommand {
             ResetActions.formatFlags(task, /* isBulk= */ true), task.getDescription());
       }
     }
-    StringBuilder description = new StringBuilder(describeReset(record));
+    StringBuilder description = new StringBuilder();
     descriptionsByFlags.forEach(
         (flags, taskDescription) -> {
           workflowCountsByFlags.merge(flags, 1, Integer::sum);
           description.append("; needs %s (%s)".formatted(flags, taskDescription));
         });
+    return description.toString();
+  }
+
+  private Outcome describeOutcome(StreamRecord record) {
     return new Outcome(
-        "%s; state %.200s".formatted(description, record.getPayload().getData().toStringUtf8()),
+        "%s%s; state %.200s"
+            .formatted(
+                describeReset(record),
+                describeNeeds(record),
+                record.getPayload().getData().toStringUtf8()),
         record.getReset().getRejectedPositionsCount()
                 + record.getReset().getIrreversibleTaskIdsCount()
             > 0);

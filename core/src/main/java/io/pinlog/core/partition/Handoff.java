@@ -3,6 +3,9 @@ package io.pinlog.core.partition;
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.Outcomes;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ApplicationOwnership;
@@ -11,6 +14,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.Ownership;
 import io.pinlog.api.v1.RangeOwnership;
+import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StoredHandoff;
 import io.pinlog.api.v1.StoredStream;
@@ -42,8 +46,8 @@ final class Handoff {
             .build();
   }
 
-  /** Returns the new epoch, or the original one if the request has been applied before. */
-  long handOffStream(StreamKey stream) {
+  /** Returns the new epoch, or the original outcome if the request has been applied before. */
+  Response handOffStream(StreamKey stream) {
     StreamDeletion.checkNotDeleted(context.transaction, stream);
     return applyOnce(
         stream.getSlot(),
@@ -59,8 +63,8 @@ final class Handoff {
         });
   }
 
-  /** Returns the new epoch, or the original one if the request has been applied before. */
-  long handOffSlots() {
+  /** Returns the new epoch, or the original outcome if the request has been applied before. */
+  Response handOffSlots() {
     SlotRange slots = request.hasSlots() ? request.getSlots() : context.slots;
     // After a split, the half with the first slot still answers a retry.
     Slots.checkPartitionSlots(
@@ -77,7 +81,7 @@ final class Handoff {
         });
   }
 
-  private long applyOnce(int slot, Runnable change) {
+  private Response applyOnce(int slot, Runnable change) {
     ByteString key = HandoffKeys.createKey(slot, request);
     HandoffRequest identity = request.toBuilder().clearExpectedEpoch().build();
     StoredHandoff original =
@@ -86,19 +90,10 @@ final class Handoff {
       original = HandoffKeys.findUnconvertedHandoff(context.transaction, slot, request);
     }
     if (original == null) {
-      change.run();
+      original = decideRequest(identity, change);
       replaceOldestRequest(key);
-      context.transaction.putValue(
-          Table.HANDOFFS,
-          key,
-          StoredHandoff.newBuilder()
-              .setRequest(identity)
-              .setEpoch(context.logIndex)
-              .build()
-              .toByteString());
-      return context.logIndex;
-    }
-    if (!original.getRequest().equals(identity)) {
+      context.transaction.putValue(Table.HANDOFFS, key, original.toByteString());
+    } else if (!original.getRequest().equals(identity)) {
       throw createRefusal(
           ErrorCode.CONFLICT,
           "%s: expected request ID %s to repeat the handoff to %s at epoch %d, found a different handoff",
@@ -107,7 +102,32 @@ final class Handoff {
           original.getRequest().getNewOwner(),
           original.getEpoch());
     }
-    return original.getEpoch();
+    Response.Builder response = Response.newBuilder();
+    if (original.hasRefusal()) {
+      response.setFailure(original.getRefusal());
+    } else {
+      response.getStoreBuilder().getHandoffBuilder().setEpoch(original.getEpoch());
+    }
+    return response.build();
+  }
+
+  /**
+   * {@code change} writes nothing before it fails. A client declares an unknown type and repeats
+   * the request ID, so {@code NOT_FOUND} is not stored. Workers have no use for a final refusal.
+   */
+  private StoredHandoff decideRequest(HandoffRequest identity, Runnable change) {
+    StoredHandoff.Builder outcome = StoredHandoff.newBuilder().setRequest(identity);
+    try {
+      change.run();
+      return outcome.setEpoch(context.logIndex).build();
+    } catch (PinlogException e) {
+      if (context.featureLevel < FeatureLevels.FOURTH_LEVEL
+          || request.hasApplication()
+          || (e.getCode() != ErrorCode.CONFLICT && e.getCode() != ErrorCode.NOT_CUT_OVER)) {
+        throw e;
+      }
+      return outcome.setRefusal(Outcomes.markFinal(e.getFailure())).build();
+    }
   }
 
   private void replaceOldestRequest(ByteString key) {

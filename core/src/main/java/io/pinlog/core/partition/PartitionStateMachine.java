@@ -13,7 +13,6 @@ import io.pinlog.api.v1.BackupResponse;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.HandoffRequest;
-import io.pinlog.api.v1.HandoffResponse;
 import io.pinlog.api.v1.PartitionState;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
@@ -280,11 +279,9 @@ public final class PartitionStateMachine extends HistoryStateMachine {
       case HANDOFF -> {
         HandoffRequest scope = command.getHandoff();
         Handoff handoff = new Handoff(context, scope);
-        long epoch =
-            scope.hasStreamId()
-                ? handoff.handOffStream(resolveStream(slots, request, scope.getStreamId()))
-                : handoff.handOffSlots();
-        response.setHandoff(HandoffResponse.newBuilder().setEpoch(epoch));
+        return scope.hasStreamId()
+            ? handoff.handOffStream(resolveStream(slots, request, scope.getStreamId()))
+            : handoff.handOffSlots();
       }
       case INSTALL_DEPLOYMENT ->
           Declarations.installDeployment(context, command.getInstallDeployment().getDeployment());

@@ -1,6 +1,7 @@
 package io.pinlog.core.partition;
 
 import static io.pinlog.core.partition.Refusals.createRefusal;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
@@ -69,9 +70,9 @@ final class RequestOutcomes {
     if (original != null) {
       return response.setDuplicate(true).setOutcome(original).build();
     }
-    // Arbitrary stream types would each get a quota.
+    // Arbitrary stream types would each get a quota. The deletions of plain streams share one.
     ApplicationOwnership owner = context.getCatalog().findApplicationOfType(stream.getStreamType());
-    if (owner == null) {
+    if (owner == null && !request.getRequestId().startsWith(Outcomes.DELETION_ID_PREFIX)) {
       throw createRefusal(
           ErrorCode.NOT_FOUND,
           "Stream %s: expected a deployed application with its type, found none",
@@ -81,7 +82,10 @@ final class RequestOutcomes {
     ByteString key = createKey(stream, requestId);
     if (outcome.hasRefusal()) {
       RefusalQuotas.chargeBytes(
-          transaction, owner.getApplication(), request, key.size() + outcome.getSerializedSize());
+          transaction,
+          owner == null ? "" : owner.getApplication(),
+          request,
+          key.size() + outcome.getSerializedSize());
     }
     transaction.putValue(Table.REQUEST_OUTCOMES, key, outcome.toByteString());
     return response.setOutcome(outcome).build();
@@ -100,8 +104,19 @@ final class RequestOutcomes {
         Table.REQUEST_OUTCOMES, createKey(stream, requestId), outcome.toByteString());
   }
 
+  /** Ignores refused deletions, which would otherwise make an unknown stream deletable. */
   static boolean hasOutcomes(HistoryReader reader, StreamKey stream) {
-    return !reader.scanPrefix(Table.REQUEST_OUTCOMES, stream.toBytes(), (_, _) -> false);
+    ByteString deletions = createKey(stream, ByteString.copyFromUtf8(Outcomes.DELETION_ID_PREFIX));
+    return hasKeys(reader, stream.toBytes(), deletions)
+        || hasKeys(
+            reader,
+            requireNonNull(Keys.getPrefixEnd(deletions)),
+            Keys.getPrefixEnd(stream.toBytes()));
+  }
+
+  private static boolean hasKeys(
+      HistoryReader reader, ByteString startKey, @Nullable ByteString endKey) {
+    return !reader.scanRange(Table.REQUEST_OUTCOMES, startKey, endKey, (_, _) -> false);
   }
 
   /** Deletes one page. The stream's tombstone hides the rest, until a sweep removes it. */

@@ -91,6 +91,9 @@ final class StreamDeletion {
     for (DeletionTarget target : command.getTargetsList()) {
       StreamKey stream = new StreamKey(target.getStreamId());
       Refusals.checkStream(context.slots, stream);
+      if (!command.getOutcomeId().isEmpty()) {
+        RequestOutcomes.checkUndecided(context, stream, command.getOutcomeIdBytes());
+      }
       Tombstone tombstone = findTombstone(context.transaction, stream);
       if (tombstone == null
           ? canDelete(context, command, stream, target.getRecordCount())

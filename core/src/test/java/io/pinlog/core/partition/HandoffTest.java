@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.Ownership;
@@ -163,5 +164,20 @@ class HandoffTest extends PartitionFixture {
 
     handOff(createHandoff("second", originalEpoch).setStreamId("log/1"));
     assertRefused(ErrorCode.CONFLICT, createRequest(oldest));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"log", "log/1"})
+  void refusalHoldsWhenItsExpectedEpochBecomesCurrent(String scope) {
+    long epoch = acquireEventType();
+    Request early = createScopedHandoff(scope, "b", machine.getAppliedIndex() + 2);
+    Failure refusal = applyEntry(early).getFirst().getFailure();
+    long current =
+        applySuccessfully(createScopedHandoff(scope, "c", epoch)).getHandoff().getEpoch();
+
+    assertThat(current).isEqualTo(early.getStoreCommand().getHandoff().getExpectedEpoch());
+    assertThat(refusal.getFinal()).isTrue();
+    assertThat(applyEntry(early).getFirst().getFailure()).isEqualTo(refusal);
+    assertThat(loadStream("log/1").getOwnership().getOwner()).isEqualTo("c");
   }
 }

@@ -143,8 +143,7 @@ public final class Forwarder {
   }
 
   public Delivery failDelivery(FailDeliveryRequest request) {
-    return awaitResponse(
-        new DeliveryClient(executor).failDelivery(request.getId(), request.getReason()));
+    return awaitResponse(new DeliveryClient(executor).failDelivery(request));
   }
 
   /** Makes {@code call} with the rights of the caller, and waits for its result. */

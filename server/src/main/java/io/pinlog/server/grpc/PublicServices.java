@@ -10,6 +10,7 @@ import io.netty.channel.Channel;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ClusterServiceGrpc;
+import io.pinlog.api.v1.DeleteStreamRequest;
 import io.pinlog.api.v1.DeployServiceGrpc;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ProjectionServiceGrpc;
@@ -62,7 +63,8 @@ public final class PublicServices {
             .addMethod(
                 StreamServiceGrpc.getDeleteStreamMethod(),
                 createRetentionHandler(
-                    (client, request) -> client.deleteStream(request.getStreamId())))
+                    (RetentionClient client, DeleteStreamRequest request) ->
+                        client.deleteStream(request)))
             .addMethod(
                 StreamServiceGrpc.getListStreamsMethod(), createHandler(Forwarder::listStreams))
             .addMethod(
@@ -88,7 +90,8 @@ public final class PublicServices {
             .addMethod(
                 WorkflowServiceGrpc.getDeleteWorkflowMethod(),
                 createRetentionHandler(
-                    (client, request) -> client.deleteWorkflow(request.getStreamId())))
+                    (RetentionClient client, DeleteStreamRequest request) ->
+                        client.deleteWorkflow(request)))
             .addMethod(
                 WorkflowServiceGrpc.getCancelWorkflowMethod(),
                 createHandler(Forwarder::cancelWorkflow))

@@ -7,6 +7,7 @@ import static io.netty.handler.codec.http.HttpMethod.PUT;
 
 import com.google.protobuf.Message;
 import io.netty.handler.codec.http.HttpMethod;
+import io.pinlog.api.v1.DeleteStreamRequest;
 import io.pinlog.api.v1.RetentionPolicy;
 import io.pinlog.api.v1.RetentionStatusList;
 import io.pinlog.client.RetentionClient;
@@ -22,12 +23,14 @@ final class RetentionRoutes {
         routes,
         DELETE,
         "/v1/workflows/{type}/{key}",
-        (client, call) -> client.deleteWorkflow(call.getPathValue(1)));
+        (client, call) -> client.deleteWorkflow(parseDeletion(call)),
+        "requestId");
     addRoute(
         routes,
         DELETE,
         "/v1/streams/{type}/{key}",
-        (client, call) -> client.deleteStream(call.getPathValue(1)));
+        (client, call) -> client.deleteStream(parseDeletion(call)),
+        "requestId");
     addRoute(
         routes,
         GET,
@@ -60,14 +63,16 @@ final class RetentionRoutes {
       RouteTable routes,
       HttpMethod method,
       String pathTemplate,
-      BiFunction<RetentionClient, HttpCall, CompletableFuture<? extends Message>> operation) {
+      BiFunction<RetentionClient, HttpCall, CompletableFuture<? extends Message>> operation,
+      String... queryNames) {
     routes.addJsonRoute(
         method,
         pathTemplate,
         call ->
             call.forwarder()
                 .callRetention(
-                    client -> operation.apply(client, call).thenApply(ApiJson::formatMessage)));
+                    client -> operation.apply(client, call).thenApply(ApiJson::formatMessage)),
+        queryNames);
   }
 
   private static RetentionPolicy parsePolicy(HttpCall call) {
@@ -77,6 +82,13 @@ final class RetentionRoutes {
         .setClosedAfterMs(body.getLong("closedAfterMs"))
         .setArchiveUrl(body.getString("archiveUrl", ""))
         .setNoticePeriodMs(body.getLong("noticePeriodMs", 0))
+        .build();
+  }
+
+  private static DeleteStreamRequest parseDeletion(HttpCall call) {
+    return DeleteStreamRequest.newBuilder()
+        .setStreamId(call.getPathValue(1))
+        .setRequestId(call.query().getString("requestId", ""))
         .build();
   }
 }

@@ -112,10 +112,11 @@ final class WorkflowRoutes {
   }
 
   private static JsonNode failDelivery(HttpCall call) {
-    InputFields body = call.parseBody("deliveryId", "reason");
+    InputFields body = call.parseBody("deliveryId", "reason", "requestId");
     var request =
         FailDeliveryRequest.newBuilder()
             .setId(Deliveries.parseId(call.getPathValue(1), body.getString("deliveryId")))
+            .setRequestId(body.getString("requestId", ""))
             .setReason(body.getString("reason", ""));
     return DeliveryJson.formatDelivery(call.forwarder().failDelivery(request.build()));
   }

@@ -48,6 +48,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/type"
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/requestId"
       responses:
         "200":
           description: Success.
@@ -204,6 +205,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/type"
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/requestId"
       responses:
         "200":
           description: Success.
@@ -575,6 +577,7 @@ components:
       description: A failure. If retryable is true, send the same request again.
       content: {application/json: {schema: {$ref: "#/components/schemas/Error"}}}
   parameters:
+    requestId: {name: requestId, in: query, description: Makes a refusal final., schema: {type: string}}
     type: {name: type, in: path, required: true, description: The stream type., schema: {type: string}}
     key: {name: key, in: path, required: true, description: Percent-encoded UTF-8., schema: {type: string}}
     name: {name: name, in: path, required: true, description: The projection., schema: {type: string}}
@@ -718,6 +721,7 @@ components:
       properties:
         deliveryId: {type: string}
         reason: {type: string}
+        requestId: {type: string}
     Delivery:
       type: object
       required: [sender, deliveryId, receiver, type, schemaVersion, status, timeMs]

@@ -14,14 +14,16 @@ import io.pinlog.api.v1.RequestOutcome;
 import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StoreOutcomeRequest;
 import io.pinlog.api.v1.StoreOutcomeResponse;
+import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
+import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.ownership.OwnedPartition;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
  * Commits the refusal of a request under its ID before that is answered, and marks it as final.
- * Thread-safe, and no method blocks.
+ * Thread-safe, and only {@link #executeAndWait} blocks.
  *
  * <p>An attempt has confirmed the state on which it refuses, so the commit needs no epoch and does
  * not occupy the stream. Whatever another attempt has committed in between replaces the refusal.
@@ -77,18 +79,50 @@ public final class OutcomeCommitter {
         || partition.getLastGeneration(StreamIds.getType(request.streamId())) == 0) {
       return CompletableFuture.failedFuture(error);
     }
+    return storeRefusal(partition.getEnvironment(), request, failure)
+        .thenCompose(
+            _ -> attempt.get().exceptionallyCompose(OutcomeCommitter::markConflictAsFinal));
+  }
+
+  /** Like {@link #executeAttempt} at feature level 4, for an {@code attempt} that blocks. */
+  public <T> T executeAndWait(
+      WorkerEnvironment environment, RequestIdentity request, Supplier<T> attempt) {
+    try {
+      return attempt.get();
+    } catch (PinlogException refusal) {
+      if (refusal.isFinal() || !Outcomes.isStoredRefusal(refusal.getCode())) {
+        throw refusal;
+      }
+      try {
+        Futures.await(storeRefusal(environment, request, refusal.getFailure()));
+      } catch (PinlogException e) {
+        // Neither a deleted stream nor an undeployed type stores anything.
+        boolean isUnstorable =
+            e.getCode() == ErrorCode.STREAM_DELETED || e.getCode() == ErrorCode.NOT_FOUND;
+        throw isUnstorable && !e.isFinal() ? refusal : e;
+      }
+    }
+    try {
+      return attempt.get();
+    } catch (PinlogException e) {
+      return Futures.await(OutcomeCommitter.<T>markConflictAsFinal(e));
+    }
+  }
+
+  /** Fails with the final refusal, unless another attempt has a record or a reservation. */
+  private CompletableFuture<Void> storeRefusal(
+      WorkerEnvironment environment, RequestIdentity request, Failure failure) {
     return storeOutcome(
-            partition,
+            environment,
             request,
             RequestOutcome.newBuilder().setRefusal(failure.toBuilder().clearFinal()))
-        .thenCompose(
+        .thenAccept(
             response -> {
               if (!response.getDuplicate()) {
                 throw PinlogException.fromRemoteFailure(Outcomes.markFinal(failure));
               } else if (response.hasOutcome()) {
                 checkReserved(request, response.getOutcome());
               }
-              return attempt.get().exceptionallyCompose(OutcomeCommitter::markConflictAsFinal);
             });
   }
 
@@ -98,7 +132,7 @@ public final class OutcomeCommitter {
    */
   public CompletableFuture<Boolean> reserveRequestId(
       OwnedPartition partition, RequestIdentity request) {
-    return storeOutcome(partition, request, RequestOutcome.newBuilder())
+    return storeOutcome(partition.getEnvironment(), request, RequestOutcome.newBuilder())
         .thenApply(
             response -> {
               if (response.hasOutcome()) {
@@ -132,10 +166,10 @@ public final class OutcomeCommitter {
   }
 
   private CompletableFuture<StoreOutcomeResponse> storeOutcome(
-      OwnedPartition partition, RequestIdentity request, RequestOutcome.Builder outcome) {
+      WorkerEnvironment environment, RequestIdentity request, RequestOutcome.Builder outcome) {
     outcome
         .setOperation(request.operation())
-        .setTimeMs(partition.getEnvironment().getRecordTimeMs(request.streamId()));
+        .setTimeMs(environment.getRecordTimeMs(request.streamId()));
     var command =
         StoreOutcomeRequest.newBuilder()
             .setStreamId(request.streamId())

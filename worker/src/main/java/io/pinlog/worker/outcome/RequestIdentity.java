@@ -1,7 +1,12 @@
 package io.pinlog.worker.outcome;
 
+import io.pinlog.api.Deliveries;
+import io.pinlog.api.Outcomes;
+import io.pinlog.api.Protocol;
 import io.pinlog.api.WorkflowRequests;
 import io.pinlog.api.v1.CancelTaskRequest;
+import io.pinlog.api.v1.DeleteStreamRequest;
+import io.pinlog.api.v1.FailDeliveryRequest;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.WorkflowRequest;
@@ -49,6 +54,33 @@ public record RequestIdentity(String streamId, String requestId, String operatio
 
   public static RequestIdentity fromMigration(String streamId, String requestId) {
     return new RequestIdentity(streamId, requestId, "migration");
+  }
+
+  /** Returns null if {@code request} has no ID, or is a dry run. */
+  public static @Nullable RequestIdentity findIdentity(DeleteStreamRequest request) {
+    if (request.getRequestId().isEmpty() || request.getDryRun()) {
+      return null;
+    }
+    WorkflowRequests.validateRequestId(
+        request.getStreamId(),
+        request.getRequestId(),
+        Protocol.MAX_REQUEST_ID_LENGTH - Outcomes.DELETION_ID_PREFIX.length());
+    return new RequestIdentity(
+        request.getStreamId(), Outcomes.DELETION_ID_PREFIX + request.getRequestId(), "deletion");
+  }
+
+  /** Returns null if {@code request} has no ID, or is a dry run. */
+  public static @Nullable RequestIdentity findIdentity(FailDeliveryRequest request) {
+    if (request.getRequestId().isEmpty() || request.getDryRun()) {
+      return null;
+    }
+    String senderId = request.getId().getSenderId();
+    WorkflowRequests.validateRequestId(
+        senderId, request.getRequestId(), Protocol.MAX_REQUEST_ID_LENGTH);
+    return new RequestIdentity(
+        senderId,
+        request.getRequestId(),
+        "failure of delivery " + Deliveries.formatId(request.getId()));
   }
 
   boolean isRepair() {

@@ -2,6 +2,7 @@ package io.pinlog.worker.retention;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RetentionPolicies;
@@ -30,11 +31,14 @@ import io.pinlog.worker.archive.Archive;
 import io.pinlog.worker.archive.ArchivedHistory;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.extension.WorkerExtension;
+import io.pinlog.worker.outcome.OutcomeCommitter;
 import io.pinlog.worker.outcome.OutcomeEraser;
+import io.pinlog.worker.outcome.RequestIdentity;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -180,8 +184,14 @@ public final class RetentionExtension implements WorkerExtension {
           ErrorCode.OVERLOADED, "Deletions are paused until a backup has finished");
     }
     try {
-      return new StreamEraser(context, job.getGroup(), request.getStreamId(), this::listOriginIds)
-          .eraseStream(expectsWorkflow, unindexedDeliveries, uploadingStreamIds);
+      var eraser = new StreamEraser(context, job.getGroup(), request, this::listOriginIds);
+      Supplier<DeleteStreamResponse> attempt =
+          () -> eraser.eraseStream(expectsWorkflow, unindexedDeliveries, uploadingStreamIds);
+      RequestIdentity identity = RequestIdentity.findIdentity(request);
+      return identity == null || job.getGroup().getFeatureLevel() < FeatureLevels.FOURTH_LEVEL
+          ? attempt.get()
+          : new OutcomeCommitter(context.getExecutor())
+              .executeAndWait(context.getEnvironment(), identity, attempt);
     } finally {
       job.wakeUp();
     }

@@ -5,6 +5,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ArchiveLocation;
+import io.pinlog.api.v1.DeleteStreamRequest;
 import io.pinlog.api.v1.DeleteStreamResponse;
 import io.pinlog.api.v1.DeleteStreamsCommand;
 import io.pinlog.api.v1.ErrorCode;
@@ -16,6 +17,7 @@ import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.archive.Archive;
 import io.pinlog.worker.extension.WorkerContext;
+import io.pinlog.worker.outcome.RequestIdentity;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,15 +33,20 @@ final class StreamEraser {
   private final WorkerContext context;
   private final LedGroup group;
   private final RetentionStore store;
+  private final DeleteStreamRequest request;
   private final String streamId;
   private final Supplier<List<String>> originIds;
 
   StreamEraser(
-      WorkerContext context, LedGroup group, String streamId, Supplier<List<String>> originIds) {
+      WorkerContext context,
+      LedGroup group,
+      DeleteStreamRequest request,
+      Supplier<List<String>> originIds) {
+    this.request = request;
+    streamId = request.getStreamId();
     StreamIds.validateStreamId(streamId);
     this.context = context;
     this.group = group;
-    this.streamId = streamId;
     this.originIds = originIds;
 
     store = RetentionStore.forSlot(context.getExecutor(), Slots.computeSlot(streamId));
@@ -61,16 +68,25 @@ final class StreamEraser {
         throw new PinlogException(refusal.get());
       }
       if (stream.getWorkflow() && !stream.hasTombstone()) {
+        checkRecordCount(stream);
         checkOwnership();
       }
       RetentionState state = store.readState();
       checkReadOnlyArchives(state);
+      if (request.getDryRun()) {
+        break;
+      }
       int archiveNumber = stream.getTombstone().getArchiveNumber();
       if (archiveNumber > 0) {
         deleteCopy(state, state.getArchives(archiveNumber - 1));
       }
       deleteFromPartition(stream);
       stream = store.inspectStream(streamId);
+    }
+    if (request.getDryRun()) {
+      return DeleteStreamResponse.newBuilder()
+          .setRecordCount(stream.getHead().getNextPosition())
+          .build();
     }
     store.eraseQuarantine(stream);
     // An upload that starts from now on cannot read the records.
@@ -84,6 +100,16 @@ final class StreamEraser {
     return DeleteStreamResponse.newBuilder()
         .setRecordCount(stream.getTombstone().getRecordCount())
         .build();
+  }
+
+  private void checkRecordCount(StreamInspection stream) {
+    long recordCount = stream.getHead().getNextPosition();
+    if (request.hasExpectedRecordCount() && request.getExpectedRecordCount() != recordCount) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Stream %s has changed during its deletion: expected %d records, found %d"
+              .formatted(streamId, request.getExpectedRecordCount(), recordCount));
+    }
   }
 
   /**
@@ -119,6 +145,7 @@ final class StreamEraser {
 
   /** The command names all of the group's slots, so that a split after the check refuses it. */
   private void deleteFromPartition(StreamInspection stream) {
+    RequestIdentity identity = RequestIdentity.findIdentity(request);
     try {
       if (stream.getHead().getNextPosition() > 0) {
         new ProjectionCheck(context.getExecutor(), group).checkDeletable(stream);
@@ -126,6 +153,7 @@ final class StreamEraser {
       new RetentionStore(context.getExecutor(), group.getSlots())
           .deleteStreams(
               DeleteStreamsCommand.newBuilder()
+                  .setOutcomeId(identity == null ? "" : identity.requestId())
                   .setTimeMs(context.getEnvironment().getRecordTimeMs(streamId))
                   .setArchiveNumber(stream.getTombstone().getArchiveNumber()),
               List.of(stream),

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.io.Resources;
+import io.pinlog.api.v1.FindRequestsRequest;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.client.DeployClient;
@@ -191,8 +192,12 @@ class RepairTest {
         .isEqualTo("Needs --run timer:review or --skip timer:review for 5,000 workflows");
     assertThat(runCommand("workflow reset account/closed-7 --undo-close --dry-run").output())
         .contains("Needs:", "--run timer:review or --skip timer:review");
-    assertThat(runCommand(reset + " --prefix account/closed-499").errorOutput())
+    assertThat(runCommand(reset + " --prefix account/closed-499 --request-id bulk").errorOutput())
         .contains("CONFLICT", "11 of 11 workflows failed");
+    var lookup =
+        FindRequestsRequest.newBuilder().setStreamId("account/closed-499").addRequestIds("bulk");
+    assertThat(Futures.await(accounts.store.findRequests(lookup.build())).getOutcomesMap())
+        .isEmpty();
     assertThat(runCommand(reset + " --run effect:1:0").errorOutput()).contains("INVALID_ARGUMENT");
     reset += " --run timer:review --skip effect:absent";
     // As after an interruption, some of the workflows are already reset.
