@@ -2,7 +2,9 @@ package io.pinlog.raft;
 
 import io.pinlog.raft.Message.VoteRequest;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** Collects pre-votes, which change no state, or votes. */
 final class Candidate implements Requester {
@@ -11,6 +13,9 @@ final class Candidate implements Requester {
 
   /** The health with which each voter granted its vote in this round. */
   private final Map<Long, Health> grants = new HashMap<>();
+
+  /** The voters that have reported {@link Health#LOST} in this round. */
+  private final Set<Long> lostVoters = new HashSet<>();
 
   private final long priorityEndMs;
   private long round;
@@ -38,6 +43,7 @@ final class Candidate implements Requester {
   public void startRound() {
     round = context.environment.getRandom().nextLong();
     grants.clear();
+    lostVoters.clear();
     grants.put(context.nodeId, context.getHealth());
     sendRequests();
     countVotes();
@@ -65,7 +71,10 @@ final class Candidate implements Requester {
   }
 
   void onVoteResponse(long voterId, Health health, boolean granted) {
-    if (granted) {
+    if (health == Health.LOST) {
+      lostVoters.add(voterId);
+      countVotes();
+    } else if (granted) {
       grants.put(voterId, health);
       countVotes();
     } else if (!preVote) {
@@ -81,11 +90,15 @@ final class Candidate implements Requester {
     resendMs = context.getTimeMillis() + context.options.heartbeatMs();
     LogMetadata log = context.log.getMetadata();
     for (long voter : log.getConfiguration().voters()) {
-      if (voter != context.nodeId && grants.get(voter) != Health.HEALTHY) {
+      if (voter != context.nodeId && !hasTrustedGrant(voter)) {
         context.sendMessage(
             voter, round, new VoteRequest(preVote, log.getLastIndex(), log.getLastTerm()));
       }
     }
+  }
+
+  private boolean hasTrustedGrant(long voter) {
+    return grants.getOrDefault(voter, Health.EMPTY).isTrusted();
   }
 
   private void countVotes() {
@@ -93,8 +106,8 @@ final class Candidate implements Requester {
         Quorum.computeValue(
             context.log.getConfiguration(),
             voter -> grants.containsKey(voter) ? 1 : 0,
-            voter -> grants.get(voter) == Health.HEALTHY,
-            context.environment::isDeclaredLost);
+            this::hasTrustedGrant,
+            voter -> lostVoters.contains(voter) || context.environment.isDeclaredLost(voter));
     if (quorumValue == 0) {
       return;
     }

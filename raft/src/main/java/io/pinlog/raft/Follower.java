@@ -23,6 +23,9 @@ final class Follower implements RoleState {
   private long acknowledgedIndex = -1;
   private boolean responseDue;
 
+  /** The index of this incarnation's {@code Recovered} entry in the leader's log, or 0. */
+  private long recoveredIndex;
+
   Follower(RaftContext context) {
     this.context = context;
     log = context.log;
@@ -98,7 +101,7 @@ final class Follower implements RoleState {
       sequence = request.sequence();
       round = requestRound;
     }
-    if (context.getHealth() == Health.EMPTY
+    if (!context.getHealth().hasState()
         || !matchesLog(request.previousIndex(), request.previousTerm())) {
       sendResponse(
           requestRound, false, request.sequence(), findRetryIndex(request.previousIndex()));
@@ -113,6 +116,9 @@ final class Follower implements RoleState {
     }
     verifiedIndex = Math.max(verifiedIndex, request.previousIndex() + entries.size());
     log.advanceCommitIndex(Math.min(request.commitIndex(), verifiedIndex));
+    if (context.getHealth() == Health.RECOVERING) {
+      maybeCompleteVerification(entries);
+    }
     // A heartbeat is answered without waiting for a sync, so a slow disk causes no election.
     responseDue |= entries.isEmpty();
   }
@@ -127,6 +133,20 @@ final class Follower implements RoleState {
     }
   }
 
+  /** Applying the entry may have to wait for a long replay or a state transfer. */
+  private void maybeCompleteVerification(List<Entry> entries) {
+    if (recoveredIndex == 0) {
+      entries.stream()
+          .filter(context::isOwnRecoveredEntry)
+          .findFirst()
+          .ifPresent(entry -> recoveredIndex = entry.index());
+    }
+    context.verified =
+        recoveredIndex > 0
+            && log.getCommitIndex() >= recoveredIndex
+            && context.environment.isHealthExtended();
+  }
+
   /** Compacted entries are committed, so they match every current leader's log. */
   private boolean matchesLog(long index, long term) {
     return index < log.getCheckpoint().index() || log.getMetadata().containsEntry(index, term);
@@ -134,7 +154,7 @@ final class Follower implements RoleState {
 
   /** Skips the whole conflicting term, so a rewind takes one round trip per term. */
   private long findRetryIndex(long rejectedIndex) {
-    if (rejectedIndex > log.getLastIndex() || context.getHealth() == Health.EMPTY) {
+    if (rejectedIndex > log.getLastIndex() || !context.getHealth().hasState()) {
       return log.getLastIndex();
     }
     if (rejectedIndex <= log.getCommitIndex()) {

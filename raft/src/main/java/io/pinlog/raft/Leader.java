@@ -139,6 +139,11 @@ public final class Leader implements Requester {
 
   /** Appends a configuration that passed {@link #checkConfigurationChange}. */
   public void appendConfiguration(Configuration target) {
+    if (!target.voters().equals(log.getConfiguration().voters())) {
+      // Other voters can form a quorum without the witness.
+      context.tokenHolder.discardGrant();
+      context.tokenWitness.discardGrants();
+    }
     appendEntry(EntryType.CONFIGURATION, target.toBytes());
     updateFollowers();
   }
@@ -231,10 +236,12 @@ public final class Leader implements Requester {
     if (follower == null) {
       return;
     }
-    if (message.health() != Health.EMPTY) {
+    if (message.health().hasState()) {
       follower.responseMs = context.getTimeMillis();
       follower.acknowledgedSequence = Math.max(follower.acknowledgedSequence, response.sequence());
     }
+    follower.lost = message.health() == Health.LOST;
+    follower.trusted |= message.health().isTrusted();
     follower.healthy |= message.health() == Health.HEALTHY;
     follower.appliedIndex = response.appliedIndex();
     follower.leadershipAvoided = response.leadershipAvoided();
@@ -257,10 +264,13 @@ public final class Leader implements Requester {
             lastSentSequence);
       }
     }
+    if (follower.lost) {
+      maybeCommit();
+    }
     // An empty replica may have voted before it was deleted. A state that includes its Recovered
     // entry is newer than the deletion, so it cannot revive an obsolete configuration.
     long minStateIndex =
-        message.health() == Health.EMPTY ? follower.recoveredIndex : response.requiredStateIndex();
+        message.health().hasState() ? response.requiredStateIndex() : follower.recoveredIndex;
     if (follower.stateRequired
         && context.requiredStateIndex == 0
         && context.appliedIndex >= minStateIndex) {
@@ -292,6 +302,24 @@ public final class Leader implements Requester {
     }
   }
 
+  /** Returns whether this leader and the peer can be the holder and the witness of a token. */
+  boolean canUseWitness(long peerId) {
+    return log.getCommitIndex() >= termStartIndex
+        && log.isConfigurationCommitted()
+        && TokenWitness.isSupported(log.getConfiguration())
+        && log.getConfiguration().isVoter(peerId);
+  }
+
+  /** Returns the follower to ask for a restart token, or 0. */
+  long selectWitness() {
+    return followers.stream()
+        .filter(follower -> follower.trusted && isResponsive(follower))
+        .filter(follower -> transferTargetId == 0 && canUseWitness(follower.peerId))
+        .max(Comparator.comparingLong(follower -> follower.responseMs))
+        .map(follower -> follower.peerId)
+        .orElse(0L);
+  }
+
   /** Returns the index up to which no responsive follower needs entries from the cache. */
   long getSentIndex() {
     long index = log.getLastIndex();
@@ -318,7 +346,7 @@ public final class Leader implements Requester {
   }
 
   /** Followers that still receive this leader's heartbeats would wait another election timeout. */
-  private void stepDown() {
+  void stepDown() {
     followers.stream()
         .filter(
             follower ->
@@ -451,9 +479,11 @@ public final class Leader implements Requester {
                 : followerValue.applyAsLong(requireNonNull(findFollower(voter))),
         voter ->
             voter == context.nodeId
-                ? !context.recovering
-                : requireNonNull(findFollower(voter)).healthy,
-        context.environment::isDeclaredLost);
+                ? context.getHealth().isTrusted()
+                : requireNonNull(findFollower(voter)).trusted,
+        voter ->
+            context.environment.isDeclaredLost(voter)
+                || (voter != context.nodeId && requireNonNull(findFollower(voter)).lost));
   }
 
   private @Nullable Progress findFollower(long nodeId) {

@@ -49,6 +49,21 @@ public record Message(long term, long nonce, Health health, long round, Body bod
   /** Makes the target of a leadership transfer campaign immediately. */
   public record TimeoutNow() implements Body {}
 
+  /**
+   * Asks a witness for a {@link RestartToken}. The round of the token messages is the holder's
+   * nonce.
+   */
+  public record TokenRequest() implements Body {}
+
+  /** Answers a {@link TokenRequest}. */
+  public record TokenGrant(long value) implements Body {}
+
+  /** Presents the token that the sender's predecessor stored. */
+  public record TokenClaim(long value) implements Body {}
+
+  /** Accepts a {@link TokenClaim}. A refused claim gets no response. */
+  public record TokenConfirmation() implements Body {}
+
   /** Starts a state transfer to one incarnation of a follower. */
   public record StateOffer(long transferId, long recipientNonce, Checkpoint checkpoint)
       implements Body {}

@@ -11,10 +11,12 @@ final class Progress {
   final long peerId;
   long nextIndex;
 
-  // These three fields hold only what the follower reported in the current round.
+  // These five fields hold only what the follower reported in the current round.
   long matchIndex;
   long acknowledgedSequence;
+  boolean trusted;
   boolean healthy;
+  boolean lost;
 
   /** The time of the last response that can count toward a quorum, or 0. */
   long responseMs;
@@ -79,7 +81,9 @@ final class Progress {
   void discardResponses() {
     matchIndex = 0;
     acknowledgedSequence = 0;
+    trusted = false;
     healthy = false;
+    lost = false;
     heartbeatDue = true;
   }
 }

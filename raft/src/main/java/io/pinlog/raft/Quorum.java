@@ -11,7 +11,7 @@ final class Quorum {
 
   /**
    * Returns the highest value that a quorum has reached, or 0. A quorum is a majority of healthy
-   * voters, or all voters that are not declared lost, provided that they are a majority. A joint
+   * voters, or all voters that are not lost, provided that they are a majority. A joint
    * configuration needs one among its old voters and one among its new voters.
    *
    * @param values each voter's value, or 0 if it has not replied in the current round

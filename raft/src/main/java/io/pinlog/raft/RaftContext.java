@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.Map;
@@ -23,8 +24,15 @@ final class RaftContext {
   /** The last nonce seen from each peer. A round counts only incarnations known at its start. */
   final Map<Long, Long> peerNonces = new HashMap<>();
 
+  final TokenHolder tokenHolder = new TokenHolder(this);
+  final TokenWitness tokenWitness = new TokenWitness(this);
+
   long nonce;
   boolean recovering = true;
+
+  /** Whether a recovering replica already counts toward a majority. */
+  boolean verified;
+
   long appliedIndex;
 
   /** If positive, the state machine is unusable until a state at or after this index arrives. */
@@ -69,9 +77,19 @@ final class RaftContext {
 
   Health getHealth() {
     if (log.getConfiguration().voters().isEmpty()) {
-      return Health.EMPTY;
+      return environment.hasHeldState() && environment.isHealthExtended()
+          ? Health.LOST
+          : Health.EMPTY;
     }
-    return recovering ? Health.RECOVERING : Health.HEALTHY;
+    if (!recovering) {
+      return Health.HEALTHY;
+    }
+    return verified ? Health.VERIFIED : Health.RECOVERING;
+  }
+
+  boolean isOwnRecoveredEntry(Entry entry) {
+    return entry.type() == EntryType.RECOVERED
+        && Arrays.equals(entry.data(), encodeIncarnation(nodeId, nonce));
   }
 
   boolean isLeadershipAvoided() {

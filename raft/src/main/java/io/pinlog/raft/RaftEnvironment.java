@@ -22,6 +22,15 @@ public interface RaftEnvironment {
   /** Returns whether a record outside the log shows that the group has committed an entry. */
   boolean hasGroupStarted();
 
+  /**
+   * Returns whether a record outside the log shows that the node has had the group's state, and has
+   * not given it up since.
+   */
+  boolean hasHeldState();
+
+  /** Returns whether all peers know restart tokens, {@code LOST} and {@code VERIFIED}. */
+  boolean isHealthExtended();
+
   /** Returns whether this replica campaigns late, and is no successor for a slow leader. */
   boolean isLeadershipAvoided();
 
@@ -52,4 +61,6 @@ public interface RaftEnvironment {
 
   /** Reports why leadership is changing, for the operator. */
   void reportLeadershipEvent(String description);
+
+  void reportTokenConfirmed(long witnessId);
 }

@@ -3,9 +3,12 @@ package io.pinlog.raft;
 import io.pinlog.raft.Message.AppendRequest;
 import io.pinlog.raft.Message.AppendResponse;
 import io.pinlog.raft.Message.TimeoutNow;
+import io.pinlog.raft.Message.TokenClaim;
+import io.pinlog.raft.Message.TokenConfirmation;
+import io.pinlog.raft.Message.TokenGrant;
+import io.pinlog.raft.Message.TokenRequest;
 import io.pinlog.raft.Message.VoteRequest;
 import io.pinlog.raft.Message.VoteResponse;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -115,7 +118,23 @@ public final class RaftNode {
   }
 
   public void onTick() {
+    context.tokenHolder.onTick(getLeaderId() != 0);
     context.getRoleState().onTick();
+  }
+
+  /** Asks for a restart token. Returns false if this replica has one, or can get none. */
+  public boolean requestRestartToken() {
+    return context.tokenHolder.requestToken();
+  }
+
+  /** Returns the token for the next incarnation. If there is one, pass in no further input. */
+  public @Nullable RestartToken createRestartToken() {
+    return context.tokenHolder.createToken();
+  }
+
+  /** Presents the token that the previous incarnation stored. Call it before any other input. */
+  public void claimRestartToken(RestartToken token) {
+    context.tokenHolder.claimToken(token);
   }
 
   /** Starts a pre-vote now if this voter knows no leader. */
@@ -181,6 +200,13 @@ public final class RaftNode {
           leader.onAppendResponse(senderId, message, response);
       case TimeoutNow _ when state instanceof Follower follower ->
           follower.maybeCampaign(/* preVote= */ false);
+      case TokenRequest _ -> context.tokenWitness.onRequest(senderId, message.nonce());
+      case TokenClaim claim ->
+          context.tokenWitness.onClaim(senderId, message.nonce(), claim.value());
+      case TokenGrant grant when message.round() == context.nonce ->
+          context.tokenHolder.onGrant(senderId, grant.value());
+      case TokenConfirmation _ when message.round() == context.nonce ->
+          context.tokenHolder.onConfirmation(senderId);
       default -> {}
     }
   }
@@ -213,13 +239,7 @@ public final class RaftNode {
   public void onEntriesApplied(List<Entry> entries) {
     context.appliedIndex = entries.getLast().index();
     if (context.recovering) {
-      byte[] incarnation = RaftContext.encodeIncarnation(context.nodeId, context.nonce);
-      context.recovering =
-          entries.stream()
-              .noneMatch(
-                  entry ->
-                      entry.type() == EntryType.RECOVERED
-                          && Arrays.equals(entry.data(), incarnation));
+      context.recovering = entries.stream().noneMatch(context::isOwnRecoveredEntry);
     }
   }
 
@@ -248,6 +268,20 @@ public final class RaftNode {
         Math.max(1, Math.max(context.appliedIndex, log.getCheckpoint().index()));
   }
 
+  /**
+   * Requires a state, and gives up leadership. The log is intact, so no vote or acknowledgement is
+   * forgotten, and the replica keeps its health.
+   */
+  public void onStateCorrupt() {
+    requireState();
+    if (context.getRoleState() instanceof Leader leader) {
+      context.environment.reportLeadershipEvent("stepping down, because its state is corrupt");
+      // The successor needs the latest entries to get this replica's vote.
+      leader.flushMessages();
+      leader.stepDown();
+    }
+  }
+
   /** Returns whether importing the state at {@code index} would advance or repair this replica. */
   public boolean isStateUseful(long index) {
     return isStateRequired() ? index >= context.requiredStateIndex : index > log.getCommitIndex();
@@ -269,6 +303,9 @@ public final class RaftNode {
   public void restartRecovery() {
     context.nonce = context.environment.getRandom().nextLong();
     context.recovering = true;
+    context.verified = false;
+    context.tokenHolder.discardGrant();
+    context.tokenHolder.discardClaim();
     context.becomeFollower();
   }
 
@@ -298,6 +335,7 @@ public final class RaftNode {
   private void observeNonce(long peerId, long nonce) {
     if (getPeerNonce(peerId) != nonce) {
       context.peerNonces.put(peerId, nonce);
+      context.tokenWitness.onNewNonce(peerId, nonce);
       // Pre-votes are not binding, so a pre-vote round only learns the nonces.
       if (context.getRoleState() instanceof Requester requester
           && getRole() != Role.PRE_CANDIDATE) {
@@ -315,7 +353,10 @@ public final class RaftNode {
 
   /** Ignores membership: this replica may not yet know that it or the candidate is a voter. */
   private void onVoteRequest(long candidateId, Message message, VoteRequest request) {
-    if (getHealth() == Health.EMPTY) {
+    if (!getHealth().hasState()) {
+      if (getHealth() == Health.LOST) {
+        context.sendMessage(candidateId, message.round(), new VoteResponse(false));
+      }
       return;
     }
     long lastTerm = log.getMetadata().getLastTerm();

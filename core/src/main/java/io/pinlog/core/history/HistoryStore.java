@@ -6,6 +6,7 @@ import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.StateExport;
 import io.pinlog.core.replica.StateImport;
 import java.io.UncheckedIOException;
+import java.util.function.Consumer;
 
 /**
  * The state of one replica: streams, their records, and ordered key-value tables.
@@ -56,6 +57,12 @@ public interface HistoryStore extends AutoCloseable {
    * kept for an operator when an import replaces them. Thread-safe.
    */
   void rejectState();
+
+  /**
+   * Passes to {@code listener} the corruption that a background task has found or finds, which
+   * otherwise only the next write would throw. It runs on any thread and must not block.
+   */
+  default void setCorruptionListener(Consumer<CorruptDataException> listener) {}
 
   /** Releases the store. Open views stay valid. */
   @Override

@@ -133,7 +133,18 @@ public final class ClusterHealth {
                                 voterIds.contains(report.getKey())
                                     && report.getValue().getRecovering()));
     if (!available) {
-      status.addAllAwaitedNodeIds(absentIds.isEmpty() ? latest.getAwaitedNodeIdsList() : absentIds);
+      List<Long> awaitedIds =
+          absentIds.stream()
+              .filter(id -> !reports.containsKey(id) || !reports.get(id).getStateLost())
+              .toList();
+      // Without a majority of intact replicas, the group also lacks those that have lost their
+      // state.
+      status.addAllAwaitedNodeIds(
+          !awaitedIds.isEmpty()
+              ? awaitedIds
+              : 2 * absentIds.size() >= voterIds.size()
+                  ? absentIds
+                  : latest.getAwaitedNodeIdsList());
     }
     return status.build();
   }

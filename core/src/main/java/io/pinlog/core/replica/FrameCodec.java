@@ -11,6 +11,10 @@ import io.pinlog.raft.Message.StateAck;
 import io.pinlog.raft.Message.StateChunk;
 import io.pinlog.raft.Message.StateOffer;
 import io.pinlog.raft.Message.TimeoutNow;
+import io.pinlog.raft.Message.TokenClaim;
+import io.pinlog.raft.Message.TokenConfirmation;
+import io.pinlog.raft.Message.TokenGrant;
+import io.pinlog.raft.Message.TokenRequest;
 import io.pinlog.raft.Message.VoteRequest;
 import io.pinlog.raft.Message.VoteResponse;
 import java.nio.BufferUnderflowException;
@@ -32,7 +36,7 @@ public final class FrameCodec {
 
   /** A health value is encoded as its index in this list. */
   private static final List<Health> HEALTH_CODES =
-      List.of(Health.EMPTY, Health.RECOVERING, Health.HEALTHY);
+      List.of(Health.EMPTY, Health.RECOVERING, Health.HEALTHY, Health.LOST, Health.VERIFIED);
 
   private static final byte VOTE_REQUEST = 1;
   private static final byte VOTE_RESPONSE = 2;
@@ -42,6 +46,10 @@ public final class FrameCodec {
   private static final byte STATE_OFFER = 6;
   private static final byte STATE_CHUNK = 7;
   private static final byte STATE_ACK = 8;
+  private static final byte TOKEN_REQUEST = 20;
+  private static final byte TOKEN_GRANT = 21;
+  private static final byte TOKEN_CLAIM = 22;
+  private static final byte TOKEN_CONFIRMATION = 23;
 
   private FrameCodec() {}
 
@@ -113,7 +121,8 @@ public final class FrameCodec {
             yield sizeBytes;
           }
           case AppendResponse _ -> 2 + 4 * Long.BYTES;
-          case TimeoutNow _ -> 0;
+          case TimeoutNow _, TokenRequest _, TokenConfirmation _ -> 0;
+          case TokenGrant _, TokenClaim _ -> Long.BYTES;
           case StateOffer offer ->
               2 * Long.BYTES + Integer.BYTES + offer.checkpoint().toBytes().length;
           case StateChunk chunk -> 2 * Long.BYTES + 1 + Integer.BYTES + chunk.data().length;
@@ -143,6 +152,10 @@ public final class FrameCodec {
         output.putLong(response.requiredStateIndex()).put(toByte(response.leadershipAvoided()));
       }
       case TimeoutNow _ -> output.put(TIMEOUT_NOW);
+      case TokenRequest _ -> output.put(TOKEN_REQUEST);
+      case TokenGrant grant -> output.put(TOKEN_GRANT).putLong(grant.value());
+      case TokenClaim claim -> output.put(TOKEN_CLAIM).putLong(claim.value());
+      case TokenConfirmation _ -> output.put(TOKEN_CONFIRMATION);
       case StateOffer offer -> {
         output.put(STATE_OFFER).putLong(offer.transferId()).putLong(offer.recipientNonce());
         writeBytes(offer.checkpoint().toBytes(), output);
@@ -171,6 +184,10 @@ public final class FrameCodec {
               input.getLong(),
               readBoolean(input));
       case TIMEOUT_NOW -> new TimeoutNow();
+      case TOKEN_REQUEST -> new TokenRequest();
+      case TOKEN_GRANT -> new TokenGrant(input.getLong());
+      case TOKEN_CLAIM -> new TokenClaim(input.getLong());
+      case TOKEN_CONFIRMATION -> new TokenConfirmation();
       case STATE_OFFER ->
           new StateOffer(input.getLong(), input.getLong(), Checkpoint.fromBytes(readBytes(input)));
       case STATE_CHUNK ->

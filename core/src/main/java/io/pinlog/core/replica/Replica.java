@@ -71,6 +71,9 @@ public interface Replica<R> {
    */
   void requestSplit(int childId);
 
-  /** Reports corrupt state. The replica becomes recovering and imports a peer's state. */
+  /**
+   * Reports corrupt state. The replica stops answering and imports a peer's state, but keeps
+   * voting.
+   */
   void reportCorruption(CorruptDataException cause);
 }

@@ -13,6 +13,8 @@ public record ReplicaEvent(int groupId, Kind kind, String detail) {
     STATE_BEHIND_LOG,
     LOG_CORRUPT,
     STATE_CORRUPT,
+    /** The replica counts toward a majority, because its restart token is confirmed. */
+    TOKEN_CONFIRMED,
     EXPORT_STARTED,
     IMPORT_COMPLETED,
     IMPORT_ABORTED,

@@ -8,7 +8,8 @@ import java.util.List;
  * A replica's view of its group. Indexes may be one tick old.
  *
  * @param leaderId 0 if unknown
- * @param recovering whether this incarnation has yet to apply its {@code Recovered} entry
+ * @param recovering whether this incarnation has yet to apply its {@code Recovered} entry, or waits
+ *     for a state
  * @param leaderReady whether this replica leads and has applied an entry of its own term
  * @param configuration the latest configuration, empty until the replica has received state
  * @param configurationCommitted whether {@code configuration} is known to be committed, and is not

@@ -32,6 +32,10 @@ class FrameCodecTest {
                       new Entry(6, 6, EntryType.COMMAND, new byte[] {1, 2}))),
               new Message.AppendResponse(true, 7, 8, 9, 10, false),
               new Message.TimeoutNow(),
+              new Message.TokenRequest(),
+              new Message.TokenGrant(-22),
+              new Message.TokenClaim(23),
+              new Message.TokenConfirmation(),
               new Message.StateOffer(
                   11,
                   -12,

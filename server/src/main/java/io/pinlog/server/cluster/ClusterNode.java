@@ -100,7 +100,8 @@ public interface ClusterNode extends AutoCloseable {
 
   /**
    * Starts a graceful shutdown: reports the node as not ready, and waits 13 s at most for peers to
-   * take over its leaderships. Call it while the port is still open.
+   * take over its leaderships. Then closes the replicas that obtain a restart token. Call it while
+   * the port is still open.
    */
   void handOffLeadership();
 

@@ -94,6 +94,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   private final StatusReporter statuses;
   private final ControlPlane controlPlane;
   private final LeadershipManager leadership;
+  private final RestartTokens restartTokens;
   private long logIndexSum;
 
   private NodeRuntime(ClusterNodeConfig config, Closer closer) throws IOException {
@@ -139,6 +140,8 @@ final class NodeRuntime implements ClusterNode, PeerListener {
                 random,
                 config.fatalErrorHandler()));
     host.addEventListener(NodeRuntime::logEvent);
+    restartTokens = new RestartTokens(directory.getRestartFile(), host, threads);
+    restartTokens.loadTokens();
     ReplicaManager replicas =
         new ReplicaManager(
             membership,
@@ -324,6 +327,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   @Override
   public void handOffLeadership() {
     leadership.handOffLeadership();
+    restartTokens.saveTokens();
   }
 
   @Override
@@ -398,7 +402,12 @@ final class NodeRuntime implements ClusterNode, PeerListener {
         });
     threads.repeatWhileActive("Opening replicas", CONTROL_INTERVAL, replicas::openHostedReplicas);
     threads.repeatWhileActive(
-        "Recording started groups", CONTROL_INTERVAL, replicas::recordStartedGroups);
+        "Recording started groups",
+        CONTROL_INTERVAL,
+        () -> {
+          replicas.recordStartedGroups();
+          replicas.recordHeldGroups();
+        });
     threads.repeatWhileActive(
         "Updating the cluster map",
         MapSynchronizer.INTERVAL,
@@ -441,6 +450,9 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     threads.reportActivity();
     host.setLostNodes(membership.getLostPeerIds());
     host.setStartedGroups(membership.getStartedGroupIds());
+    host.setHeldGroups(membership.getHeldGroupIds());
+    host.setHealthExtended(
+        FeatureLevels.getActiveLevel(membership.getMap()) >= FeatureLevels.FOURTH_LEVEL);
     leadership.applyPolicy(getClockMs());
     host.setMoveRate(
         (long) ClusterMaps.resolveSettings(membership.getMap()).getMoveMibPerSecond() << 20);
@@ -489,7 +501,12 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     Level level =
         switch (event.kind()) {
           case LOG_COMPACTED -> Level.DEBUG;
-          case LEADERSHIP, EXPORT_STARTED, IMPORT_COMPLETED, CHILD_CREATED, SPLIT_APPLIED ->
+          case LEADERSHIP,
+              TOKEN_CONFIRMED,
+              EXPORT_STARTED,
+              IMPORT_COMPLETED,
+              CHILD_CREATED,
+              SPLIT_APPLIED ->
               Level.INFO;
           default -> Level.WARN;
         };

@@ -165,8 +165,11 @@ final class StatusReporter {
     ReplicaStatus status = runtime.getStatus();
     if (status.configuration().voters().isEmpty() && status.leaderId() == 0) {
       return Optional.of(
-          "has no data and no leader to copy from; if the group keeps waiting for only this node,"
-              + " stop the node and run `pinlog cluster remove NODE --lost`");
+          membership.getHeldGroupIds().contains(group.getGroupId())
+              ? "has lost its data, and is rebuilt once all other voters run"
+              : ("has no data and no leader to copy from; if `pinlog cluster status` shows that the group waits"
+                      + " only for %1$s, stop this node and run `pinlog cluster remove %1$s --lost`")
+                  .formatted(ClusterMaps.formatNodeId(membership.getNodeId())));
     } else if (!status.configuration().isVoter(membership.getNodeId())) {
       return Optional.of("is copying from its leader");
     } else if (status.leaderId() != 0) {
@@ -189,9 +192,12 @@ final class StatusReporter {
             .build();
   }
 
-  private static ReplicaReport createReport(ReplicaStatus status) {
+  private ReplicaReport createReport(ReplicaStatus status) {
     return ReplicaReport.newBuilder()
         .setGroupId(status.groupId())
+        .setStateLost(
+            status.configuration().voters().isEmpty()
+                && membership.getHeldGroupIds().contains(status.groupId()))
         .setServing(status.leaderReady())
         .setRecovering(status.recovering())
         .setLeaderNodeId(status.leaderId())

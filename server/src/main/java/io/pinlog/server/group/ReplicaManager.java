@@ -152,6 +152,15 @@ public final class ReplicaManager implements AutoCloseable, SplitHandler {
     }
   }
 
+  /** Records the groups whose state a later start must find, unless the disk is damaged. */
+  public void recordHeldGroups() {
+    membership.recordHeldGroups(
+        groupId -> {
+          GroupRuntime runtime = groups.findGroup(groupId);
+          return runtime != null && runtime.getStatus().appliedIndex() > 0;
+        });
+  }
+
   /** Returns the open stores by group ID. */
   public synchronized Map<Integer, HistoryStore> getStores() {
     return new TreeMap<>(stores);
@@ -159,11 +168,10 @@ public final class ReplicaManager implements AutoCloseable, SplitHandler {
 
   /** Holds no lock while it waits, because a split stalls writes until its child is open. */
   public void deleteReplica(int groupId) {
-    // An earlier map could bootstrap the replica again.
-    membership.saveMap();
     synchronized (this) {
       groups.removeGroup(groupId);
     }
+    membership.releaseGroup(groupId);
     Futures.<@Nullable Void>await(threads.callOnLoop(() -> host.deleteReplica(groupId)));
     synchronized (this) {
       requireNonNull(stores.remove(groupId)).close();
@@ -228,6 +236,7 @@ public final class ReplicaManager implements AutoCloseable, SplitHandler {
           "The replica of group {} has lost its log and its store, and waits for a peer that has the data. If none has, restore a backup",
           groupId);
     }
+    store.setCorruptionListener(replica::reportCorruption);
     AtomicLong loggedTerm = new AtomicLong();
     replica.addStatusListener(
         status -> {

@@ -44,6 +44,7 @@ public final class DataDirectory implements Closeable {
   /** Peers cannot restore the node ID, so the file has two copies. */
   private final List<ChecksummedFile> nodeFiles;
 
+  private final ChecksummedFile restartFile;
   private byte[] savedContent = new byte[0];
 
   private DataDirectory(Path path, DiskDirectory directory, FileChannel lockChannel) {
@@ -53,6 +54,7 @@ public final class DataDirectory implements Closeable {
         List.of(
             new ChecksummedFile(directory, "node", FORMAT_VERSION),
             new ChecksummedFile(directory, "node.copy", FORMAT_VERSION));
+    this.restartFile = new ChecksummedFile(directory, "restart", FORMAT_VERSION);
   }
 
   public static synchronized DataDirectory open(Path path) throws IOException {
@@ -68,6 +70,10 @@ public final class DataDirectory implements Closeable {
       channel.close();
     }
     throw new IOException("The data directory " + path + " is in use by another node");
+  }
+
+  public ChecksummedFile getRestartFile() {
+    return restartFile;
   }
 
   public Path getLogDirectory() {

@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -297,6 +298,10 @@ public final class Membership {
     if (map.getVersion() > getMap().getVersion()
         && clusterIdFile.admitsCluster(map.getClusterId())) {
       View updated = new View(view.file().toBuilder().setClusterMap(map).build());
+      List<Integer> hostedIds = updated.hostedGroups().stream().map(GroupInfo::getGroupId).toList();
+      if (!hostedIds.containsAll(getHeldGroupIds())) {
+        updated = retainHeldGroups(updated, hostedIds::contains);
+      }
       if (System.nanoTime() - saveNanos < SAVE_INTERVAL.toNanos()
           && updated.selectLocalPart().equals(view.selectLocalPart())) {
         publishView(updated);
@@ -311,9 +316,12 @@ public final class Membership {
     }
   }
 
-  /** Makes the current map durable, even if it differs only in other nodes' groups. */
-  public synchronized void saveMap() {
-    saveView(view);
+  /**
+   * Must precede the deletion of a replica. Makes the current map durable, because an earlier one
+   * could bootstrap the replica again, and keeps the deletion from being taken for damage.
+   */
+  public synchronized void releaseGroup(int groupId) {
+    saveView(retainHeldGroups(view, id -> id != groupId));
   }
 
   public synchronized void adoptDelta(ClusterMapDelta delta) {
@@ -353,6 +361,33 @@ public final class Membership {
   /** Durably records that these groups have committed an entry. */
   public synchronized void recordStartedGroups(List<Integer> groupIds) {
     saveView(new View(view.file().toBuilder().addAllStartedGroupIds(groupIds).build()));
+  }
+
+  public Set<Integer> getHeldGroupIds() {
+    return Set.copyOf(view.file().getHeldGroupIdsList());
+  }
+
+  /**
+   * Durably records the hosted groups for which {@code hasState} holds. A build below feature level
+   * 4 would delete a replica without updating that record.
+   */
+  public synchronized void recordHeldGroups(IntPredicate hasState) {
+    List<Integer> groupIds =
+        getHostedGroups().stream()
+            .map(GroupInfo::getGroupId)
+            .filter(id -> !view.file().getHeldGroupIdsList().contains(id) && hasState.test(id))
+            .toList();
+    if (!groupIds.isEmpty()
+        && FeatureLevels.getActiveLevel(getMap()) >= FeatureLevels.FOURTH_LEVEL) {
+      saveView(new View(view.file().toBuilder().addAllHeldGroupIds(groupIds).build()));
+    }
+  }
+
+  private static View retainHeldGroups(View source, IntPredicate condition) {
+    List<Integer> groupIds =
+        source.file().getHeldGroupIdsList().stream().filter(condition::test).toList();
+    return new View(
+        source.file().toBuilder().clearHeldGroupIds().addAllHeldGroupIds(groupIds).build());
   }
 
   private static void checkFeatureLevel(NodeFile file) {

@@ -270,19 +270,24 @@ final class ClusterMembershipTest {
 
   @Test
   void runningVoterWithoutDataNamesTheCommandThatUnblocksItsGroups() throws IOException {
-    // Only in a group that has moved does a replica without state not vote.
+    // Only a node that does not know that it has had the state never answers a candidate.
     cluster.startCluster(2);
     TestNode empty = cluster.addNode();
     cluster.waitUntilHealthy(3);
     long emptyId = empty.node.getNodeId();
     cluster.nodes.forEach(TestNode::stop);
+    try (DataDirectory data = DataDirectory.open(empty.dataDirectory)) {
+      data.saveNodeFile(data.loadNodeFile().toBuilder().clearHeldGroupIds().build());
+    }
     MoreFiles.deleteRecursively(empty.dataDirectory.resolve("wal"));
     MoreFiles.deleteRecursively(empty.dataDirectory.resolve("groups"));
     cluster.startNodes();
 
     awaitCondition().until(() -> isEveryGroupWaitingFor(cluster.getStatus(), emptyId));
     assertThat(empty.node.getNodeStatus().getProblem())
-        .contains("has no data", "stop the node", "--lost");
+        .contains(
+            "has no data",
+            "stop this node and run `pinlog cluster remove %016x --lost`".formatted(emptyId));
     assertThatThrownBy(() -> Futures.await(empty.createClient().removeLostNode(emptyId)))
         .hasMessageContaining("stop the node");
 

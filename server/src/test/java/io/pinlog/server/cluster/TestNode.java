@@ -64,6 +64,11 @@ final class TestNode {
     }
   }
 
+  void stopGracefully() {
+    node.handOffLeadership();
+    stop();
+  }
+
   void deleteData() throws IOException {
     MoreFiles.deleteRecursively(dataDirectory);
   }

@@ -21,6 +21,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,6 +49,8 @@ final class RunStore implements HistoryStore {
 
   /** What a flush or a merge has found in the current state. */
   private volatile @Nullable CorruptDataException backgroundCorruption;
+
+  private volatile Consumer<CorruptDataException> corruptionListener = _ -> {};
 
   RunStore(StoreFiles files) throws IOException {
     this.files = files;
@@ -154,6 +157,18 @@ final class RunStore implements HistoryStore {
       files.markRejected();
     } catch (IOException e) {
       throw files.createFailure(e);
+    }
+  }
+
+  /** The only copy of a state keeps answering the reads that do not touch the damage. */
+  @Override
+  public void setCorruptionListener(Consumer<CorruptDataException> listener) {
+    if (files.repairable) {
+      corruptionListener = listener;
+      CorruptDataException corruption = backgroundCorruption;
+      if (corruption != null) {
+        listener.accept(corruption);
+      }
     }
   }
 
@@ -328,12 +343,26 @@ final class RunStore implements HistoryStore {
     }
   }
 
+  /**
+   * Starts a repair for a reader whose result is optional, unless {@code run} has been replaced.
+   */
+  void reportCorruptRun(RunFile run, CorruptDataException cause) {
+    synchronized (files) {
+      if (!files.repairable) {
+        LOG.warn("Cannot read {}: {}", run, cause.getMessage());
+      } else if (state.isUsable() && files.getManifest().runs().all.contains(run)) {
+        reportFailure(cause);
+      }
+    }
+  }
+
   /** Handles a failed flush or merge. The next write throws corruption to the replica. */
   void reportFailure(Exception cause) {
     RuntimeException failure = recordFailure(cause);
     if (failure instanceof CorruptDataException corruption) {
       backgroundCorruption = corruption;
       LOG.error("The store {} is corrupt", files.directory, failure);
+      corruptionListener.accept(corruption);
     } else {
       files.environment.reportFatalError(failure);
     }

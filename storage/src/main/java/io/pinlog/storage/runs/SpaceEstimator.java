@@ -6,13 +6,9 @@ import io.pinlog.storage.runs.file.RunKind;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** Samples the runs of one store after each change of its manifest. Calls are serialized. */
 final class SpaceEstimator {
-  private static final Logger LOG = LoggerFactory.getLogger(SpaceEstimator.class);
-
   private final RunStore store;
   private final Map<RunFile, RunSample> samples = new HashMap<>();
   private volatile Map<String, Long> bytesByType = Map.of();
@@ -46,8 +42,7 @@ final class SpaceEstimator {
           }
         }
       } catch (CorruptDataException e) {
-        // No answer depends on an estimate, so the repair is left to a read, a merge or a scrub.
-        LOG.warn("Cannot estimate the content of {}: {}", run, e.getMessage());
+        store.reportCorruptRun(run, e);
         samples.put(run, RunSample.EMPTY);
       }
     }

@@ -42,7 +42,7 @@ final class StoreFiles {
   final RunEnvironment environment;
   final RunDirectory directory;
 
-  private final boolean repairable;
+  final boolean repairable;
   private final ChecksummedFile manifestFile;
   private final AtomicLong lastFileNumber = new AtomicLong();
   private volatile Manifest manifest;

@@ -111,6 +111,24 @@ class RunStoreDamageTest {
   }
 
   @Test
+  void damageThatAnIdleStoreFindsInTheBackgroundIsReported() throws IOException {
+    int reportCount = 0;
+    for (String name : directory.listFiles()) {
+      for (long offset = 0; offset < directory.openFile(name).getSize(); offset += 101) {
+        flipBit(name, offset);
+        StoreFixture reopened = new StoreFixture();
+        List<CorruptDataException> reports = new ArrayList<>();
+        reopened.environment.openStore(directory).setCorruptionListener(reports::add);
+        reopened.runTasks();
+        assertThat(reports).allSatisfy(report -> assertThat(report).hasMessageContaining(name));
+        reportCount += reports.size();
+        createStore();
+      }
+    }
+    assertThat(reportCount).isPositive();
+  }
+
+  @Test
   void unreadableManifestIsCorruption() {
     directory.setUnreadableOffset(StoreFiles.MANIFEST_NAME, 0);
     assertThatThrownBy(() -> verifyFiles(store))

@@ -49,6 +49,9 @@ final class Group implements RaftEnvironment {
 
   volatile long preferredSuccessorId;
 
+  /** Ends the group's state transfers. */
+  Runnable transferAborter = () -> {};
+
   private final WriteAheadLog writeAheadLog;
   private final Executor executor;
 
@@ -130,8 +133,8 @@ final class Group implements RaftEnvironment {
     checkRepairable(cause);
     if (!node.isStateRequired()) {
       publishEvent(Kind.STATE_CORRUPT, cause.toString());
-      node.requireState();
-      node.restartRecovery();
+      node.onStateCorrupt();
+      transferAborter.run();
     }
   }
 
@@ -217,6 +220,21 @@ final class Group implements RaftEnvironment {
   @Override
   public boolean hasGroupStarted() {
     return host.startedGroupIds.contains(groupId);
+  }
+
+  @Override
+  public boolean hasHeldState() {
+    return host.heldGroupIds.contains(groupId);
+  }
+
+  @Override
+  public boolean isHealthExtended() {
+    return host.healthExtended;
+  }
+
+  @Override
+  public void reportTokenConfirmed(long witnessId) {
+    publishEvent(Kind.TOKEN_CONFIRMED, "by node %016x".formatted(witnessId));
   }
 
   /** Uses half of the leader's thresholds, so a stall of all replicas causes no transfer. */

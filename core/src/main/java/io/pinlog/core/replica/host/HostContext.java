@@ -34,6 +34,8 @@ final class HostContext {
   long timeMs = 1;
 
   Set<Integer> startedGroupIds = Set.of();
+  Set<Integer> heldGroupIds = Set.of();
+  boolean healthExtended;
   boolean leadershipAvoided;
   boolean successionAvoided;
   long slowDiskAvoidanceUntilMs;

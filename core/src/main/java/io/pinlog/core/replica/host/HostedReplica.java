@@ -36,6 +36,7 @@ final class HostedReplica<R> implements Replica<R> {
     requests = new RequestQueue<>(group);
     applier = new Applier<>(group, stateMachine, requests);
     transfers = new StateTransfers(group);
+    group.transferAborter = transfers::abortTransfers;
     administration = new GroupAdministration(group);
     status = createStatus();
   }
@@ -230,7 +231,7 @@ final class HostedReplica<R> implements Replica<R> {
   }
 
   private boolean isRecovering() {
-    return node.getHealth() != Health.HEALTHY;
+    return node.getHealth() != Health.HEALTHY || node.isStateRequired();
   }
 
   private boolean isLeaderReady() {

@@ -16,6 +16,7 @@ import io.pinlog.core.replica.WriteAheadLog;
 import io.pinlog.raft.Checkpoint;
 import io.pinlog.raft.HardState;
 import io.pinlog.raft.LogMetadata;
+import io.pinlog.raft.RestartToken;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -51,6 +52,7 @@ public final class ReplicaHost {
   private final Map<Integer, HostedReplica<?>> replicas = new LinkedHashMap<>();
   private final Map<Integer, Deletion> deletions = new LinkedHashMap<>();
   private final List<Runnable> syncCallbacks = new ArrayList<>();
+  private final Map<Integer, RestartToken> storedTokens = new HashMap<>();
   private long lastClockMs;
   private long compactionMs;
   private boolean syncing;
@@ -95,6 +97,10 @@ public final class ReplicaHost {
         new Group(
             groupId, context, reconcileLog(groupId, origin, stateMachine), stateMachine, executor);
     maybeStoreInitialDescriptor(group);
+    RestartToken token = storedTokens.remove(groupId);
+    if (token != null) {
+      group.node.claimRestartToken(token);
+    }
     HostedReplica<R> replica = new HostedReplica<>(group, stateMachine);
     // Removed last: a retry after a failed open must not mistake the group for a new one.
     unopenedGroups.remove(groupId);
@@ -168,7 +174,7 @@ public final class ReplicaHost {
         () -> {
           for (GroupMessage message : messages) {
             HostedReplica<?> replica = replicas.get(message.groupId());
-            if (replica != null) {
+            if (replica != null && !replica.group.isClosed()) {
               replica.onMessage(peerId, message.message());
               context.requestFlush(replica.group);
             }
@@ -196,6 +202,47 @@ public final class ReplicaHost {
    */
   public void setStartedGroups(Set<Integer> groupIds) {
     context.startedGroupIds = groupIds;
+  }
+
+  /**
+   * Names the groups whose state the node has had. The caller durably removes a group before it
+   * deletes the replica, so a named group without state has lost it to damage.
+   */
+  public void setHeldGroups(Set<Integer> groupIds) {
+    context.heldGroupIds = groupIds;
+  }
+
+  /** Enables the messages that peers below feature level 4 cannot decode. */
+  public void setHealthExtended(boolean extended) {
+    context.healthExtended = extended;
+  }
+
+  /** Supplies the result of an earlier {@link #sealReplicas}, before the replicas are opened. */
+  public void setRestartTokens(Map<Integer, RestartToken> tokens) {
+    storedTokens.putAll(tokens);
+  }
+
+  /** Asks for the restart tokens that are missing, and returns whether there were any. */
+  public boolean requestRestartTokens() {
+    boolean requested = false;
+    for (HostedReplica<?> replica : replicas.values()) {
+      requested |= !replica.group.isClosed() && replica.group.node.requestRestartToken();
+    }
+    context.scheduleFlush();
+    return requested;
+  }
+
+  /** Closes each replica that has a restart token, and returns the tokens by group ID. */
+  public Map<Integer, RestartToken> sealReplicas() {
+    Map<Integer, RestartToken> tokens = new TreeMap<>();
+    for (HostedReplica<?> replica : List.copyOf(replicas.values())) {
+      RestartToken token = replica.group.node.createRestartToken();
+      if (token != null) {
+        replica.closeReplica();
+        tokens.put(replica.group.groupId, token);
+      }
+    }
+    return tokens;
   }
 
   /** While set, the node campaigns late and transfers its leaderships to caught-up voters. */

@@ -1,6 +1,7 @@
 package io.pinlog.simulator.cluster;
 
 import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.raft.RestartToken;
 import io.pinlog.simulator.kernel.Coverage;
 import io.pinlog.simulator.kernel.Scheduler;
 import io.pinlog.simulator.kernel.SimulatedDirectory;
@@ -16,27 +17,28 @@ import java.util.concurrent.atomic.AtomicReference;
  *
  * @param movedGroupIds the groups that have moved according to the node's possibly outdated map
  * @param splitMap the part of that map that describes splits
+ * @param heldGroupIds the groups whose state the node has had, and has not given up
+ * @param restartTokens what the last graceful stop has stored, by group ID
  */
 record Disk(
     SimulatedDirectory logDirectory,
     Map<Integer, SimulatedDirectory> stores,
     Set<Integer> movedGroupIds,
-    AtomicReference<ClusterMap> splitMap) {
+    AtomicReference<ClusterMap> splitMap,
+    Set<Integer> heldGroupIds,
+    Map<Integer, RestartToken> restartTokens) {
   static Disk createEmpty() {
     return new Disk(
         new SimulatedDirectory(),
         new TreeMap<>(),
         new TreeSet<>(),
-        new AtomicReference<>(ClusterMap.getDefaultInstance()));
+        new AtomicReference<>(ClusterMap.getDefaultInstance()),
+        new TreeSet<>(),
+        new TreeMap<>());
   }
 
   Disk createBackup() {
-    Disk backup =
-        new Disk(
-            logDirectory.copyDirectory(),
-            new TreeMap<>(),
-            new TreeSet<>(movedGroupIds),
-            new AtomicReference<>(splitMap.get()));
+    Disk backup = copyNodeFile(logDirectory.copyDirectory());
     stores.forEach(
         (groupId, store) ->
             backup.stores.put(groupId, store.copyDirectory().shareDevice(backup.logDirectory)));
@@ -45,11 +47,17 @@ record Disk(
 
   /** Returns a disk with only the node file. */
   Disk copyWithoutReplicas() {
+    return copyNodeFile(new SimulatedDirectory());
+  }
+
+  private Disk copyNodeFile(SimulatedDirectory log) {
     return new Disk(
-        new SimulatedDirectory(),
+        log,
         new TreeMap<>(),
         new TreeSet<>(movedGroupIds),
-        new AtomicReference<>(splitMap.get()));
+        new AtomicReference<>(splitMap.get()),
+        new TreeSet<>(heldGroupIds),
+        new TreeMap<>(restartTokens));
   }
 
   boolean hasState(int groupId) {

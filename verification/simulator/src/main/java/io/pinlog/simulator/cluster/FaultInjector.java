@@ -21,6 +21,7 @@ import java.util.TreeMap;
  */
 final class FaultInjector {
   private static final long MAX_FAULT_MS = 4_000;
+  private static final long MAX_TOKEN_WAIT_MS = 1_500;
 
   private final Cluster cluster;
   private final Scheduler scheduler;
@@ -93,9 +94,12 @@ final class FaultInjector {
     return switch (fault) {
       case OLD_DISK -> backups.containsKey(node.nodeId) && isDamageAllowed(node);
       case EMPTY_DISK, LOG_AND_STATE_LOSS -> isDamageAllowed(node);
+      case REUSED_RESTART_TOKEN, RESTART_TOKEN_WITH_OLD_LOG ->
+          node.process != null && isDamageAllowed(node);
       case LOG_BIT_FLIP, STORE_BIT_FLIP, STATE_CORRUPTION, STATE_LOSS ->
           node.findReplica(group.groupId) != null && isDamageAllowed(node);
-      case KILL, CRASH, FAILED_FSYNC, LEADERSHIP_AVOIDANCE -> node.process != null;
+      case KILL, CRASH, GRACEFUL_RESTART, FAILED_FSYNC, LEADERSHIP_AVOIDANCE ->
+          node.process != null;
       case SPLIT -> cluster.splits.canSplit(group);
       default -> true;
     };
@@ -153,6 +157,20 @@ final class FaultInjector {
                 target.stopProcess(/* powerFailure= */ true);
                 scheduleRepair(scheduler.drawDuration(MAX_FAULT_MS), target::startProcess);
               });
+      case GRACEFUL_RESTART ->
+          stopGracefully(node, () -> scheduleRepair(durationMs, node::startProcess));
+      case REUSED_RESTART_TOKEN -> reuseRestartToken(node, durationMs);
+      case RESTART_TOKEN_WITH_OLD_LOG -> {
+        markDamaged(node, MAX_TOKEN_WAIT_MS + durationMs);
+        Disk backup = node.disk.createBackup();
+        stopGracefully(
+            node,
+            () -> {
+              backup.restartTokens().putAll(node.disk.restartTokens());
+              node.restoreDisk(backup);
+              scheduleRepair(durationMs, node::startProcess);
+            });
+      }
       case SLOW_DISK -> node.diskStalledUntilMs = untilMs;
       case SLOW_STATE_MACHINE -> node.stateMachineStalledUntilMs = untilMs;
       case FAILED_FSYNC, FULL_DISK -> {
@@ -189,8 +207,40 @@ final class FaultInjector {
     scheduleRepair(durationMs, () -> {});
   }
 
-  private void damageNode(Fault fault, Node node, int groupId, long durationMs) {
+  /** The replicas keep running, and other faults go on, between the request and the stop. */
+  private void stopGracefully(Node node, Runnable nextStep) {
+    requireNonNull(node.process).host.requestRestartTokens();
+    scheduleRepair(
+        scheduler.random.nextLong(scheduler.drawBoolean(0.5) ? 100 : MAX_TOKEN_WAIT_MS),
+        () -> {
+          node.stopGracefully();
+          nextStep.run();
+        });
+  }
+
+  private void reuseRestartToken(Node node, long durationMs) {
+    long downtimeMs = scheduler.drawDuration(MAX_FAULT_MS);
+    markDamaged(node, MAX_TOKEN_WAIT_MS + downtimeMs + durationMs);
+    stopGracefully(
+        node,
+        () -> {
+          Disk backup = node.disk.createBackup();
+          scheduleRepair(downtimeMs, node::startProcess);
+          scheduleRepair(
+              downtimeMs + durationMs,
+              () -> {
+                node.restoreDisk(backup);
+                node.startProcess();
+              });
+        });
+  }
+
+  private void markDamaged(Node node, long durationMs) {
     damagedNodes.merge(node.nodeId, scheduler.getTimeMillis() + durationMs, Math::max);
+  }
+
+  private void damageNode(Fault fault, Node node, int groupId, long durationMs) {
+    markDamaged(node, durationMs);
     switch (fault) {
       case OLD_DISK -> {
         node.restoreDisk(scheduler.drawElement(requireNonNull(backups.get(node.nodeId))));
@@ -276,7 +326,9 @@ final class FaultInjector {
             .allMatch(
                 group ->
                     group.getConfiguration().isMember(node.nodeId)
-                        == (node.findReplica(group.groupId) != null));
+                        == (node.findReplica(group.groupId) != null))
+        && (node.wiped
+            || node.disk.heldGroupIds().stream().allMatch(id -> node.findReplica(id) != null));
   }
 
   private boolean hasAllVoters(GroupHistory group) {

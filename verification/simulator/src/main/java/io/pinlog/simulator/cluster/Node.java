@@ -27,6 +27,8 @@ final class Node {
   /** Whether a store has ever had a bit flipped. No other node's store may be found corrupt. */
   boolean storeBitFlipped;
 
+  final RestartChecker restartChecker;
+
   long clockOffsetMs;
   long pausedUntilMs;
   long congestedUntilMs;
@@ -39,6 +41,7 @@ final class Node {
   Node(Cluster cluster, long nodeId) {
     this.cluster = cluster;
     this.nodeId = nodeId;
+    restartChecker = new RestartChecker(cluster, this);
   }
 
   /** Starts a process unless one is running. The start fails if the disk does. */
@@ -68,6 +71,16 @@ final class Node {
               stopProcess(powerFailing);
             }
           });
+    }
+  }
+
+  /** Stores the restart tokens that the process has obtained, and stops it. */
+  void stopGracefully() {
+    if (process != null) {
+      disk.restartTokens().clear();
+      disk.restartTokens().putAll(process.host.sealReplicas());
+      restartChecker.onSealed();
+      stopProcess(/* powerFailure= */ false);
     }
   }
 

@@ -89,6 +89,10 @@ final class NodeProcess implements Transport, SplitHandler {
           scheduler.writeTrace(() -> "node " + node.nodeId + " " + event);
         });
     host.setLostNodes(cluster.lostNodeIds);
+    host.setHealthExtended(true);
+    host.setHeldGroups(node.disk.heldGroupIds());
+    host.setRestartTokens(node.disk.restartTokens());
+    host.addEventListener(node.restartChecker::checkEvent);
     host.setSplitHandler(this);
     host.addEventListener(splitChecker::checkEvent);
     host.addEventListener(stores::checkEvent);
@@ -154,12 +158,21 @@ final class NodeProcess implements Transport, SplitHandler {
                     node.stateMachineStalledUntilMs, cluster.settings.maxApplyMs(), task));
     replica.addStatusListener(history.electionChecker.createListener(node.nodeId));
     replica.addStatusListener(status -> splitChecker.checkStatus(history, status));
+    store.setCorruptionListener(replica::reportCorruption);
+    node.restartChecker.onOpened(replica.getStatus());
+    replica.addStatusListener(
+        status -> {
+          if (!status.configuration().voters().isEmpty() && replicas.containsKey(groupId)) {
+            node.disk.heldGroupIds().add(groupId);
+          }
+        });
     replicas.put(
         groupId,
         new LocalReplica(replica, stateMachine, () -> cluster.upgrades.getActiveLevel(node)));
   }
 
   void deleteReplica(int groupId) {
+    node.disk.heldGroupIds().remove(groupId);
     if (replicas.remove(groupId) != null) {
       scheduler.writeTrace(() -> "node " + node.nodeId + " deletes group " + groupId);
       deletingGroupIds.add(groupId);
@@ -209,6 +222,7 @@ final class NodeProcess implements Transport, SplitHandler {
 
   @Override
   public boolean sendFrame(long peerId, List<FrameCodec.GroupMessage> messages) {
+    messages.forEach(node.restartChecker::checkMessage);
     cluster.network.sendFrame(
         new Network.Link(node.nodeId, peerId), FrameCodec.encodeFrame(messages));
     return true;

@@ -107,12 +107,13 @@ final class Operator {
   }
 
   /**
-   * A voter without state never votes, so a quorum of all voters needs it declared lost. A voter
-   * that is empty without a fault that explains it is left alone, and fails the liveness check.
+   * A voter that has no record of its lost state never answers, so a quorum of all voters needs it
+   * declared lost. Any other empty voter is left alone, and fails the liveness check if it blocks.
    */
   private boolean isBlockingElection(GroupHistory group, Node node) {
     boolean empty =
         node.hasLostReplica(group.groupId)
+            && !node.disk.heldGroupIds().contains(group.groupId)
             && node.matchesStatus(
                 group.groupId, status -> status.configuration().voters().isEmpty());
     return (node.wiped || empty)

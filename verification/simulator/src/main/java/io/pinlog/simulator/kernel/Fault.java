@@ -19,6 +19,12 @@ public enum Fault {
   /** The machine loses power, which drops or tears unsynced writes. */
   CRASH,
   CRASH_ALL,
+  /** The process stores its restart tokens before it ends. */
+  GRACEFUL_RESTART,
+  /** A node runs after a graceful restart, and is then restored to the time of that stop. */
+  REUSED_RESTART_TOKEN,
+  /** A node's log loses its end after a graceful stop, while its restart tokens survive. */
+  RESTART_TOKEN_WITH_OLD_LOG,
   SLOW_DISK,
   SLOW_STATE_MACHINE,
   FAILED_FSYNC,

@@ -33,6 +33,11 @@ public enum Invariant {
    * and only a process that is older than a child is healthy in it without a Recovered entry.
    */
   SPLIT_SAFETY,
+  /**
+   * A restart token is confirmed only for the next incarnation that counts, and only if its log has
+   * every entry that its predecessor acknowledged. An undamaged replica never reports a loss.
+   */
+  RESTART_SAFETY,
   /** A node stops only because of an injected I/O error. */
   NO_UNEXPECTED_FAILURE,
   /** After the faults end, every replica becomes healthy and every client succeeds again. */

@@ -116,6 +116,10 @@ final class Scenario {
     cluster.getNode(nodeId).stopProcess(/* powerFailure= */ true);
   }
 
+  void startNode(long nodeId) {
+    cluster.getNode(nodeId).startProcess();
+  }
+
   void restartNode(long nodeId) {
     crashNode(nodeId);
     cluster.getNode(nodeId).startProcess();
