@@ -15,7 +15,9 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.DoubleStream;
 
-/** Prints the CPU time of a step that adds one element to a state, by the state's shape and size. */
+/**
+ * Prints the CPU time of a step that adds one element to a state, by the state's shape and size.
+ */
 public final class StateSizeBenchmark {
   private static final int STEP_COUNT = 16;
   private static final long TRIAL_NANOS = 40_000_000;

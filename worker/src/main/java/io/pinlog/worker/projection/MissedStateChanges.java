@@ -90,6 +90,7 @@ record MissedStateChanges(
   /** Must follow each page, which has moved the cursor of {@code build} past {@code changes}. */
   void finishPage(ProjectionBuild.Builder build, List<StreamChange> changes) {
     setOwnCursor(build);
+    noteIgnoredRecords(build, changes);
     if (hasSkippedRecord(build, changes)) {
       build.getStateChangeSearchBuilder().setHasFoundRecord(true);
     }
@@ -105,11 +106,18 @@ record MissedStateChanges(
 
   /** Must follow each page from feature level 4, where a deploy can add the declaration. */
   void checkDeclaration(ProjectionBuild.Builder build, List<StreamChange> changes) {
-    if (hasUndeclaredRecord(build, changes)) {
-      build.getStateChangeSearchBuilder().setHasUndeclaredRecord(true);
-    } else if (build.getStateChangeSearch().getHasUndeclaredRecord()
-        && code.getDefinition(build).ignoresStateChanges()) {
-      build.getStateChangeSearchBuilder().clearHasUndeclaredRecord();
+    noteIgnoredRecords(build, changes);
+    if (build.getStateChangeSearch().getHasIgnoredRecord()) {
+      build
+          .getStateChangeSearchBuilder()
+          .setHasUndeclaredRecord(!code.getDefinition(build).ignoresStateChanges());
+    }
+  }
+
+  private void noteIgnoredRecords(ProjectionBuild.Builder build, List<StreamChange> changes) {
+    if (changes.stream().anyMatch(change -> isStateChange(change.getRecord()))
+        && !code.getDefinition(build).mirrorsState()) {
+      build.getStateChangeSearchBuilder().setHasIgnoredRecord(true);
     }
   }
 
@@ -134,11 +142,12 @@ record MissedStateChanges(
     StateChangeSearch.Builder search = build.getStateChangeSearchBuilder();
     ProjectionDefinition projector = code.getDefinition(build);
     if (projector.ignoresStateChanges()) {
-      finishSearch(search);
+      // The records stay unsearched, so a later projector must assume that there is one.
+      finishSearch(search.setHasIgnoredRecord(true));
     } else if (state == SearchState.SEARCH_FOUND && projector.mirrorsState()) {
       finishSearch(search.setHasMissedRecord(true));
     } else if (state == SearchState.SEARCH_FOUND) {
-      finishSearch(search.setHasUndeclaredRecord(true));
+      finishSearch(search.setHasIgnoredRecord(true).setHasUndeclaredRecord(true));
     } else if (!search.hasArchiveCursor()) {
       searchStreams(build);
     } else if (!search.getArchiveCursor().getIsFinished()) {

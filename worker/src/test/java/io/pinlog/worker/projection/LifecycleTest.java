@@ -256,6 +256,20 @@ class LifecycleTest {
         .succeedsWithin(Duration.ZERO);
   }
 
+  @Test
+  void rowsThatIgnoredAStateChangeFailReadsOnceTheProjectorMirrorsState() {
+    model = new LifecycleModel(FeatureLevels.FOURTH_LEVEL);
+    assertThat(model.deployRelease(ModelRelease.IGNORING, RolloutRequest.newBuilder())).isTrue();
+    advanceBuilds();
+    model.applyAction(WRITE_HISTORIES);
+    advanceBuilds();
+
+    assertThat(model.deployRelease(ModelRelease.FIXED, RolloutRequest.newBuilder())).isTrue();
+    advanceBuilds();
+
+    assertReadFails("projection rebuild");
+  }
+
   /** A runner of release 0.3.0 advances a cursor, but not this field. */
   private void clearStateChangeSearches() {
     for (int groupId : model.cluster.listGroupIds()) {
