@@ -2,8 +2,6 @@ package io.pinlog.testkit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.hash.Hasher;
-import com.google.common.hash.Hashing;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.StreamRecord;
@@ -12,11 +10,13 @@ import io.pinlog.engine.Release;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -122,10 +122,10 @@ class LargeStateTest {
 
   /** The hashes are those of the engine of release 0.3.0, which copies every collection. */
   @ParameterizedTest
-  @CsvSource({"1, f24cbb431a22091e", "2, b1497968a7efabe3", "3, f808bd33d1397d3e"})
+  @CsvSource({"1, 43e0dd9", "2, c50823d", "3, 3cdf6e4f"})
   void decidesAndEncodesAsIfEachStepHadACopy(long seed, String expectedHash) {
     Random random = new Random(seed);
-    Hasher hasher = Hashing.farmHashFingerprint64().newHasher();
+    CRC32C checksum = new CRC32C();
     List<StreamRecord> records = new ArrayList<>();
     Map<WorkflowInstance, ByteString> snapshotsByInstance = new LinkedHashMap<>();
     WorkflowInstance instance = LOGIC.createInstance("large/a");
@@ -133,11 +133,12 @@ class LargeStateTest {
       if (instance.executeInput(createInput(random)) instanceof StepResult.Accepted accepted) {
         instance = accepted.instance();
         records.add(accepted.record());
-        hasher.putBytes(instance.getDigest().toByteArray());
-        hasher.putLong(instance.getMeasuredStateBytes());
+        checksum.update(instance.getDigest().toByteArray());
+        checksum.update(
+            ByteBuffer.allocate(Long.BYTES).putLong(instance.getMeasuredStateBytes()).array());
       }
       if (!records.isEmpty() && random.nextInt(10) == 0) {
-        hasher.putBytes(instance.getStateJson().toByteArray());
+        checksum.update(instance.getStateJson().toByteArray());
         snapshotsByInstance.put(instance, instance.createSnapshot().getState());
       }
       if (!records.isEmpty() && random.nextInt(100) == 0) {
@@ -145,7 +146,7 @@ class LargeStateTest {
       }
     }
 
-    assertThat(hasher.hash().toString()).isEqualTo(expectedHash);
+    assertThat(Long.toHexString(checksum.getValue())).isEqualTo(expectedHash);
     snapshotsByInstance.forEach(
         (earlier, snapshot) -> assertThat(earlier.createSnapshot().getState()).isEqualTo(snapshot));
     // A replay continues from a shared state, and from one that it has built.
