@@ -16,7 +16,9 @@ import io.pinlog.importer.copy.ChunkCopier;
 import io.pinlog.importer.copy.RowRetractor;
 import io.pinlog.importer.cutover.CutoverContext;
 import io.pinlog.importer.cutover.CutoverCoordinator;
+import io.pinlog.importer.cutover.CutoverParts;
 import io.pinlog.importer.cutover.CutoverVerifier;
+import io.pinlog.importer.cutover.FenceMarkers;
 import io.pinlog.importer.cutover.MarkerGate;
 import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.environment.ParallelTasks;
@@ -99,8 +101,9 @@ final class ImportSession implements CutoverContext, AutoCloseable {
             spool,
             definition,
             configuration.exemptions()));
+    FenceMarkers markers = new FenceMarkers(buckets);
     this.sender =
-        new FeedSender(spool, buckets, states, configuration.feed().maxChangesPerSecond());
+        new FeedSender(spool, buckets, markers, states, configuration.feed().maxChangesPerSecond());
     this.retractor = new RowRetractor(buckets, configuration.copy().maxRowsPerSecond());
     this.copier =
         new ChunkCopier(source, definition, buckets, progress.getCopiedChunkCount(), configuration);
@@ -108,14 +111,17 @@ final class ImportSession implements CutoverContext, AutoCloseable {
     this.verifier = new CutoverVerifier(configuration, definition, source, buckets, sender, gate);
     this.coordinator =
         new CutoverCoordinator(
-            configuration.cutover(),
-            buckets,
-            source.getFence(),
-            spool,
-            sender,
-            gate,
-            verifier,
-            this);
+            new CutoverParts(
+                configuration.cutover(),
+                buckets,
+                source.getFence(),
+                buckets.readSourceOwner(),
+                spool,
+                sender,
+                markers,
+                verifier,
+                this),
+            gate);
   }
 
   /** Returns when every bucket is completed. */

@@ -3,6 +3,7 @@ package io.pinlog.importer;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ErrorCode;
@@ -18,9 +19,11 @@ import io.pinlog.importer.source.SourceOwner;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** No claim is ever writable in both systems, and none stays writable in neither. */
@@ -49,6 +52,30 @@ final class PostgresCutoverTest extends PostgresTestBase {
         .isZero();
     assertVerified();
     assertFails(ErrorCode.CONFLICT, "completed", administrator::rollBackCutover);
+  }
+
+  @Test
+  void partitionThatStopsRespondingDelaysOnlyItsOwnBuckets() throws Exception {
+    CompletableFuture<Boolean> recovery = new CompletableFuture<>();
+    AtomicBoolean isStopped = new AtomicBoolean();
+    int lastPartitionSlot = Imports.computeSlots(4, 3).getStart();
+    RunningImporter importer =
+        startImporter(
+            request -> {
+              isStopped.compareAndSet(false, request.getImportCommand().hasArm());
+              boolean isAffected =
+                  request.getGroupId() == 4 || request.getSlot() >= lastPartitionSlot;
+              return isStopped.get() && isAffected
+                  ? recovery.thenCompose(_ -> cluster.execute(request))
+                  : cluster.execute(request);
+            });
+    administrator.requestCutover(256);
+    administrator.awaitStatus(status -> status.liveBucketCount() == 192);
+    executeSql(formatUpdate(findClaim(bucket -> bucket >= 192), "still legacy"));
+
+    recovery.complete(true);
+    importer.awaitExit();
+    assertVerified();
   }
 
   @Test

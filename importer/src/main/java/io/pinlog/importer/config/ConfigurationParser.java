@@ -97,7 +97,7 @@ public final class ConfigurationParser {
                 feed.findText("spoolDirectory").orElse(System.getProperty("java.io.tmpdir"))),
             (long) feed.getInteger("maxSpoolMiB", 4096, 1, 1 << 20) << 20),
         new ImportConfiguration.Cutover(
-            cutover.getInteger("bucketsPerWave", 16, 1, 256),
+            cutover.getInteger("bucketsPerWave", 0, 1, 256),
             cutover.getInteger("maxLagMs", 200, 100, 1000),
             cutover.getInteger("maxFenceWaitMs", 700, 700, 600_000)),
         new ImportConfiguration.Verification(

@@ -14,6 +14,7 @@ import io.pinlog.importer.source.Fence;
 import io.pinlog.importer.source.SourceOwner;
 import io.pinlog.importer.state.BucketClient;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -40,11 +41,14 @@ public final class AttemptResolver {
 
   /**
    * Aborts the attempts that are still armed, reopens the fences of buckets that are not live, and
-   * records the fence durations. A bucket that does not respond in time stays unresolved.
+   * records the fence durations. A bucket that does not respond in time stays unresolved. Returns
+   * the responses, in which a bucket's later state follows its earlier one.
    */
-  public void resolveAttempts(List<BucketState> attempts) {
+  public List<BucketState> resolveAttempts(List<BucketState> attempts) {
+    List<BucketState> responses =
+        new ArrayList<>(collectResponses(attempts.stream().map(this::abortIfArmed)));
     List<BucketState> decided =
-        collectResponses(attempts.stream().map(this::abortIfArmed)).stream()
+        responses.stream()
             .filter(
                 state ->
                     Imports.hasUnresolvedAttempt(state)
@@ -56,18 +60,20 @@ public final class AttemptResolver {
       automaticFence.reopenBuckets(owner, aborted);
     }
     long timeMs = environment.getTimeMs();
-    collectResponses(
-        decided.stream()
-            .map(
-                state ->
-                    buckets.updateBucket(
-                        state.getBucket(),
-                        ImportCommand.newBuilder()
-                            .setSettle(
-                                SettleRequest.newBuilder()
-                                    .setAttempt(state.getAttempt())
-                                    .setPhase(state.getPhase())
-                                    .setTimeMs(timeMs)))));
+    responses.addAll(
+        collectResponses(
+            decided.stream()
+                .map(
+                    state ->
+                        buckets.updateBucket(
+                            state.getBucket(),
+                            ImportCommand.newBuilder()
+                                .setSettle(
+                                    SettleRequest.newBuilder()
+                                        .setAttempt(state.getAttempt())
+                                        .setPhase(state.getPhase())
+                                        .setTimeMs(timeMs))))));
+    return responses;
   }
 
   /** Resolves attempts until none is unresolved, and returns every bucket's state. */

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides whether buckets may be cut over: their rows must match the source, and their streams must
  * fold through the workflow's mapping. Different rows throw {@code IMPORT_GAP}, and a failing
- * mapping throws {@link MappingException}. Only the getters are thread-safe.
+ * mapping throws {@link MappingException}. The getters are thread-safe, and so are the checks of
+ * recent and last changes in different buckets.
  */
 public final class CutoverVerifier {
   private static final Duration FEED_POLL_INTERVAL = Duration.ofMillis(20);
@@ -68,8 +69,8 @@ public final class CutoverVerifier {
       MarkerGate gate) {
     this.environment = buckets.getEnvironment();
     this.enabled = configuration.verification().enabled();
-    this.priorityBucketCount = configuration.cutover().bucketsPerWave();
     this.bucketCount = definition.getNamespace().getBucketCount();
+    this.priorityBucketCount = configuration.cutover().computeConcurrency(bucketCount);
     this.source = source;
     this.description = definition.getSource();
     this.sender = sender;

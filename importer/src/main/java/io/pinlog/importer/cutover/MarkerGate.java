@@ -1,47 +1,32 @@
 package io.pinlog.importer.cutover;
 
 import io.pinlog.api.Imports;
-import io.pinlog.api.v1.BucketPhase;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.FeedRecord;
 import io.pinlog.api.v1.SourcePosition;
-import io.pinlog.client.Futures;
 import io.pinlog.importer.feed.FeedSender;
 import io.pinlog.importer.source.FeedListener;
 import io.pinlog.importer.state.BucketClient;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the feed at each fence marker until the coordinator has checked the changes before it. A
- * marker activates its bucket, so this is the last point at which a cutover can be refused.
- *
- * <p>Sequence numbers depend only on the feed, so no marker is dropped. One without an approval,
- * such as an earlier importer's, passes after its attempt has been aborted. Thread-safe.
+ * Tracks what the feed has read, and holds it at the marker of a manual fence until the coordinator
+ * has checked the changes before it. That marker activates every bucket. Thread-safe.
  */
 public final class MarkerGate implements FeedListener {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(2);
-
-  /** The markers of one source transaction. The feed completes {@code arrival} at the first. */
-  record Wave(
-      Map<Integer, Long> attemptsByBucket,
-      CompletableFuture<Boolean> arrival,
-      CompletableFuture<Boolean> approval) {}
 
   private final FeedListener spool;
   private final FeedSender sender;
   private final BucketClient buckets;
   private final AtomicReferenceArray<@Nullable SourcePosition> lastChangePositions;
   private volatile long committedOffset;
-  private volatile @Nullable Wave expectedWave;
   private volatile long manualMarkerOffset = -1;
   private volatile long approvedManualMarkerOffset = -1;
 
@@ -56,9 +41,7 @@ public final class MarkerGate implements FeedListener {
   public void onRecord(int bucket, FeedRecord record) throws InterruptedException {
     if (!record.hasFence()) {
       lastChangePositions.set(bucket, record.getPosition());
-    } else if (record.getFence().getAttempt() != 0) {
-      awaitDecision(bucket, record.getFence().getAttempt());
-    } else if (!hasApplied(bucket, record.getPosition())) {
+    } else if (record.getFence().getAttempt() == 0 && !hasApplied(bucket, record.getPosition())) {
       manualMarkerOffset = record.getPosition().getOffset();
       while (isHoldingManualMarker()) {
         buckets.getEnvironment().sleepFor(POLL_INTERVAL);
@@ -96,18 +79,6 @@ public final class MarkerGate implements FeedListener {
             .orElse(true);
   }
 
-  /** Must precede the closing of the fences. The caller must complete the approval. */
-  Wave expectMarkers(List<BucketState> armed) {
-    Wave wave =
-        new Wave(
-            armed.stream()
-                .collect(Collectors.toMap(BucketState::getBucket, BucketState::getAttempt)),
-            new CompletableFuture<>(),
-            new CompletableFuture<>());
-    expectedWave = wave;
-    return wave;
-  }
-
   boolean isHoldingManualMarker() {
     return manualMarkerOffset > approvedManualMarkerOffset;
   }
@@ -126,20 +97,5 @@ public final class MarkerGate implements FeedListener {
     BucketState state = sender.getLatestState(bucket);
     return state.getLastSequence() > 0
         && Imports.comparePositions(state.getLastPosition(), position) >= 0;
-  }
-
-  private void awaitDecision(int bucket, long attempt) {
-    Wave wave = expectedWave;
-    if (wave != null && wave.attemptsByBucket().getOrDefault(bucket, 0L) == attempt) {
-      wave.arrival().complete(true);
-      if (Futures.await(wave.approval())) {
-        return;
-      }
-    }
-    BucketState state = sender.getLatestState(bucket);
-    if (attempt > state.getAttempt()
-        || (attempt == state.getAttempt() && state.getPhase() == BucketPhase.BUCKET_ARMED)) {
-      Futures.await(AttemptResolver.abortAttempt(buckets, bucket, attempt));
-    }
   }
 }

@@ -1,8 +1,9 @@
 package io.pinlog.importer.cutover;
 
 import io.pinlog.api.ClusterMaps;
+import io.pinlog.api.Imports;
 import io.pinlog.api.Protocol;
-import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.ImportNamespace;
@@ -12,6 +13,7 @@ import io.pinlog.api.v1.SourceProbe;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
 import io.pinlog.importer.environment.ImportEnvironment;
+import io.pinlog.importer.environment.SharedCall;
 import io.pinlog.importer.state.BucketClient;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -20,82 +22,91 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Holds a cutover back until a fence could be reopened without the importer: in every partition,
- * each running replica must have reached the source, and they must be a majority. Not thread-safe.
+ * Holds a bucket back until its fence could be reopened without the importer: each running replica
+ * of its partition must have reached the source, and they must be a majority. Thread-safe.
  */
 final class WatchdogGate {
   /** A running node repeats a failed probe sooner, even after a login timeout. */
   private static final Duration SILENCE_TIMEOUT = Duration.ofSeconds(15);
 
-  private static final Duration RECHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final Duration MAP_VALIDITY = Duration.ofSeconds(1);
 
   /** {@code probeTimeMs} is 0 if the replica has not reported. */
-  private record UnreadyReplica(int groupId, long nodeId, long probeTimeMs) {}
+  private record UnreadyReplica(long nodeId, long probeTimeMs) {}
+
+  private record CachedMap(ClusterMap map, long expiryNanos) {}
 
   private final ImportEnvironment environment;
-  private final RequestExecutor executor;
+  private final BucketClient buckets;
   private final ImportNamespace namespace;
-  private Map<UnreadyReplica, Long> firstSeenTimesNanos = new HashMap<>();
-  private long nextCheckNanos;
+  private final SharedCall<CachedMap> mapRead;
+  private final Map<Integer, Map<UnreadyReplica, Long>> firstSeenTimesByGroup = new HashMap<>();
+  private volatile @Nullable CachedMap cachedMap;
 
-  WatchdogGate(BucketClient buckets) {
+  WatchdogGate(BucketClient buckets, Executor threads) {
     this.environment = buckets.getEnvironment();
-    this.executor = buckets.getExecutor();
+    this.buckets = buckets;
     this.namespace = buckets.getNamespace();
-    this.nextCheckNanos = environment.getNanoTime();
+    this.mapRead = new SharedCall<>(threads, this::readMap);
   }
 
-  /** Blocks, and returns what the cutover must wait for, if anything. */
-  Optional<String> findBlocker() {
-    long nowNanos = environment.getNanoTime();
-    if (nowNanos - nextCheckNanos < 0) {
-      return Optional.empty();
+  /** Blocks, and returns what {@code bucket} must wait for, if anything. */
+  Optional<String> findBlocker(int bucket) throws InterruptedException {
+    CompletableFuture<ImportResponse> response = buckets.listNamespaces(bucket);
+    CachedMap cached = cachedMap;
+    if (cached == null || environment.getNanoTime() - cached.expiryNanos() > 0) {
+      cached = Futures.await(mapRead.requestResult());
     }
-    ClusterMap map = Futures.await(new ClusterClient(executor).getClusterMap());
-    List<GroupInfo> partitions =
+    ClusterMap map = cached.map();
+    int slot = Imports.computeSlots(namespace.getBucketCount(), bucket).getStart();
+    Optional<GroupInfo> partition =
         map.getGroupsList().stream()
             .filter(group -> group.getGroupId() != Protocol.METADATA_GROUP_ID)
-            .toList();
-    List<ImportResponse> responses =
-        BucketClient.awaitAll(
-            partitions.stream()
-                .map(partition -> BucketClient.listNamespaces(executor, partition.getGroupId())));
-    Map<UnreadyReplica, Long> seenTimesNanos = new HashMap<>();
-    List<SourceProbe> blockers = new ArrayList<>();
-    for (int index = 0; index < partitions.size(); index++) {
-      GroupInfo partition = partitions.get(index);
-      List<SourceProbe> failures = listFailedProbes(partition, responses.get(index));
-      for (SourceProbe probe : failures) {
-        UnreadyReplica replica =
-            new UnreadyReplica(partition.getGroupId(), probe.getNodeId(), probe.getTimeMs());
-        long firstSeenNanos = firstSeenTimesNanos.getOrDefault(replica, nowNanos);
-        seenTimesNanos.put(replica, firstSeenNanos);
-        if (nowNanos - firstSeenNanos < SILENCE_TIMEOUT.toNanos()
-            || 2 * failures.size() >= partition.getReplicaNodeIdsCount()) {
-          blockers.add(probe);
-        }
-      }
+            .filter(group -> Slots.containsSlot(group.getSlots(), slot))
+            .findFirst();
+    environment.awaitCompletion(response, CutoverParts.GATE_TIMEOUT);
+    if (partition.isEmpty() || !response.isDone()) {
+      return Optional.of("the partition of bucket %d to respond".formatted(bucket));
     }
-    firstSeenTimesNanos = seenTimesNanos;
-    if (blockers.isEmpty()) {
-      nextCheckNanos = nowNanos + RECHECK_INTERVAL.toNanos();
-    }
-    return blockers.stream()
-        .max(Comparator.comparingLong(SourceProbe::getTimeMs))
+    return findBlockingProbe(partition.get(), Futures.await(response))
         .map(probe -> describeBlocker(map, probe));
   }
 
-  /** A missing probe counts as failed, unless the partition has no fence left to reopen. */
-  private List<SourceProbe> listFailedProbes(GroupInfo partition, ImportResponse response) {
-    if (response.getNamespacesList().stream()
-        .anyMatch(
-            listed ->
-                listed.getCompleted()
-                    && listed.getImportName().equals(namespace.getImportName()))) {
-      return List.of();
+  private CachedMap readMap() {
+    ClusterMap map = Futures.await(new ClusterClient(buckets.getExecutor()).getClusterMap());
+    CachedMap cached = new CachedMap(map, environment.getNanoTime() + MAP_VALIDITY.toNanos());
+    cachedMap = cached;
+    return cached;
+  }
+
+  private synchronized Optional<SourceProbe> findBlockingProbe(
+      GroupInfo partition, ImportResponse response) {
+    long nowNanos = environment.getNanoTime();
+    Map<UnreadyReplica, Long> firstSeenTimesNanos =
+        firstSeenTimesByGroup.getOrDefault(partition.getGroupId(), Map.of());
+    Map<UnreadyReplica, Long> seenTimesNanos = new HashMap<>();
+    List<SourceProbe> blockers = new ArrayList<>();
+    List<SourceProbe> failures = listFailedProbes(partition, response);
+    for (SourceProbe probe : failures) {
+      UnreadyReplica replica = new UnreadyReplica(probe.getNodeId(), probe.getTimeMs());
+      long firstSeenNanos = firstSeenTimesNanos.getOrDefault(replica, nowNanos);
+      seenTimesNanos.put(replica, firstSeenNanos);
+      if (nowNanos - firstSeenNanos < SILENCE_TIMEOUT.toNanos()
+          || 2 * failures.size() >= partition.getReplicaNodeIdsCount()) {
+        blockers.add(probe);
+      }
     }
+    firstSeenTimesByGroup.put(partition.getGroupId(), seenTimesNanos);
+    return blockers.stream().max(Comparator.comparingLong(SourceProbe::getTimeMs));
+  }
+
+  /** A missing probe counts as failed. */
+  private List<SourceProbe> listFailedProbes(GroupInfo partition, ImportResponse response) {
     int checksum = SourceProber.computeConfigurationChecksum(namespace);
     return partition.getReplicaNodeIdsList().stream()
         .map(

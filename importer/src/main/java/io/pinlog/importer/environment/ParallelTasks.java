@@ -81,8 +81,8 @@ public final class ParallelTasks {
   }
 
   /** Throws a task's unchecked exception with its own type. */
-  private static boolean awaitOutcome(CompletableFuture<Boolean> outcome) {
-    Futures.await(outcome.exceptionally(_ -> false));
+  public static <T> T awaitOutcome(CompletableFuture<T> outcome) {
+    Futures.await(outcome.handle((_, _) -> true));
     if (outcome.isCompletedExceptionally()) {
       Throwables.throwIfUnchecked(outcome.exceptionNow());
     }

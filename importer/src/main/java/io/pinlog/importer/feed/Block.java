@@ -9,13 +9,16 @@ import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Consecutive records of one bucket, which are sent as one batch. Not thread-safe. */
+/** Consecutive records of one bucket, which are sent in one batch. Not thread-safe. */
 final class Block {
   final long firstSequence;
   final long firstOffset;
 
   /** Every change that committed before this time precedes the block. */
   final long heartbeatTimeMs;
+
+  /** The first record is the marker of an automatic fence. */
+  final boolean startsWithMarker;
 
   /** The records that a later record of the same transaction and stream follows. */
   private final BitSet continuedRecords = new BitSet();
@@ -27,7 +30,8 @@ final class Block {
   private long lastOffset;
   private boolean sealed;
 
-  Block(long firstSequence, long firstOffset, long heartbeatTimeMs) {
+  Block(long firstSequence, long firstOffset, long heartbeatTimeMs, boolean startsWithMarker) {
+    this.startsWithMarker = startsWithMarker;
     this.firstSequence = firstSequence;
     this.firstOffset = firstOffset;
     this.heartbeatTimeMs = heartbeatTimeMs;
@@ -68,21 +72,19 @@ final class Block {
     continuedRecords.set(index);
   }
 
-  AppendFeedRequest createBatch(PageFile file) throws IOException {
+  /** {@code batch} is empty, or ends with the previous block. */
+  void addToBatch(AppendFeedRequest.Builder batch, PageFile file) throws IOException {
     sealed = true;
-    AppendFeedRequest.Builder batch =
-        AppendFeedRequest.newBuilder()
-            .setFirstSequence(firstSequence)
-            .addAllRecords(readRecords(file));
+    int start = batch.getRecordsCount();
+    batch.setFirstSequence(firstSequence - start).addAllRecords(readRecords(file));
     continuedRecords.stream()
         .forEach(
             index -> {
-              FeedRecord record = batch.getRecords(index);
+              FeedRecord record = batch.getRecords(start + index);
               batch.setRecords(
-                  index,
+                  start + index,
                   record.toBuilder().setData(LegacyPayloads.clearTransactionEnd(record.getData())));
             });
-    return batch.build();
   }
 
   void freePages(PageFile file) {

@@ -17,6 +17,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +30,12 @@ public final class FeedSender {
 
   /**
    * Keeps the partitions' queues short. The batches of priority buckets do not count, and a cutover
-   * does not lower it: this size per round trip bounds the feed's rate.
+   * does not lower it: the window per round trip bounds the feed's rate.
    */
-  private static final int MAX_IN_FLIGHT_BYTES = 2 << 20;
+  private static final long WINDOW_BYTES_PER_NODE = 256 << 10;
+
+  private static final long MIN_WINDOW_BYTES = 2 << 20;
+  private static final long MAX_WINDOW_BYTES = 32 << 20;
 
   private record Completion(
       int bucket, int sizeBytes, @Nullable BucketState state, @Nullable Throwable error) {}
@@ -39,6 +43,8 @@ public final class FeedSender {
   private final ImportEnvironment environment;
   private final Spool spool;
   private final BucketClient buckets;
+  private final MarkerApprover markerApprover;
+  private final long windowBytes;
   private final RateLimiter rateLimiter;
   private final AtomicReferenceArray<BucketState> latestStates;
   private final BlockingQueue<Completion> completions;
@@ -52,10 +58,20 @@ public final class FeedSender {
   private int nextBucket;
 
   public FeedSender(
-      Spool spool, BucketClient buckets, List<BucketState> initialStates, int maxChangesPerSecond) {
+      Spool spool,
+      BucketClient buckets,
+      MarkerApprover markerApprover,
+      List<BucketState> initialStates,
+      int maxChangesPerSecond) {
     this.environment = buckets.getEnvironment();
     this.spool = spool;
     this.buckets = buckets;
+    this.markerApprover = markerApprover;
+    this.windowBytes =
+        Math.clamp(
+            WINDOW_BYTES_PER_NODE * buckets.readPlacement().getNodeCount(),
+            MIN_WINDOW_BYTES,
+            MAX_WINDOW_BYTES);
     this.rateLimiter = new RateLimiter(environment, maxChangesPerSecond);
     this.latestStates = new AtomicReferenceArray<>(initialStates.toArray(BucketState[]::new));
     this.completions = new ArrayBlockingQueue<>(initialStates.size());
@@ -96,7 +112,7 @@ public final class FeedSender {
     boolean draining = !priority.isEmpty() && spool.isNearlyFull();
     long nowNanos = environment.getNanoTime();
     for (int visitedCount = 0;
-        visitedCount < inFlight.length && inFlightBytes < MAX_IN_FLIGHT_BYTES;
+        visitedCount < inFlight.length && inFlightBytes < windowBytes;
         visitedCount++) {
       if (dueTimesNanos[nextBucket] - nowNanos <= 0) {
         if (!draining && !rateLimiter.hasCapacity()) {
@@ -122,8 +138,10 @@ public final class FeedSender {
     int sizeBytes = priorityBuckets.get(bucket) ? 0 : batch.getSerializedSize();
     inFlight[bucket] = true;
     inFlightBytes += sizeBytes;
-    buckets
-        .updateBucket(bucket, ImportCommand.newBuilder().setAppendFeed(batch))
+    Supplier<CompletableFuture<BucketState>> send =
+        () -> buckets.updateBucket(bucket, ImportCommand.newBuilder().setAppendFeed(batch));
+    long attempt = batch.getRecords(0).getFence().getAttempt();
+    (attempt == 0 ? send.get() : markerApprover.sendMarker(getLatestState(bucket), attempt, send))
         .whenComplete(
             (state, error) -> {
               completions.add(new Completion(bucket, sizeBytes, state, error));

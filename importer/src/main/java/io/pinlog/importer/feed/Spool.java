@@ -35,6 +35,10 @@ public final class Spool implements FeedListener, AutoCloseable {
   private static final int MEMORY_BYTES = 16 << 20;
 
   private static final int MIN_BLOCK_BYTES = 6 << 10;
+
+  /** Small blocks of a backlog are sent together, up to this size. */
+  private static final int MAX_MERGED_BYTES = 64 << 10;
+
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(5);
 
   private final ImportEnvironment environment;
@@ -57,6 +61,9 @@ public final class Spool implements FeedListener, AutoCloseable {
     final BucketState initialState;
     final Deque<Block> blocks = new ArrayDeque<>();
     long nextSequence;
+
+    /** The oldest blocks, which form the batch in flight. */
+    int batchBlockCount;
 
     /** The feed has yet to deliver, once more, the last record that the bucket has applied. */
     boolean replaying;
@@ -125,8 +132,11 @@ public final class Spool implements FeedListener, AutoCloseable {
       return false;
     }
     Block block = queue.blocks.peekLast();
-    if (block == null || block.isSealed()) {
-      block = new Block(queue.nextSequence, record.getPosition().getOffset(), heartbeatTimeMs);
+    boolean isMarker = record.getFence().getAttempt() != 0;
+    if (block == null || block.isSealed() || isMarker) {
+      block =
+          new Block(
+              queue.nextSequence, record.getPosition().getOffset(), heartbeatTimeMs, isMarker);
       queue.blocks.addLast(block);
     }
     block.addRecord(record);
@@ -194,26 +204,41 @@ public final class Spool implements FeedListener, AutoCloseable {
     return file.getUsedBytes() >= maxFileBytes / 2;
   }
 
-  /** Returns the bucket's oldest batch, or null if it has none whose transactions are complete. */
+  /**
+   * Returns the bucket's oldest batch, or null if it has none whose transactions are complete. The
+   * marker of an automatic fence is always the first record of its batch.
+   */
   synchronized @Nullable AppendFeedRequest peekBatch(int bucket) {
-    Block oldest = queues.get(bucket).blocks.peekFirst();
-    try {
-      return oldest == null || oldest.getLastOffset() >= committedOffset
-          ? null
-          : oldest.createBatch(file);
-    } catch (IOException e) {
-      throw createFileError(e);
+    BucketQueue queue = queues.get(bucket);
+    AppendFeedRequest.Builder batch = AppendFeedRequest.newBuilder();
+    long sizeBytes = 0;
+    queue.batchBlockCount = 0;
+    for (Block block : queue.blocks) {
+      if (block.getLastOffset() >= committedOffset
+          || (queue.batchBlockCount > 0
+              && (block.startsWithMarker || sizeBytes + block.getSizeBytes() > MAX_MERGED_BYTES))) {
+        break;
+      }
+      try {
+        block.addToBatch(batch, file);
+      } catch (IOException e) {
+        throw createFileError(e);
+      }
+      sizeBytes += block.getSizeBytes();
+      queue.batchBlockCount++;
     }
+    return queue.batchBlockCount == 0 ? null : batch.build();
   }
 
-  /** Removes the bucket's oldest batch, which is durable. Returns whether a full one follows. */
+  /** Removes the bucket's oldest batch, which is durable. Returns whether a backlog follows. */
   synchronized boolean removeBatch(int bucket) {
-    Deque<Block> blocks = queues.get(bucket).blocks;
-    Block oldest = blocks.removeFirst();
-    oldest.freePages(file);
-    recordCount -= oldest.getRecordCount();
-
-    return !blocks.isEmpty() && blocks.getFirst().isSealed();
+    BucketQueue queue = queues.get(bucket);
+    for (; queue.batchBlockCount > 0; queue.batchBlockCount--) {
+      Block oldest = queue.blocks.removeFirst();
+      oldest.freePages(file);
+      recordCount -= oldest.getRecordCount();
+    }
+    return !queue.blocks.isEmpty() && queue.blocks.getFirst().isSealed();
   }
 
   /** The checkpoint must not pass an applied record that the source no longer has. */

@@ -31,8 +31,9 @@ public sealed interface Fence {
     }
 
     /**
-     * Waits for the bucket's open transactions, and makes new ones wait until the next {@link
-     * #closeBuckets}, or for half a second. Returns false after {@code timeout}.
+     * Waits for the bucket's open transactions, and makes new ones wait until its {@link
+     * #closeBuckets}, the next drain, or for half a second. Returns false after {@code timeout}.
+     * Unlike the other methods, it is not thread-safe.
      */
     default boolean drainBucket(int bucket, Duration timeout) {
       return true;

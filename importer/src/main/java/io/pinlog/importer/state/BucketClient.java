@@ -141,6 +141,15 @@ public final class BucketClient {
         .thenApply(Response::getImportResponse);
   }
 
+  /** Like {@link #listNamespaces(RequestExecutor, int)}, for the partition of {@code bucket}. */
+  public CompletableFuture<ImportResponse> listNamespaces(int bucket) {
+    return sendToBucket(
+        bucket,
+        Request.newBuilder()
+            .setImportQuery(
+                ImportQuery.newBuilder().setListNamespaces(Empty.getDefaultInstance())));
+  }
+
   /** Blocks until every bucket, which must be completed, has deleted its row fingerprints. */
   public void deleteFingerprints() {
     for (List<Integer> window :

@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.LinkedBlockingDeque;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -28,11 +30,17 @@ final class PostgresFence implements Fence.Automatic {
 
   private static final Duration STANDBY_POLL_INTERVAL = Duration.ofMillis(5);
 
+  /** A fence that waits for a long transaction occupies one of these connections. */
+  private static final int CLOSING_SESSION_COUNT = 4;
+
   /** {@code session} holds the lock of {@code bucket}. */
   private record Drain(int bucket, Database.Session session) {}
 
   private final Database database;
-  private final Database.Session session;
+  private final Database.Session reopeningSession;
+
+  /** The last one that was used goes first, so the others connect only under contention. */
+  private final BlockingDeque<Database.Session> closingSessions = new LinkedBlockingDeque<>();
 
   private final Database.Session standbySession;
   private final String schema;
@@ -44,40 +52,65 @@ final class PostgresFence implements Fence.Automatic {
   private volatile @Nullable Drain drain;
 
   PostgresFence(Database database, String schema, Function<SourceOwner, String> commentByOwner) {
-    // The timeout is below the default deadlock_timeout, so the fence fails and not a writer.
-    this.session =
-        database.createSession("statement_timeout = 250").withNetworkTimeout(Duration.ofSeconds(2));
+    this.reopeningSession = createFenceSession(database);
+    for (int index = 0; index < CLOSING_SESSION_COUNT; index++) {
+      closingSessions.add(createFenceSession(database));
+    }
     this.standbySession = database.createSession();
     this.database = database;
     this.schema = schema;
     this.commentByOwner = commentByOwner;
   }
 
+  private static Database.Session createFenceSession(Database database) {
+    // The timeout is below the default deadlock_timeout, so the fence fails and not a writer.
+    return database
+        .createSession("statement_timeout = 250")
+        .withNetworkTimeout(Duration.ofSeconds(2));
+  }
+
   @Override
   public boolean closeBuckets(SourceOwner owner, List<BucketState> buckets) {
-
     Drain current = drain;
-    boolean isDrained =
-        current != null
-            && buckets.size() == 1
-            && buckets.getFirst().getBucket() == current.bucket();
+    if (current != null
+        && buckets.size() == 1
+        && buckets.getFirst().getBucket() == current.bucket()) {
+      try {
+        return closeFences(current.session(), owner, buckets);
+      } finally {
+        releaseDrainedBucket();
+      }
+    }
+    Database.Session session;
     try {
-      callFunction(
-          isDrained ? requireNonNull(current).session() : session, "close_fences", owner, buckets);
+      session = closingSessions.takeFirst();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new PinlogException(ErrorCode.UNAVAILABLE, "Interrupted before closing a fence", e);
+    }
+    try {
+      return closeFences(session, owner, buckets);
+    } finally {
+      closingSessions.addFirst(session);
+    }
+  }
+
+  private boolean closeFences(
+      Database.Session session, SourceOwner owner, List<BucketState> buckets) {
+    try {
+      callFunction(session, "close_fences", owner, buckets);
       return true;
     } catch (PinlogException e) {
       if (Database.isLockContention(e)) {
         return false;
       }
       throw e;
-    } finally {
-      releaseDrainedBucket();
     }
   }
 
   @Override
   public void reopenBuckets(SourceOwner owner, List<BucketState> buckets) {
-    callFunction(session, "reopen_fences", owner, buckets);
+    callFunction(reopeningSession, "reopen_fences", owner, buckets);
   }
 
   @Override
