@@ -110,6 +110,11 @@ public final class Forwarder {
     return awaitResponse(workflows.sendSignal(request));
   }
 
+  /** Does not block. */
+  public CompletableFuture<SignalResponse> startSignal(SignalRequest request) {
+    return workflows.sendSignal(request);
+  }
+
   public GetWorkflowResponse getWorkflow(GetWorkflowRequest request) {
     return awaitResponse(workflows.getWorkflow(request));
   }

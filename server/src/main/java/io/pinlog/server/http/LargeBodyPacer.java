@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 /** Applies {@link RequestBudgets} to the large bodies of one connection, on its event loop. */
 final class LargeBodyPacer {
   private static final Pattern STREAM_TYPE =
-      Pattern.compile("/v1/(?:streams|workflows)/([^/]{1,128})/");
+      Pattern.compile("/v1/(?:streams|workflows|signals)/([^/?]{1,128})(?:/|$)");
 
   /** The input between two pauses. */
   private static final int READ_BYTES = 64 << 10;

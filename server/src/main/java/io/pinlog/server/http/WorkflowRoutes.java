@@ -3,6 +3,15 @@ package io.pinlog.server.http;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
+import io.pinlog.client.Futures;
+import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.PinlogException;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.pinlog.api.Deliveries;
@@ -21,10 +30,15 @@ final class WorkflowRoutes {
   private static final int DEFAULT_WAIT_MS = 10_000;
   private static final int MAX_WAIT_MS = 20_000;
 
+  private static final int MAX_BATCH_SIGNAL_COUNT = 1_000;
+  private static final List<String> BATCH_SIGNAL_FIELDS =
+      List.of("key", "requestId", "type", "schemaVersion", "data");
+
   private WorkflowRoutes() {}
 
   static void addRoutes(RouteTable routes) {
     routes.addJsonRoute(POST, "/v1/workflows/{type}/{key}/signals", WorkflowRoutes::sendSignal);
+    routes.addJsonRoute(POST, "/v1/signals/{type}", WorkflowRoutes::sendSignals);
     routes.addJsonRoute(POST, "/v1/workflows/{type}/{key}/cancel", WorkflowRoutes::cancelWorkflow);
     routes.addJsonRoute(POST, "/v1/workflows/{type}/{key}/unpark", WorkflowRoutes::unparkWorkflow);
     routes.addJsonRoute(
@@ -62,13 +76,48 @@ final class WorkflowRoutes {
   private static JsonNode sendSignal(HttpCall call) {
     InputFields body = call.parseBody("requestId", "type", "schemaVersion", "data");
     return ApiJson.formatSignal(
-        call.forwarder()
-            .sendSignal(
-                SignalRequest.newBuilder()
-                    .setStreamId(call.getPathValue(1))
-                    .setRequestId(body.getString("requestId"))
-                    .setPayload(body.getPayload())
-                    .build()));
+        call.forwarder().sendSignal(parseSignal(call.getPathValue(1), body)));
+  }
+
+  /** Parses every signal before it sends any. Each then succeeds or fails by itself. */
+  private static JsonNode sendSignals(HttpCall call) {
+    String streamType = call.getPathValue(1);
+    StreamIds.validateName("stream type", streamType);
+    List<SignalRequest> signals =
+        call.parseBody("signals")
+            .getObjects(
+                "signals",
+                BATCH_SIGNAL_FIELDS,
+                MAX_BATCH_SIGNAL_COUNT,
+                fields -> parseSignal(streamType + "/" + fields.getString("key"), fields));
+    List<CompletableFuture<SignalResponse>> results =
+        signals.stream().map(call.forwarder()::startSignal).toList();
+    ObjectNode response = JsonText.MAPPER.createObjectNode();
+    ArrayNode items = response.putArray("results");
+    List<PinlogException> denials = new ArrayList<>();
+    for (CompletableFuture<SignalResponse> result : results) {
+      try {
+        items.add(ApiJson.formatSignal(Futures.await(result)));
+      } catch (PinlogException e) {
+        items.addObject().set("error", ApiJson.formatError(e.getFailure()));
+        if (e.getCode() == ErrorCode.UNAUTHENTICATED
+            || e.getCode() == ErrorCode.PERMISSION_DENIED) {
+          denials.add(e);
+        }
+      }
+    }
+    if (!denials.isEmpty() && denials.size() == results.size()) {
+      throw denials.getFirst();
+    }
+    return response;
+  }
+
+  private static SignalRequest parseSignal(String streamId, InputFields fields) {
+    return SignalRequest.newBuilder()
+        .setStreamId(streamId)
+        .setRequestId(fields.getString("requestId"))
+        .setPayload(fields.getPayload())
+        .build();
   }
 
   private static JsonNode cancelWorkflow(HttpCall call) {

@@ -27,6 +27,21 @@ paths:
           description: Success.
           content: {application/json: {schema: {$ref: "#/components/schemas/Step"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/signals/{type}:
+    post:
+      operationId: sendSignals
+      summary: Send up to 1,000 signals to workflows of one type. They run in any order, and each succeeds or fails by itself.
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/type"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SignalBatch"}}}
+      responses:
+        "200":
+          description: One result for each signal, in the order of the request.
+          content: {application/json: {schema: {$ref: "#/components/schemas/StepBatch"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/workflows/{type}/{key}:
     get:
       operationId: getWorkflow
@@ -633,6 +648,30 @@ components:
         type: {type: string}
         schemaVersion: {type: integer, format: int32}
         data: {description: Any JSON value.}
+    SignalBatch:
+      type: object
+      required: [signals]
+      properties:
+        signals: {type: array, maxItems: 1000, items: {$ref: "#/components/schemas/KeyedSignal"}}
+    KeyedSignal:
+      type: object
+      required: [key, requestId, type, schemaVersion, data]
+      properties:
+        key: {type: string}
+        requestId: {type: string}
+        type: {type: string}
+        schemaVersion: {type: integer, format: int32}
+        data: {description: Any JSON value.}
+    StepBatch:
+      type: object
+      required: [results]
+      properties:
+        results: {type: array, items: {oneOf: [{$ref: "#/components/schemas/Step"}, {$ref: "#/components/schemas/FailedStep"}]}}
+    FailedStep:
+      type: object
+      required: [error]
+      properties:
+        error: {$ref: "#/components/schemas/Error"}
     Cancellation:
       type: object
       required: [requestId]

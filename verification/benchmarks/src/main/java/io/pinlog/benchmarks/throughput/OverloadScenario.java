@@ -1,5 +1,9 @@
 package io.pinlog.benchmarks.throughput;
 
+import static java.util.Objects.requireNonNull;
+import io.pinlog.local.load.Violations;
+import io.pinlog.api.RequestExecutor;
+import java.util.concurrent.atomic.AtomicReference;
 import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.benchmarks.system.ProcessUsage;
 import io.pinlog.local.cluster.Polling;
@@ -11,7 +15,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
- * {@code scripts/bench overload}. A refused write is not retried, so the offered rate is exactly
+ * {@code scripts/bench overload}. By default a refused write is not retried, so the offered rate is exactly
  * the generator's, and the audit checks that no refused write is stored.
  */
 @Command(
@@ -33,6 +37,11 @@ public final class OverloadScenario extends PinnedScenario {
   @Option(names = "--steps", description = "Send workflow signals instead of appends.")
   private boolean sendSignals;
 
+  @Option(
+      names = "--caller-timeout-ms",
+      description = "Callers give up an attempt after this long, and retry until it succeeds.")
+  private long callerTimeoutMs;
+
   public OverloadScenario() {
     // One generator cannot offer three times what six cores commit.
     serverCoreCount = 3;
@@ -43,10 +52,12 @@ public final class OverloadScenario extends PinnedScenario {
   @Override
   protected long runScenario(ScenarioRun run) {
     SingleAttemptExecutor executor = new SingleAttemptExecutor(run.client());
+    AtomicReference<RequestExecutor> caller = new AtomicReference<>(executor);
+    RequestExecutor sender = request -> requireNonNull(caller.get()).execute(request);
     try (Target target =
         sendSignals
-            ? Target.createForSteps(run, executor, "", streamCount)
-            : Target.createForAppends(run, executor, streamCount)) {
+            ? Target.createForSteps(run, sender, "", streamCount)
+            : Target.createForAppends(run, sender, streamCount)) {
       target.createStreams();
       runWarmUp(target);
       long peakRate =
@@ -61,14 +72,24 @@ public final class OverloadScenario extends PinnedScenario {
       run.putResult("normalP99Ms", normalP99Ms);
 
       executor.disableRetries();
+      if (callerTimeoutMs > 0) {
+        caller.set(new RetryingExecutor(run.client(), Duration.ofMillis(callerTimeoutMs)));
+      }
       // The nodes must bound the writes in flight, not the generator.
       target.load().setMaxInFlightCount(Math.ceilDiv(streamCount, 2));
       target.load().setSenderCount(SENDER_COUNT);
       LoadGenerator.Measurement allRefusals = target.load().startRefusalMeasurement();
       profileTrial(target, () -> applyOverload(run, target, peakRate));
       target.load().setOpenLoopRate((double) normalRate);
-      run.putResult(
-          "recoverySeconds", measureRecovery(target.load(), Math.max(SLO_P99_MS, 2 * normalP99Ms)));
+      double recoverySeconds = measureRecovery(target.load(), Math.max(SLO_P99_MS, 2 * normalP99Ms));
+      run.putResult("recoverySeconds", recoverySeconds);
+      if (callerTimeoutMs > 0 && recoverySeconds >= RECOVERY_TIMEOUT.toSeconds()) {
+        run.violations()
+            .addViolation(
+                Violations.Kind.LATE,
+                "Expected the backlog to drain within %d s".formatted(RECOVERY_TIMEOUT.toSeconds()));
+      }
+      caller.set(run.client());
       target.load().stopLoad();
       run.putResult("refusedCount", allRefusals.finish().count());
       executor.enableRetries();

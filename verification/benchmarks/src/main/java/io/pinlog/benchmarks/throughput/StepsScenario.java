@@ -16,6 +16,11 @@ public final class StepsScenario extends ThroughputScenario {
           "Varied sizes, bursts, queries, timers, effects and a projection, on a tenth of --streams and on short-lived workflows. Omits PostgreSQL.")
   private boolean mix;
 
+  @Option(
+      names = "--interface",
+      description = "How the signals to counters are sent: ${COMPLETION-CANDIDATES}.")
+  private SignalInterface signalInterface = SignalInterface.JAVA;
+
   public StepsScenario() {
     super("steps");
   }
@@ -29,6 +34,6 @@ public final class StepsScenario extends ThroughputScenario {
   Target createTarget(ScenarioRun run) {
     return mix
         ? Target.createForMix(run, Math.ceilDiv(streamCount, 10))
-        : Target.createForSteps(run, run.client(), "", streamCount);
+        : Target.createForSteps(run, signalInterface.createExecutor(run), "", streamCount);
   }
 }

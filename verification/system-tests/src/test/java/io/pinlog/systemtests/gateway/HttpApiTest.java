@@ -92,6 +92,24 @@ class HttpApiTest {
   }
 
   @Test
+  void batchHasOneResultForEachSignalUnlessItIsMalformed() throws Exception {
+    String signal = ADD_SIGNAL.replace("{'requestId'", "{'key': '%s', 'requestId'");
+    String first = signal.formatted("batch/1", "r", 1);
+    String batch =
+        "{'signals': [%s, %s, %s]}"
+            .formatted(first, signal.formatted("batch/2", "pinlog:r", 2), first);
+
+    http.sendPost("/v1/signals/counter", "{'signals': [%s, {'key': 'a'}]}".formatted(first))
+        .expectError(400, "INVALID_ARGUMENT", "requestId");
+    http.sendGet("/v1/workflows/counter/batch/1").expectError(404, "NOT_FOUND", "batch/1");
+    JsonNode results = http.sendPost("/v1/signals/counter", batch).expectSuccess().get("results");
+
+    assertThat(results.at("/0/position").numberValue()).isEqualTo(0);
+    assertThat(results.at("/1/error/code").textValue()).isEqualTo("INVALID_ARGUMENT");
+    assertThat(results.get(2)).isEqualTo(results.get(0));
+  }
+
+  @Test
   void cancelsAndListsWorkflows() throws Exception {
     String path = "/v1/workflows/counter/cancelled";
     http.sendPost(path + "/signals", ADD_SIGNAL.formatted("r0", 1)).expectSuccess();

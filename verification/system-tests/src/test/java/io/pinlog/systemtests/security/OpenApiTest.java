@@ -66,6 +66,9 @@ class OpenApiTest {
               "sendSignal",
               "{requestId: r1, type: Filed, schemaVersion: 1, data: {shipmentId: s, claimant: c, amountCents: 5}}"),
           Map.entry(
+              "sendSignals",
+              "{signals: [{key: batch, requestId: r1, type: Filed, schemaVersion: 1, data: {shipmentId: s, claimant: c, amountCents: 5}}, {key: absent, requestId: r1, type: Unknown, schemaVersion: 1, data: {}}]}"),
+          Map.entry(
               "resetWorkflow",
               "{requestId: r4, toPosition: 0, run: ['timer:review'], ignoreUnmatched: true}"),
           Map.entry("retryTask", "{taskId: 'signal:0:0'}"),
