@@ -29,6 +29,11 @@ final class AdmissionQueue {
   /** Smaller differences in age are ignored, which bounds how often a request is updated. */
   private static final long MIN_INVERSION_NANOS = 100_000_000;
 
+  /** An application with this fraction of the window has enough work to keep the worker busy. */
+  private static final int BACKLOG_DIVISOR = 8;
+
+  private static final int AVERAGED_CALL_COUNT = 256;
+
   /** One stream's waiting and dispatched requests. It exists while it has any. */
   static final class Flow {
     private final Share share;
@@ -50,6 +55,10 @@ final class AdmissionQueue {
     long admittedBytes;
     long dispatchedBytes;
     long windowBytes;
+
+    /** A moving average of the time from a dispatch to its answer. */
+    long serviceNanos;
+
     // Approximate: each flow is compared only when it grows.
     @Nullable Flow largestFlow;
   }
@@ -132,6 +141,24 @@ final class AdmissionQueue {
       }
     }
     return null;
+  }
+
+  /**
+   * Returns whether the caller of a call that {@link #pollCall} has returned will probably give up
+   * before the worker's backlog lets it answer. The oldest calls go first, so under an overload the
+   * worker would otherwise execute only such calls.
+   */
+  boolean isTooLate(WorkerCall call, long nowNanos) {
+    Share share = requireNonNull(call.flow).share;
+    boolean hasBacklog = share.dispatchedBytes > maxWindowBytes / BACKLOG_DIVISOR;
+    return call.deadlineNanos - nowNanos <= (hasBacklog ? 2 * share.serviceNanos : 0);
+  }
+
+  /** Reports that the worker has answered {@code call}, before {@link #finishCall}. */
+  void recordAnswer(WorkerCall call, long nowNanos) {
+    Share share = requireNonNull(call.flow).share;
+    long serviceNanos = Math.min(nowNanos - call.dispatchNanos, 2 * WINDOW_TIMEOUT_NANOS);
+    share.serviceNanos += (serviceNanos - share.serviceNanos) / AVERAGED_CALL_COUNT;
   }
 
   /** Ends a call that {@link #pollCall} has returned. */

@@ -54,7 +54,7 @@ public final class StepDriver {
       Failures.createResponse(ErrorCode.UNAVAILABLE, "The leader's worker is not responding");
   private static final Response EXPIRED =
       Failures.createResponse(
-          ErrorCode.OVERLOADED, "The request's timeout_ms passed in the admission queue");
+          ErrorCode.OVERLOADED, "The node's backlog is longer than the request's timeout_ms");
 
   private record Answer(long callId, SignalResponse response) {}
 
@@ -218,6 +218,11 @@ public final class StepDriver {
     for (WorkerCall call = queue.pollCall(nowNanos);
         call != null;
         call = queue.pollCall(nowNanos)) {
+      if (queue.isTooLate(call, nowNanos)) {
+        queue.finishCall(call);
+        call.callback.accept(EXPIRED);
+        continue;
+      }
       if (callCount++ == 0) {
         long delayNanos = nowNanos - call.arrivalNanos;
         host.recordStage(StepHost.Stage.QUEUE, delayNanos);
@@ -394,6 +399,7 @@ public final class StepDriver {
     WorkerCall call = dispatchedCalls.remove(callId);
     if (call != null) {
       if (call.isWorkflow()) {
+        queue.recordAnswer(call, host.getNanoTime());
         queue.finishCall(call);
       }
       if (response.getFailure().getCode() == ErrorCode.NOT_LEADER) {

@@ -104,6 +104,25 @@ class AdmissionQueueTest {
     assertThat(queue.getAdmittedBytes()).isZero();
   }
 
+  @Test
+  void callIsTooLateOnlyBehindABacklogThatOutlastsItsTimeout() {
+    for (int index = 0; index < 1_000; index++) {
+      WorkerCall answered = addCall("a/0001", 0);
+      pollCalls(0);
+      queue.recordAnswer(answered, 400_000_000);
+      queue.finishCall(answered);
+    }
+    WorkerCall call = addCall("a/0003", 0);
+    pollCalls(0);
+    assertThat(queue.isTooLate(call, call.deadlineNanos - 1)).isFalse();
+
+    IntStream.range(0, 8).forEach(index -> addCall("a/100" + index, 0));
+    pollCalls(0);
+
+    assertThat(queue.isTooLate(call, call.deadlineNanos - 700_000_000)).isTrue();
+    assertThat(queue.isTooLate(call, call.deadlineNanos - 900_000_000)).isFalse();
+  }
+
   private WorkerCall addCall(String streamId, long arrivalNanos) {
     WorkerCall call = createCall(streamId, arrivalNanos);
     queue.addCall(call, StreamIds.getType(streamId), refusedCalls::add);

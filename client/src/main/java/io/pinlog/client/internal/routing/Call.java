@@ -16,6 +16,8 @@ public final class Call implements SendWindow.Item {
   /** Younger calls report no age, so that they keep the order in which they were sent. */
   private static final long MIN_REPORTED_AGE_MS = 50;
 
+  private static final long MAX_EXPIRY_MARGIN_NANOS = 1_000_000_000;
+
   final Request request;
   public final CompletableFuture<Response> future = new CompletableFuture<>();
   final long startNanos;
@@ -77,6 +79,10 @@ public final class Call implements SendWindow.Item {
 
   synchronized void addAbandonedAttempts(int delta) {
     abandonedAttemptCount += delta;
+  }
+
+  boolean isAboutToExpire(long nowNanos) {
+    return isExpired(nowNanos + Math.min(timeoutNanos / 2, MAX_EXPIRY_MARGIN_NANOS));
   }
 
   boolean isExpired(long nowNanos) {

@@ -245,10 +245,15 @@ public final class NodeConnection {
   }
 
   private void sendWaitingCalls() {
-    List<Call> calls = window.acquireWaitingItems();
+    long nowNanos = router.environment.getNanoTime();
+    // The oldest calls go first, so an overloaded node would get only those about to time out.
+    List<Call> lateCalls = new ArrayList<>();
+    List<Call> calls =
+        window.acquireWaitingItems(call -> call.isAboutToExpire(nowNanos) && lateCalls.add(call));
     if (!calls.isEmpty()) {
       writeCalls(calls);
     }
+    lateCalls.forEach(call -> call.failWithRefusal(overloadFailure));
   }
 
   private void receiveBatch(ResponseBatch batch) {

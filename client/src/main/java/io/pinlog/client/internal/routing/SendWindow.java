@@ -80,6 +80,11 @@ public final class SendWindow<T extends SendWindow.Item> {
 
   /** Takes credit for the waiting items that fit, and returns them. */
   public List<T> acquireWaitingItems() {
+    return acquireWaitingItems(item -> false);
+  }
+
+  /** During a long backlog, forgets each of those items for which {@code shedder} returns true. */
+  public List<T> acquireWaitingItems(Predicate<T> shedder) {
     if (waitingBytes == 0) {
       return List.of();
     }
@@ -91,6 +96,8 @@ public final class SendWindow<T extends SendWindow.Item> {
       T item = waitingItems.remove();
       if (slotBytes[getCounter(item)] >= getMaxSlotBytes()) {
         getBlockedItems(item).add(item);
+      } else if (hasLongBacklog() && shedder.test(item)) {
+        waitingBytes -= item.getCostBytes();
       } else {
         waitingBytes -= item.getCostBytes();
         addSentBytes(item, item.getCostBytes());
