@@ -15,6 +15,7 @@ import io.pinlog.api.v1.RequestOutcome;
 import io.pinlog.api.v1.StoreOutcomeRequest;
 import io.pinlog.api.v1.StoreOutcomeResponse;
 import io.pinlog.api.v1.SweepOutcomesRequest;
+import io.pinlog.api.v1.Tombstone;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.Keys;
@@ -106,7 +107,7 @@ final class RequestOutcomes {
 
   /** Ignores refused deletions, which would otherwise make an unknown stream deletable. */
   static boolean hasOutcomes(HistoryReader reader, StreamKey stream) {
-    ByteString deletions = createKey(stream, ByteString.copyFromUtf8(Outcomes.DELETION_ID_PREFIX));
+    ByteString deletions = createDeletionPrefix(stream);
     return hasKeys(reader, stream.toBytes(), deletions)
         || hasKeys(
             reader,
@@ -120,9 +121,22 @@ final class RequestOutcomes {
   }
 
   /** Deletes one page. The stream's tombstone hides the rest, until a sweep removes it. */
-  static void deleteOutcomes(HistoryTransaction transaction, StreamKey stream) {
-    readPage(transaction, stream.toBytes(), Keys.getPrefixEnd(stream.toBytes()))
+  static void deleteOutcomes(
+      HistoryTransaction transaction, StreamKey stream, Tombstone tombstone) {
+    readPage(transaction, stream.toBytes(), Keys.getPrefixEnd(stream.toBytes())).stream()
+        .filter(entry -> isErasedBy(tombstone, stream, entry.getKey()))
         .forEach(entry -> transaction.deleteValue(Table.REQUEST_OUTCOMES, entry.getKey()));
+  }
+
+  /** An expired stream can still be deleted from its archive, so it keeps its refused deletions. */
+  private static boolean isErasedBy(
+      @Nullable Tombstone tombstone, StreamKey stream, ByteString key) {
+    return tombstone != null
+        && !(tombstone.getExpired() && key.startsWith(createDeletionPrefix(stream)));
+  }
+
+  private static ByteString createDeletionPrefix(StreamKey stream) {
+    return createKey(stream, ByteString.copyFromUtf8(Outcomes.DELETION_ID_PREFIX));
   }
 
   /** Returns the cursor of the next page, which is empty after the last. */
@@ -132,8 +146,10 @@ final class RequestOutcomes {
     for (Map.Entry<ByteString, ByteString> entry : page) {
       RequestOutcome outcome =
           StoredMessages.parseMessage(RequestOutcome.parser(), entry.getValue());
+      StreamKey stream = StreamKey.fromPrefix(entry.getKey());
       if ((outcome.hasRefusal() && outcome.getTimeMs() < minTimeMs)
-          || transaction.getTombstone(StreamKey.fromPrefix(entry.getKey())) != null) {
+          || isErasedBy(
+              StreamDeletion.findTombstone(transaction, stream), stream, entry.getKey())) {
         transaction.deleteValue(Table.REQUEST_OUTCOMES, entry.getKey());
       }
     }

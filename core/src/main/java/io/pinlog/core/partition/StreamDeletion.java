@@ -135,7 +135,7 @@ final class StreamDeletion {
     }
     DeliveryOutcomes.deleteFirstLevelRefusals(transaction, stream);
     HandoffKeys.deleteHandoffs(transaction, stream);
-    RequestOutcomes.deleteOutcomes(transaction, stream);
+    RequestOutcomes.deleteOutcomes(transaction, stream, tombstone);
     STREAM_TABLES.forEach(table -> transaction.deletePrefix(table, stream.toBytes()));
     transaction.deleteStream(
         stream, tombstone.toBuilder().clearLastLogIndex().build().toByteString());

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
+import io.pinlog.api.Outcomes;
 import io.pinlog.api.RetentionPolicies;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.BackupResponse;
@@ -170,6 +171,24 @@ class StreamDeletionTest extends PartitionFixture {
         .filteredOn(change -> change.getStreamId().equals(CLAIM))
         .extracting(change -> change.getRecord().getTombstone().getExpired())
         .containsExactly(true, false);
+  }
+
+  @Test
+  void expiryKeepsARefusedDeletionUntilTheStreamIsErased() {
+    String outcomeId = Outcomes.DELETION_ID_PREFIX + "a";
+    closeWorkflow(CLAIM, 5_000);
+    applySuccessfully(RequestOutcomesTest.createRefusal(CLAIM, outcomeId, "reason", 6_000));
+    var expiry = DeleteStreamsCommand.newBuilder().setConfigurationIndex(setPolicy(1, 1_000));
+    applySuccessfully(createDeletion(expiry.setTimeMs(6_000), CLAIM));
+    applySuccessfully(RequestOutcomesTest.createSweep(6_000, ByteString.EMPTY));
+
+    assertRefused(
+        ErrorCode.REJECTED,
+        createDeletion(DeleteStreamsCommand.newBuilder().setOutcomeId(outcomeId), CLAIM));
+
+    assertThat(inspectStream(CLAIM).getTombstone().getExpired()).isTrue();
+    deleteStream(CLAIM);
+    assertThat(listTablesThatName(CLAIM)).doesNotContain(Table.REQUEST_OUTCOMES);
   }
 
   @Test

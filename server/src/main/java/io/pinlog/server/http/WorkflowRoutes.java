@@ -3,19 +3,14 @@ package io.pinlog.server.http;
 import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.netty.handler.codec.http.HttpMethod.POST;
 
-import io.pinlog.client.Futures;
-import io.pinlog.api.v1.SignalResponse;
-import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.api.StreamIds;
-import io.pinlog.api.PinlogException;
-import com.fasterxml.jackson.databind.node.ArrayNode;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.pinlog.api.Deliveries;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.CancelWorkflowRequest;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FailDeliveryRequest;
 import io.pinlog.api.v1.GetProjectionRequest;
 import io.pinlog.api.v1.GetWorkflowRequest;
@@ -23,7 +18,12 @@ import io.pinlog.api.v1.ListDeliveriesRequest;
 import io.pinlog.api.v1.ListRowsRequest;
 import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.SignalRequest;
+import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.client.Futures;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** The routes that a worker answers: workflows and projections. */
 final class WorkflowRoutes {

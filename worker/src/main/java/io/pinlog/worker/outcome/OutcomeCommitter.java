@@ -112,10 +112,12 @@ public final class OutcomeCommitter {
   /** Fails with the final refusal, unless another attempt has a record or a reservation. */
   private CompletableFuture<Void> storeRefusal(
       WorkerEnvironment environment, RequestIdentity request, Failure failure) {
-    return storeOutcome(
-            environment,
-            request,
-            RequestOutcome.newBuilder().setRefusal(failure.toBuilder().clearFinal()))
+    Failure.Builder stored = failure.toBuilder().clearFinal();
+    if (request.requestId().startsWith(Outcomes.DELETION_ID_PREFIX)) {
+      // The message can name a sender, which a purge must be able to erase.
+      stored.setMessage("The deletion of stream %s was refused".formatted(request.streamId()));
+    }
+    return storeOutcome(environment, request, RequestOutcome.newBuilder().setRefusal(stored))
         .thenAccept(
             response -> {
               if (!response.getDuplicate()) {

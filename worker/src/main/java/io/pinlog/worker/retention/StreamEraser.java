@@ -78,6 +78,7 @@ final class StreamEraser {
       }
       int archiveNumber = stream.getTombstone().getArchiveNumber();
       if (archiveNumber > 0) {
+        checkNotRefused(stream);
         deleteCopy(state, state.getArchives(archiveNumber - 1));
       }
       deleteFromPartition(stream);
@@ -100,6 +101,20 @@ final class StreamEraser {
     return DeleteStreamResponse.newBuilder()
         .setRecordCount(stream.getTombstone().getRecordCount())
         .build();
+  }
+
+  /**
+   * An expired stream gains no refusal, so the result stays valid. The command names no archive,
+   * and therefore changes nothing.
+   */
+  private void checkNotRefused(StreamInspection archived) {
+    RequestIdentity identity = RequestIdentity.findIdentity(request);
+    if (identity != null) {
+      store.deleteStreams(
+          DeleteStreamsCommand.newBuilder().setOutcomeId(identity.requestId()),
+          List.of(archived),
+          Map.of());
+    }
   }
 
   private void checkRecordCount(StreamInspection stream) {

@@ -1,22 +1,23 @@
 package io.pinlog.benchmarks.throughput;
 
 import static java.util.Objects.requireNonNull;
-import io.pinlog.local.load.Violations;
+
 import io.pinlog.api.RequestExecutor;
-import java.util.concurrent.atomic.AtomicReference;
 import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.benchmarks.system.ProcessUsage;
 import io.pinlog.local.cluster.Polling;
 import io.pinlog.local.load.LatencySummary;
 import io.pinlog.local.load.LoadGenerator;
+import io.pinlog.local.load.Violations;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
- * {@code scripts/bench overload}. By default a refused write is not retried, so the offered rate is exactly
- * the generator's, and the audit checks that no refused write is stored.
+ * {@code scripts/bench overload}. By default a refused write is not retried, so the offered rate is
+ * exactly the generator's, and the audit checks that no refused write is stored.
  */
 @Command(
     name = "overload",
@@ -81,13 +82,15 @@ public final class OverloadScenario extends PinnedScenario {
       LoadGenerator.Measurement allRefusals = target.load().startRefusalMeasurement();
       profileTrial(target, () -> applyOverload(run, target, peakRate));
       target.load().setOpenLoopRate((double) normalRate);
-      double recoverySeconds = measureRecovery(target.load(), Math.max(SLO_P99_MS, 2 * normalP99Ms));
+      double recoverySeconds =
+          measureRecovery(target.load(), Math.max(SLO_P99_MS, 2 * normalP99Ms));
       run.putResult("recoverySeconds", recoverySeconds);
       if (callerTimeoutMs > 0 && recoverySeconds >= RECOVERY_TIMEOUT.toSeconds()) {
         run.violations()
             .addViolation(
                 Violations.Kind.LATE,
-                "Expected the backlog to drain within %d s".formatted(RECOVERY_TIMEOUT.toSeconds()));
+                "Expected the backlog to drain within %d s"
+                    .formatted(RECOVERY_TIMEOUT.toSeconds()));
       }
       caller.set(run.client());
       target.load().stopLoad();
