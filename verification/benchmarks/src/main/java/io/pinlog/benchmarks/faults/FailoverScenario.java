@@ -3,12 +3,15 @@ package io.pinlog.benchmarks.faults;
 import static io.pinlog.client.Futures.await;
 import static io.pinlog.local.cluster.Polling.sleepFor;
 
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.benchmarks.scenario.ScenarioRun;
+import io.pinlog.benchmarks.throughput.MixApplication;
 import io.pinlog.client.DeployClient;
 import io.pinlog.local.cluster.Examples;
 import io.pinlog.local.cluster.LocalCluster;
+import io.pinlog.local.cluster.LocalNode;
 import io.pinlog.local.load.ClusterAudit;
-import io.pinlog.local.load.CounterWorkload;
 import io.pinlog.local.load.LatencySummary;
 import io.pinlog.local.load.LoadGenerator;
 import io.pinlog.local.load.SubscriptionScanner;
@@ -19,7 +22,9 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.LongSupplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -34,8 +39,25 @@ public final class FailoverScenario extends NodeFaultScenario {
   /** The load continues during a stall of this length, as that of independent users would. */
   private static final int MAX_BACKLOG_SECONDS = 4;
 
+  /** Leaves the time for the other nodes to take over, and to compile what that needs. */
+  private static final Duration TAKEOVER_DURATION = Duration.ofSeconds(5);
+
   @Option(names = "--streams")
   private int streamCount = 100_000;
+
+  @Option(names = "--mix", description = "The load of `steps --mix`, instead of counters.")
+  private boolean mix;
+
+  @Option(
+      names = "--releases",
+      description =
+          "With --mix: the releases, of 400 KB each, that have open workflows. Above 1, a worker's heap is 1g by default.")
+  private int releaseCount = 1;
+
+  @Option(
+      names = "--survivor-seconds",
+      description = "At the end, measures the peak rate without one local node for this long.")
+  private int survivorSeconds = 10;
 
   @Option(
       names = "--peak-seconds",
@@ -66,12 +88,37 @@ public final class FailoverScenario extends NodeFaultScenario {
   }
 
   @Override
+  protected long executeRuns(Map<String, Object> results) throws Exception {
+    if (releaseCount < 1 || (releaseCount > 1 && !mix)) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Expected --releases of 1, or above 1 with --mix, found " + releaseCount);
+    }
+    if (releaseCount > 1 && workerHeapSize == null) {
+      workerHeapSize = "1g";
+    }
+    return super.executeRuns(results);
+  }
+
+  @Override
   protected long runScenario(ScenarioRun run) throws IOException {
+    if (mix) {
+      MixApplication application = new MixApplication(run, streamCount, releaseCount);
+      return measureAndAudit(run, application.getLoad(), application::auditRecords);
+    }
     await(new DeployClient(run.client()).deployRelease(Examples.getReleaseJar("counter-v1")));
-    CounterWorkload workload =
-        new CounterWorkload(run.client(), run.keyPrefix(), streamCount, run.seed());
-    try (LoadGenerator load = new LoadGenerator(workload, run.seed(), run.violations())) {
-      load.preloadStreams(_ -> 1);
+    LoadGenerator load = run.createCounterLoad(streamCount);
+    load.preloadStreams(_ -> 1);
+    return measureAndAudit(
+        run,
+        load,
+        () ->
+            load.auditChanges(
+                new SubscriptionScanner(run.client(), "counter/" + run.keyPrefix() + "-")));
+  }
+
+  private long measureAndAudit(ScenarioRun run, LoadGenerator load, LongSupplier audit) {
+    try (load) {
       try (ScheduledExecutorService _ = startProgressLog(load)) {
         startShareOfPeak(run, load);
         FaultsScenario.measureFaultFreeLoad(run, load, faultFreeSeconds);
@@ -79,14 +126,30 @@ public final class FailoverScenario extends NodeFaultScenario {
         run.putResult("failovers", failovers);
         FaultsScenario.reportMaxFailover(
             run, failovers.stream().mapToLong(Failover::maxMs).max().orElseThrow());
+        measureSurvivors(run, load);
       }
-      LOG.info("Auditing");
-      long acknowledgedCount =
-          load.auditChanges(
-              new SubscriptionScanner(run.client(), "counter/" + run.keyPrefix() + "-"));
+      long acknowledgedCount = audit.getAsLong();
       ClusterAudit.replayAllStreams(run.client(), run.violations());
       return acknowledgedCount;
     }
+  }
+
+  /** Above this rate, the backlog of a failure grows for as long as the node is down. */
+  private void measureSurvivors(ScenarioRun run, LoadGenerator load) {
+    LocalCluster cluster = run.localCluster();
+    if (cluster == null || survivorSeconds == 0) {
+      return;
+    }
+    LocalNode node = cluster.getNodes().getLast();
+    node.kill();
+    load.startClosedLoop(PEAK_IN_FLIGHT_COUNT);
+    sleepFor(TAKEOVER_DURATION);
+    LoadGenerator.Measurement measurement = load.startMeasurement();
+    sleepFor(Duration.ofSeconds(survivorSeconds));
+    run.putResult("survivorStepsPerSecond", measurement.finish().getRatePerSecond());
+    load.stopLoad();
+    node.start();
+    cluster.waitUntilHealthy();
   }
 
   private void startShareOfPeak(ScenarioRun run, LoadGenerator load) {

@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
 
 /**
  * The application of {@link MixWorkload}. A workflow's key ends with its number of items, and
@@ -24,7 +25,7 @@ final class MixRelease {
       record Change(long amount, long taskCount) {}
       record Order(List<String> items, long signalCount, long taskCount, long total) {}
 
-      @Workflow(type = "STREAM_TYPE", version = 1, startsOn = Update.class)
+      @Workflow(type = "STREAM_TYPE", version = LOGIC_VERSION, startsOn = Update.class)
       class OrderLogic implements Logic<Order, OrderEvent> {
         public Order createInitialState() { return new Order(List.of(), 0, 0, 0); }
 
@@ -83,11 +84,15 @@ final class MixRelease {
   private MixRelease() {}
 
   /** {@code streamType} is also the name of the projection. */
-  static Path buildRelease(String streamType, Path outputDirectory) {
+  static Path buildRelease(
+      String streamType, int version, Map<String, byte[]> otherEntries, Path outputDirectory) {
+    Map<String, byte[]> entries =
+        ReleaseCompiler.compileClasses(
+            SOURCE.replace("STREAM_TYPE", streamType).replace("LOGIC_VERSION", "" + version));
+    entries.putAll(otherEntries);
     try {
       return Files.write(
-          outputDirectory.resolve("mix.jar"),
-          ReleaseCompiler.compileRelease(SOURCE.replace("STREAM_TYPE", streamType)));
+          outputDirectory.resolve("mix-" + version + ".jar"), ReleaseCompiler.createJar(entries));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -14,6 +14,7 @@ import io.pinlog.local.load.LoadGenerator;
 import io.pinlog.local.load.SubscriptionScanner;
 import io.pinlog.local.load.Violations;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,7 +42,11 @@ record Target(
     String streamType = "mix-" + run.keyPrefix();
     await(
         new DeployClient(run.client())
-            .deployRelease(MixRelease.buildRelease(streamType, run.directory())));
+            .deployRelease(MixRelease.buildRelease(streamType, 1, Map.of(), run.directory())));
+    return createForDeployedMix(run, streamType, longLivedCount);
+  }
+
+  static Target createForDeployedMix(ScenarioRun run, String streamType, int longLivedCount) {
     MixWorkload workload = new MixWorkload(run, streamType, longLivedCount);
     LoadGenerator load = new LoadGenerator(workload, run.seed(), run.violations());
     load.enableBursts();
