@@ -104,6 +104,22 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
     return startCall(request, timeout, router::routeCall);
   }
 
+  /**
+   * Like {@link #execute}, but never asks another node to forward {@code request}, so that a node
+   * can forward one without a cycle. Uses the request's own {@code timeout_ms} if that is shorter.
+   */
+  public CompletableFuture<Response> executeWithoutRelay(Request request) {
+    long timeoutMs = requestTimeout.toMillis();
+    return startCall(
+        request,
+        Duration.ofMillis(
+            request.getTimeoutMs() > 0 ? Math.min(request.getTimeoutMs(), timeoutMs) : timeoutMs),
+        call -> {
+          call.permitsRelay = false;
+          router.routeCall(call);
+        });
+  }
+
   @Override
   public List<CompletableFuture<Response>> executeAll(FanOutRequest fanOut) {
     return new TreeExecutor(this, requestTimeout).executeAll(fanOut);

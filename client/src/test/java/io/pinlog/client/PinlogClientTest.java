@@ -105,6 +105,47 @@ class PinlogClientTest {
   }
 
   @Test
+  void relaysThroughAReplicaOnlyWhileTheLeaderIsUnreachable() {
+    ScriptedNode leader = nodes.get(0);
+    AtomicInteger relayedCount = new AtomicInteger();
+    nodes.get(2).relayHandler =
+        request -> {
+          relayedCount.incrementAndGet();
+          return completedFuture(createSuccess(leader, request));
+        };
+    leader.pauseNode();
+
+    assertAnsweredBy(0, sendRequests(100));
+    assertThat(relayedCount).hasValue(100);
+    assertThat(client.executeWithoutRelay(createRequest(0).toBuilder().setTimeoutMs(1_500).build()))
+        .failsWithin(Duration.ofMinutes(1));
+    assertThat(relayedCount).hasValue(100);
+
+    leader.resumeNode();
+    await()
+        .until(
+            () -> {
+              relayedCount.set(0);
+              assertAnsweredBy(0, sendRequests(10));
+              return relayedCount.get() == 0;
+            });
+  }
+
+  @Test
+  void connectsToTheFollowersOfABusyGroupWithoutSendingRequests() {
+    assertThat(nodes.get(2).openedStreamCount).hasValue(0);
+
+    await()
+        .until(
+            () -> {
+              assertAnsweredBy(0, sendRequests(20));
+              return nodes.stream().allMatch(node -> node.openedStreamCount.get() == 1);
+            });
+
+    assertThat(nodes.get(2).requestCount).hasValue(0);
+  }
+
+  @Test
   void followsLeaderChange() {
     leaderBySlot = slot -> 2;
     assertAnsweredBy(2, sendRequests(100));

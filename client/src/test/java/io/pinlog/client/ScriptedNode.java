@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** An Exchange server on a real socket whose answers a test controls. */
 public final class ScriptedNode extends ExchangeServiceGrpc.ExchangeServiceImplBase {
@@ -30,6 +31,9 @@ public final class ScriptedNode extends ExchangeServiceGrpc.ExchangeServiceImplB
   volatile int batchIntervalMs;
   volatile ClusterMap map = ClusterMap.getDefaultInstance();
   public volatile Function<Request, CompletableFuture<Response>> handler;
+
+  /** If null, the node ignores a request to relay, as those of release 0.3.0 do. */
+  volatile @Nullable Function<Request, CompletableFuture<Response>> relayHandler;
 
   volatile List<Integer> announcedGroupIds = List.of();
   private final int port;
@@ -89,7 +93,9 @@ public final class ScriptedNode extends ExchangeServiceGrpc.ExchangeServiceImplB
           sendBatch(ResponseBatch.newBuilder());
         }
         for (Request request : batch.getRequestsList()) {
-          answerRequest(request)
+          (batch.getRelayCallIdsList().contains(request.getCallId()) && relayHandler != null
+                  ? relayHandler.apply(request)
+                  : answerRequest(request))
               .thenApply(response -> response.toBuilder().setCallId(request.getCallId()))
               .thenAccept(response -> sendBatch(ResponseBatch.newBuilder().addResponses(response)));
         }

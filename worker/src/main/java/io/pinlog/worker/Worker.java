@@ -51,7 +51,7 @@ public final class Worker implements AutoCloseable {
             WorkerExtensions.FACTORIES);
     runtime.setRouteUpdater(
         group -> client.suggestLeader(group.getGroupId(), config.nodeAddress()));
-    preloader = ReleasePreloader.createLoop(client, runtime.getContext());
+    preloader = runtime.createFailoverPreparation(client);
     replayLoop =
         createReplayLoop(
             runtime.createBackgroundReplay(
@@ -87,12 +87,12 @@ public final class Worker implements AutoCloseable {
           if (new RuntimeCheck(worker.client, worker.runtime.getContext()).admitsWorker()) {
             loads.join();
             worker.socket.startThreads(worker.runtime.getLink());
+            worker.preloader.start();
             if (BackgroundReplay.CPU_PERCENT > 0) {
               worker.replayLoop.start();
             }
           }
         });
-    worker.preloader.start();
     return worker;
   }
 

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.Acquisition;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.ErrorCode;
@@ -12,7 +13,10 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.WorkflowRequest;
+import io.pinlog.client.ClusterClient;
+import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
+import io.pinlog.worker.deploy.BackgroundLoop;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.extension.WorkerExtension;
@@ -31,6 +35,7 @@ import io.pinlog.worker.outcome.OutcomeSweeper;
 import io.pinlog.worker.ownership.OwnedApplication;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.replay.BackgroundReplay;
+import io.pinlog.worker.standby.FailoverPreparation;
 import io.pinlog.worker.standby.StandbyService;
 import io.pinlog.worker.standby.StandbyStates;
 import io.pinlog.worker.stream.ShadowMismatch;
@@ -225,6 +230,16 @@ public final class WorkerRuntime implements AutoCloseable {
   BackgroundReplay createBackgroundReplay(long cacheBytes) {
     return new BackgroundReplay(
         link, cluster.executor(), releases, watchdog, environment, cacheBytes);
+  }
+
+  /** Returns a loop that has not started. {@code node} answers the requests for its status. */
+  BackgroundLoop createFailoverPreparation(RequestExecutor node) {
+    FailoverPreparation preparation = new FailoverPreparation(standbys);
+    return new BackgroundLoop(
+        environment,
+        "failover-preparation",
+        FailoverPreparation.ROUND_INTERVAL,
+        () -> preparation.runRound(Futures.await(new ClusterClient(node).getNodeStatus())));
   }
 
   public StoreLink getLink() {

@@ -5,7 +5,6 @@ import static io.pinlog.worker.AccountReleases.SECOND_VERSION;
 import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SignalResponse;
@@ -254,12 +253,10 @@ class FailoverBacklogTest extends WorkerTestBase {
         .setMapVersion(1)
         .addReplicasBuilder()
         .setGroupId(TestPartition.GROUP_ID)
+        .setAppliedIndex(1)
         .setLeaderNodeId(2);
     var statusResponse = CompletableFuture.completedFuture(status.build());
-    RequestExecutor executor =
-        request -> request.hasCluster() ? statusResponse : partition.execute(request);
-
-    return ReleasePreloader.createLoop(executor, follower.runtime.getContext());
+    return follower.runtime.createFailoverPreparation(_ -> statusResponse);
   }
 
   private List<CompletableFuture<SignalResponse>> startTenDeposits() {

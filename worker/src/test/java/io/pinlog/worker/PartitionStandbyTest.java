@@ -7,9 +7,15 @@ import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Response;
+import io.pinlog.client.Futures;
+import io.pinlog.worker.deploy.BackgroundLoop;
+import java.time.Duration;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** A worker follows a partition that another one owns, and then becomes its owner. */
@@ -35,6 +41,50 @@ class PartitionStandbyTest extends WorkerTestBase {
 
     assertThat(worker.readRecordCount).hasValue(1);
     assertThat(worker.getBalance(STREAM)).isEqualTo(15);
+  }
+
+  @Test
+  void successorKeepsALargeBusyStateWithoutBeingOfferedThePartition() throws InterruptedException {
+    TestWorker leader = partition.startWorker();
+    partition.deployVersions(assignVersion(1, AccountReleases.WITH_PADDING));
+    leader.sendDeposit(STREAM, 300_000);
+    RequestExecutor node =
+        _ -> {
+          Response.Builder response = Response.newBuilder();
+          response
+              .getClusterBuilder()
+              .getNodeStatusBuilder()
+              .addReplicasBuilder()
+              .setGroupId(TestPartition.GROUP_ID)
+              .setLeaderNodeId(2)
+              .setSuccessor(true)
+              .setAppliedIndex(
+                  Futures.await(partition.store.getPartitionState(TestPartition.GROUP_ID))
+                      .getAppliedIndex());
+          return CompletableFuture.completedFuture(response.build());
+        };
+    try (BackgroundLoop preparation = worker.runtime.createFailoverPreparation(node)) {
+      preparation.start();
+      worker.host.preparationEnd.await();
+      assertThat(worker.downloadedReleases).containsExactly(AccountReleases.WITH_PADDING);
+      for (int index = 0; index < 5; index++) {
+        leader.sendDeposit(STREAM, 1);
+      }
+      waitUntil(
+          () -> {
+            preparation.awaitIteration(Duration.ofMinutes(1));
+            return worker.readRecordCount.get() >= 5;
+          });
+      preparation.awaitIteration(Duration.ofMinutes(1));
+    }
+    leader.sendDeposit(STREAM, 1);
+    partition.electLeader(worker);
+    worker.readRecordCount.set(0);
+
+    worker.sendDeposit(STREAM, 1);
+
+    assertThat(worker.readRecordCount).hasValue(1);
+    assertThat(worker.getBalance(STREAM)).isEqualTo(300_007);
   }
 
   @Test

@@ -16,6 +16,7 @@ import io.pinlog.core.step.WorkerCall;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -24,6 +25,7 @@ import java.util.function.Consumer;
 final class TestStepHost implements StepHost {
   final StepDriver driver = new StepDriver(this, 64 << 20, 16 << 20);
   final AtomicInteger standbyRoundCount = new AtomicInteger();
+  final CountDownLatch preparationEnd = new CountDownLatch(1);
   private final Executor driverThread =
       MoreExecutors.newSequentialExecutor(Thread::startVirtualThread);
   private final RequestExecutor store;
@@ -112,6 +114,11 @@ final class TestStepHost implements StepHost {
   @Override
   public String findApplication(int groupId, String streamType) {
     return streamType;
+  }
+
+  @Override
+  public void recordPreparationEnd() {
+    preparationEnd.countDown();
   }
 
   @Override

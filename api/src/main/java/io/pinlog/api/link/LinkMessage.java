@@ -34,6 +34,8 @@ public enum LinkMessage {
    * To the store: a group ID, and an {@code Int64Value} with the nanoseconds of a standby round.
    */
   STANDBY_ROUND,
+  /** To the store: the worker has loaded the releases that its partitions need. */
+  PREPARATION_END,
   /** To the store: the {@code ReplayCounts} of a round of background replay. */
   REPLAY_COUNTS;
 

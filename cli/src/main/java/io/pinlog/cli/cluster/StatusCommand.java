@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import io.pinlog.api.ClusterMaps;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ClusterStatus;
+import io.pinlog.api.v1.Degradation;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.GroupStatus;
 import io.pinlog.api.v1.NodeInfo;
@@ -84,6 +85,11 @@ public final class StatusCommand extends ClientCommand {
     }
     if (node.getReady() && node.getFetchingReleases()) {
       state += ", fetching releases";
+    }
+    if (node.getDegradation() == Degradation.DEGRADATION_SLOW) {
+      state += ", slow (%d ms to its fastest peer)".formatted(node.getPeerRoundTripMs());
+    } else if (node.getDegradation() == Degradation.DEGRADATION_UNSTABLE) {
+      state += ", recently unstable";
     }
     if (node.getDisk().getSlow()) {
       return state + ", slow disk";

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toSet;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterStatus;
+import io.pinlog.api.v1.Degradation;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.GroupStatus;
 import io.pinlog.api.v1.NodeStatus;
@@ -53,6 +54,7 @@ public final class ClusterHealth {
                         node ->
                             node.getReady()
                                 && !isWorkerMissing(node)
+                                && node.getDegradation() != Degradation.DEGRADATION_SLOW
                                 && !node.getFetchingReleases()
                                 && !node.getClockContradicted()
                                 && node.getScrub().getUnrepairedProblemsCount() == 0

@@ -6,6 +6,7 @@ import static io.pinlog.api.v1.LeadershipState.LEADERSHIP_READY;
 import static io.pinlog.api.v1.LeadershipState.LEADERSHIP_SATURATED;
 import static io.pinlog.api.v1.LeadershipState.LEADERSHIP_WARMING_UP;
 
+import io.pinlog.api.v1.Degradation;
 import io.pinlog.api.v1.LeadershipReport;
 import io.pinlog.api.v1.LeadershipReportOrBuilder;
 import io.pinlog.api.v1.LeadershipState;
@@ -60,6 +61,7 @@ public final class LeadershipPolicy {
 
   private final PartitionOffers offers;
   private final PartitionRequests requests;
+  private final GrayFailureDetector grayFailures;
   // In the order in which the node became their leader.
   private final List<Integer> ledGroupIds = new ArrayList<>();
   private long lowDelayStartMs;
@@ -69,20 +71,30 @@ public final class LeadershipPolicy {
   public LeadershipPolicy(long nowMs) {
     requests = new PartitionRequests(nowMs);
     offers = new PartitionOffers(requests::recordShedding, nowMs);
+    grayFailures = new GrayFailureDetector(nowMs);
     lowDelayStartMs = nowMs;
     retentionEndMs = nowMs + RETENTION_MS;
   }
 
   /** Call it about ten times a second under load, and after each change of eligibility. */
-  public Decision decideMoves(NodeObservation node, boolean warmingUp, long nowMs) {
+  public Decision decideMoves(NodeObservation observed, boolean warmingUp, long nowMs) {
+    Degradation degradation = grayFailures.assessNode(observed, nowMs);
+    boolean degraded = degradation != Degradation.DEGRADATION_NONE;
+    NodeObservation node = degraded ? observed.withoutEligibility() : observed;
     trackLedGroups(node, nowMs);
     LeadershipReport.Builder report =
         LeadershipReport.newBuilder()
             .setDelayMs(node.delayMillis())
+            .setDegradation(degradation)
+            .setRoundTripMs(grayFailures.getRoundTripMs())
             .setCpuPercent(node.cpuPercent());
     Map<Integer, Transfer> transfers = offers.offerGroups(node, ledGroupIds, report, nowMs);
+    if (!transfers.isEmpty()) {
+      grayFailures.recordTransfer(nowMs);
+    }
     report.setState(updateState(node, warmingUp, nowMs));
     List<Integer> standbyGroupIds = requests.requestGroups(node, report, nowMs);
+    report.setDefersReturns(report.getDefersReturns() || degraded);
     boolean awaitsStandby = hasRequiredOffer(report);
     return new Decision(
         report.build(), transfers, standbyGroupIds, decideYield(node, nowMs) && !awaitsStandby);

@@ -19,6 +19,7 @@ import java.util.Map;
  * @param cpuPercent the recent use of its cores
  * @param groups the groups of its replicas
  * @param peers the last report of each connected peer, by node ID
+ * @param roundTripsMs the last round trip of a heartbeat, by node ID
  */
 public record NodeObservation(
     long nodeId,
@@ -27,7 +28,8 @@ public record NodeObservation(
     long delayMillis,
     int cpuPercent,
     List<HostedGroup> groups,
-    Map<Long, LeadershipReport> peers) {
+    Map<Long, LeadershipReport> peers,
+    Map<Long, Long> roundTripsMs) {
   /** The rate of a replica that has not yet been healthy under a leader for a whole sample. */
   public static final long UNKNOWN_RATE = -1;
 
@@ -67,6 +69,11 @@ public record NodeObservation(
               || entriesPerSecond >= MIN_BUSY_ENTRIES_PER_SECOND
               || bytesPerSecond >= MIN_BUSY_BYTES_PER_SECOND);
     }
+  }
+
+  NodeObservation withoutEligibility() {
+    return new NodeObservation(
+        nodeId, canServe, false, delayMillis, cpuPercent, groups, peers, roundTripsMs);
   }
 
   LeadershipReport getReport(long peerId) {

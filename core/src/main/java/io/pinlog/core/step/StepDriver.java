@@ -260,6 +260,7 @@ public final class StepDriver {
             addRequest(reader.getId(), reader.parseBody(Request.parser()), workByGroupId);
         case REPLICA_QUERY -> queryReplica(reader.getId(), reader.parseBody(Request.parser()));
         case REPLAY_COUNTS -> host.recordReplayCounts(reader.parseBody(ReplayCounts.parser()));
+        case PREPARATION_END -> host.recordPreparationEnd();
         case STANDBY_ROUND ->
             host.recordStandbyRound(
                 (int) reader.getId(), reader.parseBody(Int64Value.parser()).getValue());

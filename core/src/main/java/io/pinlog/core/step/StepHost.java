@@ -46,6 +46,9 @@ public interface StepHost {
   /** Reports that a standby has caught up with what was applied {@code durationNanos} ago. */
   default void recordStandbyRound(int groupId, long durationNanos) {}
 
+  /** Reports that the worker has loaded the releases that its partitions need. */
+  default void recordPreparationEnd() {}
+
   default void recordReplayCounts(ReplayCounts counts) {}
 
   /** The parts of a step's time in the store. */

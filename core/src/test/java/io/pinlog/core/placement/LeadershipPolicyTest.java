@@ -3,6 +3,8 @@ package io.pinlog.core.placement;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
+import io.pinlog.api.v1.Degradation;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.LeadershipReport;
 import io.pinlog.api.v1.LedPartitionLoad;
@@ -40,6 +42,7 @@ final class LeadershipPolicyTest {
   private final Map<Integer, Long> leaderIds = new TreeMap<>();
   private final Map<Integer, Long> loads = new HashMap<>();
   private final Map<Long, Long> delays = new HashMap<>();
+  private final Map<Long, Long> linkDelays = new HashMap<>();
   private final Map<Long, Integer> cpuPercents = new HashMap<>();
   private final Set<Long> slowStandbyIds = new HashSet<>();
   private final Set<Long> stoppingIds = new HashSet<>();
@@ -67,6 +70,75 @@ final class LeadershipPolicyTest {
       assertThat(moves.get(index).timeMs() - moves.get(index - 1).timeMs())
           .isGreaterThanOrEqualTo(LeadershipPolicy.OBSERVATION_MS);
     }
+  }
+
+  @Test
+  void leadershipLeavesASlowNodeOnceAndReturnsAfterItsProbation() {
+    linkDelays.put(A, 250L);
+    runFor(120_000);
+    assertThat(moves).extracting(Move::groupId).containsExactlyInAnyOrder(3, 6, 9);
+    assertThat(moves).extracting(Move::targetId).doesNotContain(A);
+    assertThat(listDegradations())
+        .containsExactly(
+            Degradation.DEGRADATION_SLOW,
+            Degradation.DEGRADATION_NONE,
+            Degradation.DEGRADATION_NONE);
+    assertThat(listSuccessorIds(B)).containsOnly(C);
+
+    linkDelays.clear();
+    runFor(15_000);
+    assertThat(moves).hasSize(3);
+    runFor(15_000);
+    assertThat(leaderIds).containsAllEntriesOf(Map.of(3, A, 6, A, 9, A));
+  }
+
+  @Test
+  void nodeThatIsSlowWheneverItLeadsGetsLeadershipLessAndLessOften() {
+    for (int second = 0; second < 1_800; second++) {
+      linkDelays.put(A, leaderIds.containsValue(A) ? 250L : 0L);
+      runFor(1_000);
+    }
+    assertThat(moves)
+        .filteredOn(move -> move.targetId() == A && move.groupId() == 3)
+        .hasSizeBetween(1, 7);
+  }
+
+  @Test
+  void nothingMovesIfAllLinksAreSlowOrTheDelayIsBrief() {
+    NODE_IDS.forEach(nodeId -> linkDelays.put(nodeId, 250L));
+    runFor(60_000);
+    linkDelays.clear();
+    runFor(60_000);
+    linkDelays.put(A, 2_000L);
+    runFor(2_000);
+    linkDelays.clear();
+    runFor(60_000);
+    assertThat(moves).isEmpty();
+    assertThat(listDegradations()).containsOnly(Degradation.DEGRADATION_NONE);
+  }
+
+  @Test
+  void nodeWithAFlappingLinkGetsLeadershipLessAndLessOften() {
+    int lossCount = 0;
+    for (int period = 0; period < 90; period++) {
+      runFor(20_000);
+      lossCount += leaderIds.containsValue(A) ? 1 : 0;
+      leaderIds.replaceAll((_, leaderId) -> leaderId == A ? B : leaderId);
+    }
+    assertThat(lossCount).isBetween(2, 9);
+  }
+
+  @Test
+  void slowNodeLeadsIfNoOtherCan() {
+    linkDelays.put(A, 250L);
+    runFor(30_000);
+    ineligibleIds.addAll(List.of(B, C));
+    runFor(1_000);
+    assertThat(getDecision(A).yieldsGroups()).isFalse();
+  }
+
+  private List<Degradation> listDegradations() {
+    return NODE_IDS.stream().map(id -> getDecision(id).report().getDegradation()).toList();
   }
 
   @Test
@@ -322,7 +394,8 @@ final class LeadershipPolicyTest {
     runFor(TICK_MS);
     NodeObservation node = observeNode(A);
     var newNode =
-        new NodeObservation(A, true, true, 0, 0, node.groups().subList(0, 1), node.peers());
+        new NodeObservation(
+            A, true, true, 0, 0, node.groups().subList(0, 1), node.peers(), Map.of());
     assertThat(WarmUpPolicy.decideAction(newNode, false)).isEqualTo(WarmUpPolicy.Action.RUN);
   }
 
@@ -385,7 +458,10 @@ final class LeadershipPolicyTest {
         delays.getOrDefault(nodeId, 0L),
         cpuPercents.getOrDefault(nodeId, 50),
         groups,
-        peers);
+        peers,
+        Maps.toMap(
+            peers.keySet(),
+            peerId -> linkDelays.getOrDefault(nodeId, 0L) + linkDelays.getOrDefault(peerId, 0L)));
   }
 
   private HostedGroup observeGroup(long nodeId, int groupId, long leaderId) {

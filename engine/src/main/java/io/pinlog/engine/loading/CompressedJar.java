@@ -9,9 +9,9 @@ import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
@@ -32,12 +32,21 @@ final class CompressedJar {
   /** The ZIP headers of an entry without its name, and about the heap that its index needs. */
   private static final int ENTRY_OVERHEAD_BYTES = 76;
 
+  /**
+   * The files of a JAR up to this size are kept off the heap. Only a garbage collection frees that
+   * memory, so a few larger JARs could force full collections.
+   */
+  private static final int MAX_OFF_HEAP_BYTES = 16 << 20;
+
+  /** A range of {@link #content}. */
   private static final class StoredFile {
-    final byte[] data;
+    final int offset;
+    final int length;
     final boolean deflated;
 
-    StoredFile(byte[] data, boolean deflated) {
-      this.data = data;
+    StoredFile(int offset, int length, boolean deflated) {
+      this.offset = offset;
+      this.length = length;
       this.deflated = deflated;
     }
   }
@@ -77,6 +86,7 @@ final class CompressedJar {
   private final ByteString contentHash;
   private final Map<String, StoredFile> files = new HashMap<>();
   private final SizeCounter size = new SizeCounter();
+  private final ByteBuffer content;
 
   /** Keeps the files for which {@code extractor}, given the name and the content, returns false. */
   CompressedJar(ByteString hash, byte[] jar, BiPredicate<String, Supplier<byte[]>> extractor) {
@@ -97,9 +107,9 @@ final class CompressedJar {
         checkSize(entry.getSize(), Protocol.MAX_RELEASE_BYTES, "uncompressed bytes in " + name);
         boolean deflated = entry.getMethod() == ZipEntry.DEFLATED;
         int length = Math.toIntExact(deflated ? entry.getCompressedSize() : entry.getSize());
-        StoredFile file =
-            new StoredFile(Arrays.copyOfRange(jar, offset, offset + length), deflated);
-        if (!entry.isDirectory() && !extractor.test(name, () -> inflateFile(file))) {
+        StoredFile file = new StoredFile(offset, length, deflated);
+        if (!entry.isDirectory()
+            && !extractor.test(name, () -> inflateFile(ByteBuffer.wrap(jar), file))) {
           size.addBytes(2L * name.length() + ENTRY_OVERHEAD_BYTES + length, 0);
           files.putIfAbsent(name, file);
           fileHashes.putIfAbsent(name, fileHash);
@@ -115,6 +125,27 @@ final class CompressedJar {
           digest.update(fileHash);
         });
     contentHash = ByteString.copyFrom(digest.digest());
+    content = allocateBuffer(files.values().stream().mapToInt(file -> file.length).sum());
+    for (Map.Entry<String, StoredFile> entry : files.entrySet()) {
+      StoredFile file = entry.getValue();
+      entry.setValue(new StoredFile(content.position(), file.length, file.deflated));
+      content.put(jar, file.offset, file.length);
+    }
+  }
+
+  private static ByteBuffer allocateBuffer(int byteCount) {
+    try {
+      return byteCount <= MAX_OFF_HEAP_BYTES
+          ? ByteBuffer.allocateDirect(byteCount)
+          : ByteBuffer.allocate(byteCount);
+    } catch (OutOfMemoryError e) {
+      return ByteBuffer.allocate(byteCount);
+    }
+  }
+
+  /** Returns the part of {@link #getCompressedBytes} that is not on the heap. */
+  long getOffHeapBytes() {
+    return content.isDirect() ? content.capacity() : 0;
   }
 
   ByteString getHash() {
@@ -136,16 +167,17 @@ final class CompressedJar {
 
   byte @Nullable [] readFile(String name) {
     StoredFile file = files.get(name);
-    return file == null ? null : inflateFile(file);
+    return file == null ? null : inflateFile(content, file);
   }
 
-  private static byte[] inflateFile(StoredFile file) {
+  private static byte[] inflateFile(ByteBuffer source, StoredFile file) {
+    byte[] data = new byte[file.length];
+    source.get(file.offset, data);
     if (!file.deflated) {
-      return file.data;
+      return data;
     }
     Inflater inflater = new Inflater(/* nowrap= */ true);
-    try (InputStream input =
-        new InflaterInputStream(new ByteArrayInputStream(file.data), inflater)) {
+    try (InputStream input = new InflaterInputStream(new ByteArrayInputStream(data), inflater)) {
       return input.readAllBytes();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

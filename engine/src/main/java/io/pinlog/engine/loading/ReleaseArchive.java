@@ -28,6 +28,7 @@ public final class ReleaseArchive {
 
   private final List<CompressedJar> jars = new ArrayList<>();
   private long allocatedBytes;
+  private long offHeapBytes;
 
   private ReleaseArchive(byte[] bytes) {
     Map<String, CompressedJar> libraries = new TreeMap<>();
@@ -46,6 +47,7 @@ public final class ReleaseArchive {
             });
     totalSize.addJar(main);
     allocatedBytes += main.getCompressedBytes();
+    offHeapBytes += main.getOffHeapBytes();
     jars.add(main);
     jars.addAll(libraries.values());
   }
@@ -61,6 +63,7 @@ public final class ReleaseArchive {
     if (library == null) {
       library = new CompressedJar(hash, bytes, (name, content) -> false);
       allocatedBytes += library.getCompressedBytes();
+      offHeapBytes += library.getOffHeapBytes();
       // An existing entry would keep its old key, which nothing holds any more.
       LIBRARIES.remove(hash);
       LIBRARIES.put(hash, new WeakReference<>(library));
@@ -79,9 +82,14 @@ public final class ReleaseArchive {
             .toByteArray());
   }
 
-  /** Returns the heap that the files use, without the libraries that were already in memory. */
+  /** Returns the memory that the files use, without the libraries that were already loaded. */
   public long getAllocatedBytes() {
     return allocatedBytes;
+  }
+
+  /** Returns the part of {@link #getAllocatedBytes} that is not on the heap. */
+  public long getOffHeapBytes() {
+    return offHeapBytes;
   }
 
   /** Returns the first file with this name, or null. The caller must not modify it. */

@@ -16,6 +16,7 @@ import io.pinlog.core.step.StepDriver;
 import io.pinlog.core.step.WorkerCall;
 import io.pinlog.server.cluster.ClusterNode;
 import io.pinlog.server.forward.FanOutRelay;
+import io.pinlog.server.forward.RequestRelay;
 import io.pinlog.server.group.LocalGroup;
 import io.pinlog.server.limits.MemoryBudget;
 import io.pinlog.server.release.ReleaseStore;
@@ -27,6 +28,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicLong;
@@ -34,8 +36,8 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * Delivers each request to a local replica, the worker or the node itself. It never forwards: a
- * request for a group that another node leads is answered with {@code NOT_LEADER}.
+ * Delivers each request to a local replica, the worker or the node itself. A request for a group
+ * that another node leads is answered with {@code NOT_LEADER}, unless its sender asks for a relay.
  */
 public final class Dispatcher {
 
@@ -53,6 +55,7 @@ public final class Dispatcher {
   private final WorkerLink workerLink;
   private final ReleaseStore releases;
   private final FanOutRelay relay;
+  private final RequestRelay requestRelay;
   private final AccessControl access;
   private final MemoryBudget storeBudget;
   private final RequestMetrics metrics;
@@ -62,6 +65,7 @@ public final class Dispatcher {
       WorkerLink workerLink,
       ReleaseStore releases,
       FanOutRelay relay,
+      RequestRelay requestRelay,
       AccessControl access,
       MemoryBudget storeBudget,
       MeterRegistry registry) {
@@ -69,6 +73,7 @@ public final class Dispatcher {
     this.workerLink = workerLink;
     this.releases = releases;
     this.relay = relay;
+    this.requestRelay = requestRelay;
     this.access = access;
     this.storeBudget = storeBudget;
     this.metrics = new RequestMetrics(registry);
@@ -96,7 +101,12 @@ public final class Dispatcher {
   public void dispatchBatch(Identity caller, RequestBatch batch, ResponseSink sink) {
     BatchDispatch dispatch = new BatchDispatch(caller, sink);
     List<Request> authorizedRequests = new ArrayList<>(batch.getRequestsCount());
+    Set<Long> relayCallIds = Set.copyOf(batch.getRelayCallIdsList());
     for (Request request : batch.getRequestsList()) {
+      if (!relayCallIds.isEmpty() && relayCallIds.contains(request.getCallId())) {
+        dispatch.relayRequest(batch.getFormatVersion(), request);
+        continue;
+      }
       CompletableFuture<Request> decision = access.authorizeRequest(caller, request);
       if (decision.state() == Future.State.SUCCESS) {
         authorizedRequests.add(decision.resultNow());
@@ -232,11 +242,27 @@ public final class Dispatcher {
               case FAN_OUT -> relay.handleRequest(request.getFanOut());
               default -> releases.handleRequest(request.getBlob());
             };
-        long costBytes = computeCost(request);
-        response
-            .whenComplete((_, _) -> storeBudget.releaseBytes(costBytes))
-            .thenAccept(createCallback(request));
+        answerAdmittedRequest(request, response);
       }
+    }
+
+    void relayRequest(int formatVersion, Request request) {
+      try {
+        checkFormatVersion(formatVersion);
+        RequestValidator.validateRequest(request);
+        if (admitRequest(request)) {
+          answerAdmittedRequest(request, requestRelay.relayRequest(caller, request));
+        }
+      } catch (PinlogException e) {
+        sendResponse(request, e.toResponse());
+      }
+    }
+
+    private void answerAdmittedRequest(Request request, CompletableFuture<Response> response) {
+      long costBytes = computeCost(request);
+      response
+          .whenComplete((_, _) -> storeBudget.releaseBytes(costBytes))
+          .thenAccept(createCallback(request));
     }
 
     void executeCommands(LocalGroup group, List<Request> commands) {

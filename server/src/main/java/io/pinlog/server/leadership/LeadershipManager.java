@@ -20,9 +20,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -38,6 +39,9 @@ public final class LeadershipManager {
 
   /** Below the delay at which a node sheds partitions, because a replica under repair lags too. */
   private static final long MAX_APPLY_LAG_MS = 500;
+
+  /** Readiness waits this long for the worker to load its releases. */
+  private static final long PREPARATION_TIMEOUT_MS = 60_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(LeadershipManager.class);
   private static final Duration OFFER_TIMEOUT =
@@ -56,6 +60,9 @@ public final class LeadershipManager {
   private final AtomicReference<@Nullable WarmUp> requiredWarmUp = new AtomicReference<>();
   private @Nullable WarmUp startedWarmUp;
   private volatile @Nullable WarmUp overdueWarmUp;
+  private volatile boolean preparationOverdue;
+  private long preparationStartMs;
+  private volatile Set<Integer> successorGroupIds = Set.of();
   private long startMs = Long.MAX_VALUE;
   private final CpuSampler cpu = new CpuSampler(Path.of("/proc"));
   private List<Integer> standbyGroupIds = List.of();
@@ -76,6 +83,7 @@ public final class LeadershipManager {
     this.host = host;
     this.threads = threads;
     policy = new LeadershipPolicy(nowMs);
+    preparationStartMs = nowMs;
   }
 
   public void setWorkerMonitor(WorkerMonitor monitor) {
@@ -88,12 +96,15 @@ public final class LeadershipManager {
 
   /** Returns whether the node is warming up, and that has not reached its readiness timeout. */
   public boolean isReadinessDelayed() {
-    return isWarmingUp() && !Objects.equals(requiredWarmUp.get(), overdueWarmUp);
+    WarmUp warmUp = requiredWarmUp.get();
+    return isWarmingUp()
+        && ((warmUp != null && !warmUp.equals(overdueWarmUp))
+            || (worker.isPreparing() && !preparationOverdue));
   }
 
   /** A node without partitions warms up when it gets its first. */
   private boolean isWarmingUp() {
-    return requiredWarmUp.get() != null
+    return (requiredWarmUp.get() != null || worker.isPreparing())
         && membership.isLeadershipEligible()
         && membership.getHostedGroups().stream()
             .anyMatch(group -> group.getGroupId() != Protocol.METADATA_GROUP_ID);
@@ -108,23 +119,31 @@ public final class LeadershipManager {
     NodeObservation node = observeNode(nowMs);
     advanceWarmUp(node);
     boolean warmingUp = isWarmingUp();
+    if (!warmingUp) {
+      preparationStartMs = nowMs;
+    }
+    preparationOverdue = nowMs - preparationStartMs > PREPARATION_TIMEOUT_MS;
     LeadershipPolicy.Decision decision = policy.decideMoves(node, warmingUp, nowMs);
     LeadershipReport previous = report;
     report = decision.report();
     if (LeadershipPolicy.isUrgentChange(previous, report)) {
       transport.announceChange();
     }
-    host.setSuccessionAvoided(warmingUp || !node.eligible());
+    host.setSuccessionAvoided(
+        warmingUp || report.getState() == LeadershipState.LEADERSHIP_INELIGIBLE);
     host.setLeadershipAvoided(decision.yieldsGroups());
     if (!decision.standbyGroupIds().equals(standbyGroupIds)) {
       standbyGroupIds = decision.standbyGroupIds();
       worker.setStandbyGroupIds(standbyGroupIds);
     }
-    if (report.getDefersReturns() && !previous.getDefersReturns()) {
+    if (report.getDegradation() != previous.getDegradation()) {
+      logDegradation();
+    } else if (report.getDefersReturns() && !previous.getDefersReturns()) {
       LOG.info(
           "Leaving partitions with their current leaders: this node's CPU use is {}% and its delay {} ms",
           node.cpuPercent(), node.delayMillis());
     }
+    Set<Integer> successions = new HashSet<>();
     for (NodeObservation.HostedGroup group : node.groups()) {
       GroupRuntime runtime = groups.findGroup(group.getId());
       LeadershipReport leader =
@@ -132,15 +151,35 @@ public final class LeadershipManager {
       if (runtime == null || leader == null) {
         continue;
       }
-      runtime
-          .getReplica()
-          .setPreferredSuccessor(
-              NodeObservation.findPartition(leader, group.getId()).getSuccessorNodeId());
+      long successorId = NodeObservation.findPartition(leader, group.getId()).getSuccessorNodeId();
+      runtime.getReplica().setPreferredSuccessor(successorId);
+      if (successorId == node.nodeId()) {
+        successions.add(group.getId());
+      }
       LeadershipPolicy.Transfer transfer = decision.transfers().get(group.getId());
       if (transfer != null) {
         runtime.getReplica().transferLeadership(transfer.targetId(), transfer.reason());
       }
     }
+    successorGroupIds = successions;
+  }
+
+  private void logDegradation() {
+    switch (report.getDegradation()) {
+      case DEGRADATION_SLOW ->
+          LOG.warn(
+              "Avoiding leadership: a round trip to this node's fastest peer takes {} ms, far longer than between its peers",
+              report.getRoundTripMs());
+      case DEGRADATION_UNSTABLE ->
+          LOG.warn(
+              "Avoiding leadership until this node has been stable: it was slow, or has repeatedly lost its partitions");
+      case DEGRADATION_NONE, UNRECOGNIZED -> LOG.info("This node may lead again");
+    }
+  }
+
+  /** Returns whether this node takes the partition if its leader fails. */
+  public boolean isSuccessor(int groupId) {
+    return successorGroupIds.contains(groupId);
   }
 
   /**
@@ -239,7 +278,8 @@ public final class LeadershipManager {
         delayMillis,
         cpu.samplePercent(nowMs),
         hostedGroups,
-        readPeerReports());
+        readPeerReports(),
+        transport.getRoundTripsMs());
   }
 
   /** Omits the peers whose first heartbeat has not arrived. */

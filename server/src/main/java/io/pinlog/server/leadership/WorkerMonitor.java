@@ -24,6 +24,11 @@ public interface WorkerMonitor {
   /** Returns how long workflow requests currently wait on this node. */
   long getQueueDelayMs();
 
+  /** Returns whether a new worker is still loading the releases of its node's open workflows. */
+  default boolean isPreparing() {
+    return false;
+  }
+
   /** Sets the partitions that the worker follows in the local replicas. */
   void setStandbyGroupIds(List<Integer> groupIds);
 

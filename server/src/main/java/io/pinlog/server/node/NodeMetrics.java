@@ -9,6 +9,7 @@ import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.binder.system.UptimeMetrics;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import io.pinlog.api.v1.Degradation;
 import io.pinlog.api.v1.DiskStatus;
 import io.pinlog.api.v1.DiskUsage;
 import io.pinlog.api.v1.ReplicaReport;
@@ -131,6 +132,10 @@ final class NodeMetrics implements AutoCloseable {
         "The median fsync time of the last 2 s",
         () -> disk.get().getSyncLatencyMs() / 1000.0);
     addGauge("pinlog.disk.slow", "1 if the disk is slow", () -> disk.get().getSlow() ? 1 : 0);
+    addGauge(
+        "pinlog.node.degraded",
+        "1 if the node avoids leadership because it is slow or was recently unstable",
+        () -> node.getNodeStatus().getDegradation() == Degradation.DEGRADATION_NONE ? 0 : 1);
     Supplier<DiskUsage> usage = () -> node.getNodeStatus().getDiskUsage();
     addGauge(
         "pinlog.disk.days.until.full",

@@ -14,6 +14,7 @@ import io.pinlog.server.cluster.ClusterNode;
 import io.pinlog.server.dispatch.Dispatcher;
 import io.pinlog.server.forward.FanOutRelay;
 import io.pinlog.server.forward.ForwarderFactory;
+import io.pinlog.server.forward.RequestRelay;
 import io.pinlog.server.grpc.AppendTruncation;
 import io.pinlog.server.grpc.CallAuthenticator;
 import io.pinlog.server.grpc.ClientConnections;
@@ -178,6 +179,7 @@ public final class NodeServer implements AutoCloseable {
             workerLink,
             releases,
             new FanOutRelay(client, releases),
+            new RequestRelay(client, access),
             access,
             metrics.createBudget("store_requests"),
             metrics.getRegistry());

@@ -57,6 +57,13 @@ final class ClusterClock {
     return probe;
   }
 
+  /** Includes the time for which either process left a probe unread. Returns 0 without an echo. */
+  long measureRoundTripMs(ClockProbe probe) {
+    return probe.hasEchoTimeMs()
+        ? Math.max(0, monotonicClockMs.getAsLong() - probe.getEchoTimeMs())
+        : 0;
+  }
+
   /** Returns what a reply adds to its send time to get its echo time. */
   synchronized long receiveProbe(long peerId, ClockProbe probe) {
     long nowMs = monotonicClockMs.getAsLong();

@@ -55,6 +55,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   private volatile @Nullable Channel channel;
   private volatile PeerHeartbeat lastHeartbeat = PeerHeartbeat.getDefaultInstance();
   private volatile @Nullable Long echoOffsetMs;
+  private volatile long roundTripMs;
   private final AtomicInteger unusedHeartbeatCount = new AtomicInteger();
 
   PeerConnection(
@@ -72,6 +73,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
 
   long getPeerId() {
     return remote.getSenderNodeId();
+  }
+
+  long getRoundTripMs() {
+    return roundTripMs;
   }
 
   PeerHeartbeat getLastHeartbeat() {
@@ -185,6 +190,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
     if (heartbeat.hasClock()) {
       boolean first = echoOffsetMs == null;
       echoOffsetMs = clock.receiveProbe(getPeerId(), heartbeat.getClock());
+      roundTripMs = clock.measureRoundTripMs(heartbeat.getClock());
       if (first) {
         sendHeartbeat(); // The peer then knows this clock before it can win an election.
       }

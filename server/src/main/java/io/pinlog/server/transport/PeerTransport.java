@@ -123,6 +123,14 @@ public final class PeerTransport implements Transport, AutoCloseable {
     return heartbeats;
   }
 
+  /** Returns the last round trip of a heartbeat, by node ID. It is 0 before the first. */
+  public Map<Long, Long> getRoundTripsMs() {
+    Map<Long, Long> roundTripsMs = new HashMap<>();
+    connections.forEach(
+        (peerId, connection) -> roundTripsMs.put(peerId, connection.getRoundTripMs()));
+    return roundTripsMs;
+  }
+
   public ClusterTime readClusterTime(Set<Long> memberIds) {
     return clock.readTime(memberIds);
   }

@@ -72,6 +72,7 @@ final class NodeStepHost implements StepHost {
   private final AtomicLong replayedRecordCount = new AtomicLong();
   private final AtomicLong replaySkipCount = new AtomicLong();
   private volatile long admittedBytes;
+  private volatile boolean preparing;
   private @Nullable Channel channel;
   private long lingerEndNanos = System.nanoTime();
   private final Map<Stage, LongSummaryStatistics> recentStages = new EnumMap<>(Stage.class);
@@ -90,6 +91,7 @@ final class NodeStepHost implements StepHost {
 
   void setChannel(Channel channel) {
     this.channel = channel;
+    preparing = true;
   }
 
   /** Thread-safe. */
@@ -266,6 +268,16 @@ final class NodeStepHost implements StepHost {
   @Override
   public void recordStandbyRound(int groupId, long durationNanos) {
     standbyRoundStartNanos.put(groupId, System.nanoTime() - durationNanos);
+  }
+
+  @Override
+  public void recordPreparationEnd() {
+    preparing = false;
+  }
+
+  /** Thread-safe. */
+  boolean isPreparing() {
+    return preparing;
   }
 
   /** Thread-safe. */

@@ -182,6 +182,11 @@ public final class WorkerLink implements WorkerMonitor, AutoCloseable {
     return host.getStandbyLagMs(groupId);
   }
 
+  @Override
+  public boolean isPreparing() {
+    return host.isPreparing();
+  }
+
   public void forwardCalls(List<WorkerCall> calls) {
     loop.execute(() -> driver.admitCalls(calls));
   }

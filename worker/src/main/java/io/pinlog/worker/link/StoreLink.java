@@ -15,6 +15,7 @@ import io.pinlog.api.link.LinkWriter;
 import io.pinlog.api.v1.Acquisition;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.Assignment;
+import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ReplayCounts;
 import io.pinlog.api.v1.Request;
@@ -142,6 +143,10 @@ public final class StoreLink {
 
   public void sendStandbyRound(int groupId, long durationNanos) {
     addMessage(LinkMessage.STANDBY_ROUND, groupId, Int64Value.of(durationNanos));
+  }
+
+  public void sendPreparationEnd() {
+    addMessage(LinkMessage.PREPARATION_END, 0, Empty.getDefaultInstance());
   }
 
   public void sendReplayCounts(ReplayCounts counts) {

@@ -10,6 +10,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.client.Futures;
 import io.pinlog.engine.Release;
+import io.pinlog.engine.loading.ReleaseArchive;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import java.time.Duration;
 import java.util.Map;
@@ -70,14 +71,18 @@ public final class ReleaseCache implements AutoCloseable {
             // A release that outweighed the cache would be loaded again for every step.
             .weigher(
                 (ByteString id, Release release) ->
-                    (int)
-                        Math.min(
-                            maxBytes / 2,
-                            RELEASE_OVERHEAD_BYTES + release.getArchive().getAllocatedBytes()))
+                    (int) Math.min(maxBytes / 2, computeWeight(release.getArchive())))
             .removalListener(this::closeRelease)
             .buildAsync((id, executor) -> fetchRelease(id));
     var _ =
         environment.startTicker(CLEANUP_INTERVAL, releases.synchronous()::cleanUp, closeRequest);
+  }
+
+  /** Bounds the heap by the size limit, and the files off the heap by 1.5 times that limit. */
+  private static long computeWeight(ReleaseArchive archive) {
+    long offHeapBytes = archive.getOffHeapBytes();
+    return Math.max(
+        RELEASE_OVERHEAD_BYTES + archive.getAllocatedBytes() - offHeapBytes, offHeapBytes * 2 / 3);
   }
 
   /**
@@ -87,10 +92,10 @@ public final class ReleaseCache implements AutoCloseable {
     return Futures.await(releases.get(id));
   }
 
-  /** Returns whether the loaded releases use less than half of the size limit. */
+  /** Returns whether the loaded releases use less than 90% of the size limit. */
   public boolean hasSpareCapacity() {
     return releases.synchronous().policy().eviction().orElseThrow().weightedSize().orElseThrow()
-        < maxBytes / 2;
+        < maxBytes / 10 * 9;
   }
 
   /** Returns whether {@link #getRelease} would return at once. It counts as a use. */

@@ -65,15 +65,8 @@ final class PartitionStandby {
   PartitionStandby(int groupId, StandbyService service) {
     this.groupId = groupId;
     this.service = service;
-    replica = new StoreClient(query -> service.link.queryReplica(groupId, query));
-    replayer =
-        new HistoryReplayer(
-            replica,
-            service.releases,
-            service.watchdog,
-            service.threadCount,
-            service.threadCount,
-            Runnable::run);
+    replica = service.createStore(groupId);
+    replayer = service.createReplayer(groupId);
   }
 
   void stopFollowing() {
@@ -218,6 +211,12 @@ final class PartitionStandby {
     state.advanceTo(
         runner.runLogicPerItem(key, tail, page -> instance.replayRecords(page, _ -> null)),
         HydratedState.computeCost(tail));
+    return assumeSnapshot(state, runner);
+  }
+
+  /** Resets the replay cost of {@code state} once it calls for a snapshot. */
+  static HydratedState assumeSnapshot(HydratedState state, LogicRunner runner) {
+    var key = new LogicRunner.CallKey(LogicRunner.CallKind.REPLAY, state.getRelease());
     if (state.getReplayCost()
         >= Math.max(HydratedState.MIN_SNAPSHOT_COST, state.getSnapshotBytes())) {
       // The leader has stored one meanwhile, so the next leader need not.

@@ -1,7 +1,9 @@
 package io.pinlog.worker.standby;
 
+import io.pinlog.client.StoreClient;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.link.StoreLink;
+import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ReleaseCache;
 import java.util.HashMap;
@@ -44,6 +46,16 @@ public final class StandbyService {
         });
     standbysByGroupId.keySet().retainAll(groupIds);
     groupIds.forEach(groupId -> standbysByGroupId.computeIfAbsent(groupId, this::startStandby));
+  }
+
+  /** Returns a client of what the local replica has applied. */
+  StoreClient createStore(int groupId) {
+    return new StoreClient(query -> link.queryReplica(groupId, query));
+  }
+
+  HistoryReplayer createReplayer(int groupId) {
+    return new HistoryReplayer(
+        createStore(groupId), releases, watchdog, threadCount, threadCount, Runnable::run);
   }
 
   private PartitionStandby startStandby(int groupId) {

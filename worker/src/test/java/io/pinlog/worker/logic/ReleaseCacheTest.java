@@ -9,7 +9,9 @@ import io.pinlog.testkit.ReleaseCompiler;
 import io.pinlog.worker.environment.SystemEnvironment;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -99,6 +101,34 @@ class ReleaseCacheTest {
 
       ByteString evictedId = eviction.get(1, TimeUnit.MINUTES);
       assertThat(cache.getRelease(evictedId)).isSameAs(loaded.get(evictedId));
+    }
+  }
+
+  /** The proportions of 1,040 releases of 400 KB in the cache of a worker with a heap of 1 GiB. */
+  @Test
+  void holdsMoreJarBytesThanItsHeapLimit() {
+    Map<String, byte[]> entries = ReleaseCompiler.compileClasses(SOURCE.replace("VERSION", "1"));
+    Map<ByteString, byte[]> jars = new HashMap<>();
+    Random random = new Random(1);
+    for (int index = 0; index < 26; index++) {
+      byte[] data = new byte[400_000];
+      random.nextBytes(data);
+      entries.put("data", data);
+      byte[] jar = ReleaseCompiler.createJar(entries);
+      jars.put(Hashes.computeSha256(jar), jar);
+    }
+    WorkerEnvironment environment = new SystemEnvironment();
+    try (LogicWatchdog watchdog = new LogicWatchdog(Duration.ofMinutes(1), environment);
+        ReleaseCache cache =
+            new ReleaseCache(
+                id -> CompletableFuture.completedFuture(jars.get(id)),
+                watchdog,
+                environment,
+                (1L << 30) / 3 / 40)) {
+      jars.keySet().forEach(cache::getRelease);
+
+      assertThat(jars.keySet()).allMatch(cache::isLoaded);
+      assertThat(cache.hasSpareCapacity()).isTrue();
     }
   }
 }

@@ -29,6 +29,11 @@ public final class Call implements SendWindow.Item {
   /** Set unless the caller has chosen the timeout. */
   public boolean usesConnectTimeout;
 
+  public boolean permitsRelay = true;
+
+  /** The node that forwards the current attempt to the leader, if any. */
+  @Nullable NodeConnection relay;
+
   int retryCount;
   int redirectCount;
   private @Nullable Failure lastFailure;

@@ -21,4 +21,20 @@ final class GroupRoute {
       new PriorityQueue<>(Comparator.comparingLong(call -> call.startNanos));
 
   int nextReplicaIndex;
+
+  /** While set, it forwards the calls to a leader that this client cannot reach. */
+  @Nullable NodeConnection relay;
+
+  /**
+   * The leader that replicas name although it does not answer, and when they first and last did.
+   */
+  @Nullable NodeConnection unreachableLeader;
+
+  long firstReportNanos;
+  long lastReportNanos;
+
+  /** The calls since {@link #countStartNanos}, up to a limit. Any thread may lose an increment. */
+  volatile int callCount;
+
+  long countStartNanos;
 }

@@ -83,6 +83,7 @@ public final class NodeConnection {
   private long leaderReportNanos = System.nanoTime() - LEADER_REPORT_GAP_NANOS;
   private boolean tickScheduled;
   private boolean probeRequested;
+  private boolean keptOpen;
   private boolean silentSinceFirstReport;
   private boolean closed;
 
@@ -128,6 +129,18 @@ public final class NodeConnection {
   void rerouteUnsentCalls(GroupRoute route) {
     loop.execute(
         () -> removeUnsentCalls(call -> route.equals(call.route)).forEach(router::routeCall));
+  }
+
+  /** Opens the stream, or keeps it from its idle timeout. An open stream gets no message. */
+  void connectInAdvance() {
+    loop.execute(
+        () -> {
+          keptOpen = true;
+          if (stream == null && !closed) {
+            prepareStream();
+            requireNonNull(stream).sendPing();
+          }
+        });
   }
 
   /** Checks, at most once per tick, whether an unresponsive node has come back. */
@@ -239,6 +252,9 @@ public final class NodeConnection {
         }
         sentCalls.put(++nextCallId, call);
         batch.addRequests(call.createAttempt(nextCallId, nowNanos));
+        if (equals(call.relay)) {
+          batch.addRelayCallIds(nextCallId);
+        }
       }
       requireNonNull(stream).getSender().onNext(batch.build());
     } while (index < calls.size());
@@ -287,10 +303,12 @@ public final class NodeConnection {
 
   private void scheduleIdleCheck(Stream opened) {
     long initialCallId = nextCallId;
+    keptOpen = false;
     opened.idleCheck =
         loop.schedule(
             () -> {
               if (nextCallId == initialCallId
+                  && !keptOpen
                   && responsive
                   && sentCalls.isEmpty()
                   && batcher.isEmpty()) {

@@ -23,6 +23,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +38,8 @@ import java.util.concurrent.ConcurrentHashMap;
  *
  * <p>A call whose leader is known goes from the calling thread to the connection without a lock.
  * Everything else runs on one event loop. While a group has no leader, its calls wait and only one
- * per tick probes a replica, so an election causes no retry storm.
+ * per tick probes a replica, so an election causes no retry storm. If the replicas keep naming a
+ * leader that does not answer, one of them relays the calls.
  */
 public final class Router {
   public static final Failure CLOSED_FAILURE =
@@ -61,6 +63,24 @@ public final class Router {
   private static final Duration STALE_ROUTE_REFRESH_INTERVAL = Duration.ofMillis(500);
   private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(2);
 
+  /** Longer than replicas still name a failed leader once it has missed this client's ping. */
+  private static final Duration RELAY_DELAY = Duration.ofMillis(800);
+
+  /** After this time, a probe finds out whether the leader has changed. */
+  private static final Duration RELAY_DURATION = Duration.ofSeconds(1);
+
+  /** A node of release 0.3.0 refuses to relay. */
+  private static final Duration RELAY_REFUSAL_DURATION = Duration.ofSeconds(10);
+
+  /**
+   * A group with this many calls in {@link #BUSY_WINDOW} gets connections to all of its replicas.
+   * So a client's connections follow its traffic, and not the size of the cluster.
+   */
+  private static final int BUSY_CALL_COUNT = 16;
+
+  private static final Duration BUSY_WINDOW = Duration.ofSeconds(10);
+  private static final int CONNECT_INTERVAL_MS = 1_000;
+
   private record Retry(long dueNanos, Call call) {}
 
   private final EventLoopGroup loops;
@@ -73,6 +93,7 @@ public final class Router {
   private final Queue<Retry> retries =
       new PriorityQueue<>(Comparator.comparingLong(Retry::dueNanos));
   private final Set<GroupRoute> leaderlessRoutes = new LinkedHashSet<>();
+  private final Map<NodeConnection, Long> relayRefusalNanos = new HashMap<>();
   private final Queue<Call> unroutedCalls = new ArrayDeque<>();
   private volatile boolean anyNodeReached;
   private volatile boolean closed;
@@ -113,11 +134,34 @@ public final class Router {
     GroupRoute route = table.findRoute(call.request);
     NodeConnection leader = route == null ? null : route.leader;
     call.route = route;
-    if (leader != null && leader.isResponsive()) {
+    call.relay = null;
+    if (route != null && leader != null && leader.isResponsive()) {
       leader.sendCall(call);
+      countCall(route, call);
     } else {
       runOnLoop(call, () -> enqueueCall(call));
     }
+  }
+
+  private void countCall(GroupRoute route, Call call) {
+    int callCount = route.callCount + 1;
+    if (callCount <= BUSY_CALL_COUNT
+        && call.request.getTargetCase() != Request.TargetCase.TARGET_NOT_SET) {
+      route.callCount = callCount;
+      if (callCount == BUSY_CALL_COUNT) {
+        loop.execute(() -> connectReplicas(route));
+      }
+    }
+  }
+
+  /** A new leader then need not accept every client's connection while it has a backlog. */
+  private void connectReplicas(GroupRoute route) {
+    long nowNanos = environment.getNanoTime();
+    if (!closed && nowNanos - route.countStartNanos < BUSY_WINDOW.toNanos()) {
+      route.replicaAddresses.forEach(address -> getConnection(address).connectInAdvance());
+    }
+    route.countStartNanos = nowNanos;
+    loop.schedule(() -> route.callCount = 0, CONNECT_INTERVAL_MS, MILLISECONDS);
   }
 
   public void suggestLeader(int groupId, String address) {
@@ -171,7 +215,7 @@ public final class Router {
     }
     GroupRoute route = call.route;
     boolean retried = response.hasFailure() && isRetried(response.getFailure());
-    if (route != null && route.leader == null && !retried) {
+    if (route != null && route.leader == null && !retried && call.relay == null) {
       loop.execute(() -> confirmLeader(route, node));
     }
     if (response.hasFailure()) {
@@ -253,6 +297,15 @@ public final class Router {
       routeCall(call);
       return;
     }
+    if (node.equals(call.relay)) {
+      call.relay = null;
+      if (failure.getCode() == ErrorCode.NOT_LEADER) {
+        relayRefusalNanos.put(node, environment.getNanoTime());
+        route.relay = null;
+      }
+      scheduleRetry(call, failure.getCode());
+      return;
+    }
     boolean fromLeader = node.equals(route.leader);
     boolean untargeted = call.request.getTargetCase() == Request.TargetCase.TARGET_NOT_SET;
     if (failure.getCode() != ErrorCode.NOT_LEADER && node.isResponsive()) {
@@ -267,6 +320,7 @@ public final class Router {
     NodeConnection hint = hintAddress.isEmpty() ? null : getConnection(hintAddress);
     if (hint != null && !hint.isResponsive()) {
       hint.probeReportedLeader();
+      recordUnreachableLeader(route, hint, node);
       hint = null;
     }
     if (node.equals(hint) || call.redirectCount++ >= MAX_REDIRECT_COUNT) {
@@ -280,9 +334,47 @@ public final class Router {
       hint.sendCall(call);
     } else if (route.leader != null) {
       scheduleRetry(call, failure.getCode());
+    } else if (tryRelayCall(call, route)) {
+      releaseWaitingCalls(route);
     } else {
       addWaitingCall(call, route);
     }
+  }
+
+  /** Makes {@code reporter} the relay once {@code leader} has been unreachable for a while. */
+  private void recordUnreachableLeader(
+      GroupRoute route, NodeConnection leader, NodeConnection reporter) {
+    long nowNanos = environment.getNanoTime();
+    if (!leader.equals(route.unreachableLeader)
+        || nowNanos - route.lastReportNanos > BUSY_WINDOW.toNanos()) {
+      route.unreachableLeader = leader;
+      route.firstReportNanos = nowNanos;
+    }
+    route.lastReportNanos = nowNanos;
+    relayRefusalNanos
+        .values()
+        .removeIf(nanos -> nowNanos - nanos > RELAY_REFUSAL_DURATION.toNanos());
+    route.relay =
+        nowNanos - route.firstReportNanos >= RELAY_DELAY.toNanos()
+                && !relayRefusalNanos.containsKey(reporter)
+            ? reporter
+            : null;
+  }
+
+  private boolean tryRelayCall(Call call, GroupRoute route) {
+    NodeConnection relay = route.relay;
+    NodeConnection leader = route.unreachableLeader;
+    if (relay == null
+        || leader == null
+        || !call.permitsRelay
+        || !relay.isResponsive()
+        || leader.isResponsive()
+        || environment.getNanoTime() - route.lastReportNanos > RELAY_DURATION.toNanos()) {
+      return false;
+    }
+    call.relay = relay;
+    relay.sendCall(call);
+    return true;
   }
 
   private void scheduleRetry(Call call, ErrorCode code) {
@@ -308,7 +400,7 @@ public final class Router {
       return;
     }
     route.leader = null;
-    if (addWaitingCall(call, route)) {
+    if (!tryRelayCall(call, route) && addWaitingCall(call, route)) {
       probeReplica(route);
     }
   }
@@ -341,6 +433,7 @@ public final class Router {
   private void confirmLeader(GroupRoute route, NodeConnection node) {
     if (route.leader == null) {
       route.leader = node;
+      route.unreachableLeader = null;
       releaseWaitingCalls(route);
     }
   }

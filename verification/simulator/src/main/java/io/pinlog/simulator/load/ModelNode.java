@@ -228,6 +228,13 @@ final class ModelNode {
         .filter(peer -> peer.nodeId != nodeId && peer.status != Status.DOWN)
         .forEach(peer -> peers.put(peer.nodeId, peer.report));
     return new NodeObservation(
-        nodeId, true, status == Status.RUNNING, delayMillis, cpu.getPercent(), groups, peers);
+        nodeId,
+        true,
+        status == Status.RUNNING,
+        delayMillis,
+        cpu.getPercent(),
+        groups,
+        peers,
+        Map.of());
   }
 }

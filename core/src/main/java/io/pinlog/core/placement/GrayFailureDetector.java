@@ -1,0 +1,181 @@
+package io.pinlog.core.placement;
+
+import static io.pinlog.core.placement.LeadershipPolicy.MAX_CPU_PERCENT;
+import static io.pinlog.core.placement.LeadershipPolicy.OBSERVATION_MS;
+
+import io.pinlog.api.v1.Degradation;
+import io.pinlog.api.v1.LeadershipReport;
+import io.pinlog.core.placement.NodeObservation.HostedGroup;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+
+/**
+ * Decides whether a node that is alive must not lead (journal/gray-failures.md). Not thread-safe.
+ *
+ * <p>A node is slow if the round trip to even its fastest peer is long, and the peers' own are not.
+ * That covers slow links and a process that stalls. It is unstable if it keeps losing all of its
+ * partitions, as with a link that flaps or works in one direction. Either is followed by a
+ * probation, which grows with each repetition.
+ */
+final class GrayFailureDetector {
+  private static final long SLOW_ROUND_TRIP_MS = 100;
+
+  /** A node that only its own load saturates sheds one partition at a time instead. */
+  private static final long SATURATED_SLOW_ROUND_TRIP_MS = 400;
+
+  private static final int SLOW_RATIO = 4;
+  private static final int WINDOW_SAMPLE_COUNT = 5;
+
+  /** The peers have reported their own round trips by the last of these samples. */
+  private static final int CONFIRMING_SAMPLE_COUNT = 3;
+
+  /** Partitions that leave within this time of a transfer or another loss share its cause. */
+  private static final long SAME_EVENT_MS = 3_000;
+
+  private static final long REPEATED_LOSS_MS = 60_000;
+  private static final long MIN_PROBATION_MS = 15_000;
+  private static final long MAX_PROBATION_MS = 10 * 60_000;
+  private static final int PROBATION_FACTOR = 3;
+
+  private final Map<Long, Queue<Long>> roundTripsByPeerId = new HashMap<>();
+  private long nextSampleMs;
+  private long roundTripMs;
+  private boolean slow;
+  private int contradictionCount;
+  private boolean leading;
+  private long lastTransferMs;
+  private long lastLossMs;
+  private long probationMs = MIN_PROBATION_MS;
+  private long probationEndMs;
+
+  GrayFailureDetector(long nowMs) {
+    nextSampleMs = nowMs;
+    lastTransferMs = nowMs - SAME_EVENT_MS;
+    lastLossMs = nowMs - REPEATED_LOSS_MS;
+    probationEndMs = nowMs - REPEATED_LOSS_MS;
+  }
+
+  /** Returns the median round trip to the fastest peer that shares a group, or 0. */
+  long getRoundTripMs() {
+    return roundTripMs;
+  }
+
+  void recordTransfer(long nowMs) {
+    lastTransferMs = nowMs;
+  }
+
+  Degradation assessNode(NodeObservation node, long nowMs) {
+    Set<Long> peerIds =
+        node.groups().stream()
+            .flatMap(group -> group.status().configuration().voters().stream())
+            .filter(node.peers()::containsKey)
+            .collect(Collectors.toSet());
+    List<LeadershipReport> peers = peerIds.stream().map(node::getReport).toList();
+    if (nowMs >= nextSampleMs) {
+      nextSampleMs = nowMs + OBSERVATION_MS;
+      sampleRoundTrips(node, peerIds);
+      updateSlowness(node, peers, nowMs);
+    }
+    trackLosses(node, peers, nowMs);
+    if (!peerIds.isEmpty() && peerIds.stream().noneMatch(node::isWarm)) {
+      // No other node is a better leader.
+      slow = false;
+      probationEndMs = Math.min(probationEndMs, nowMs);
+    } else if (slow || (nowMs < probationEndMs && isIsolated(node))) {
+      probationEndMs = nowMs + probationMs;
+    }
+    if (slow) {
+      return Degradation.DEGRADATION_SLOW;
+    }
+    return nowMs < probationEndMs ? Degradation.DEGRADATION_UNSTABLE : Degradation.DEGRADATION_NONE;
+  }
+
+  private void sampleRoundTrips(NodeObservation node, Set<Long> peerIds) {
+    roundTripsByPeerId.keySet().retainAll(peerIds);
+    for (long peerId : peerIds) {
+      Queue<Long> window = roundTripsByPeerId.computeIfAbsent(peerId, _ -> new ArrayDeque<>());
+      window.add(node.roundTripsMs().getOrDefault(peerId, 0L));
+      if (window.size() > WINDOW_SAMPLE_COUNT) {
+        window.remove();
+      }
+    }
+    roundTripMs =
+        roundTripsByPeerId.values().stream()
+            .mapToLong(window -> computeMedian(List.copyOf(window), Long::longValue))
+            .min()
+            .orElse(0);
+  }
+
+  private void updateSlowness(NodeObservation node, List<LeadershipReport> peers, long nowMs) {
+    // A peer of release 0.3.0 reports none, which is no evidence that its links are faster.
+    List<LeadershipReport> measured =
+        peers.stream().filter(LeadershipReport::hasRoundTripMs).toList();
+    if (measured.isEmpty()) {
+      return;
+    }
+    boolean saturated =
+        node.cpuPercent() >= MAX_CPU_PERCENT
+            && computeMedian(peers, LeadershipReport::getCpuPercent) < node.cpuPercent() - 5;
+    long limitMs =
+        Math.max(
+            saturated && !slow ? SATURATED_SLOW_ROUND_TRIP_MS : SLOW_ROUND_TRIP_MS,
+            SLOW_RATIO * computeMedian(measured, LeadershipReport::getRoundTripMs));
+    boolean contradicted =
+        slow ? roundTripMs < limitMs / 2 : roundTripMs >= limitMs && isException(peers);
+    contradictionCount = contradicted ? contradictionCount + 1 : 0;
+    if (contradictionCount >= CONFIRMING_SAMPLE_COUNT) {
+      contradictionCount = 0;
+      slow = !slow;
+      if (slow) {
+        startProbation(nowMs);
+      }
+    }
+  }
+
+  private void trackLosses(NodeObservation node, List<LeadershipReport> peers, long nowMs) {
+    boolean hasPartitions = node.listLedGroups().stream().anyMatch(HostedGroup::isPartition);
+    boolean leavesByChoice =
+        (node.canServe() && !node.eligible())
+            || nowMs < probationEndMs
+            || nowMs - lastTransferMs < SAME_EVENT_MS;
+    if (leading && !hasPartitions && !leavesByChoice && nowMs - lastLossMs >= SAME_EVENT_MS) {
+      if (nowMs - Math.max(lastLossMs, probationEndMs) < REPEATED_LOSS_MS && isException(peers)) {
+        startProbation(nowMs);
+      }
+      lastLossMs = nowMs;
+    }
+    leading = hasPartitions && (leading || node.eligible());
+  }
+
+  private void startProbation(long nowMs) {
+    probationMs =
+        nowMs - probationEndMs < REPEATED_LOSS_MS
+            ? Math.min(PROBATION_FACTOR * probationMs, MAX_PROBATION_MS)
+            : MIN_PROBATION_MS;
+    probationEndMs = nowMs + probationMs;
+  }
+
+  /** Otherwise the remaining nodes could not carry the load. */
+  private static boolean isException(List<LeadershipReport> peers) {
+    long degradedCount =
+        peers.stream()
+            .filter(peer -> peer.getDegradation() != Degradation.DEGRADATION_NONE)
+            .count();
+    return degradedCount == 0 || 2 * degradedCount < peers.size();
+  }
+
+  private static boolean isIsolated(NodeObservation node) {
+    return node.groups().stream().allMatch(group -> group.status().leaderId() == 0);
+  }
+
+  /** Of two middle values, returns the lower. */
+  private static <T> long computeMedian(List<T> items, ToLongFunction<T> getter) {
+    return items.stream().mapToLong(getter).sorted().toArray()[(items.size() - 1) / 2];
+  }
+}
