@@ -42,6 +42,12 @@ final class CodeHistories {
     return isKnown(getHistory(key), getClasses(release, key));
   }
 
+  /** Returns whether any deploy has replaced the classes of {@code release}. */
+  boolean hasReplacedClasses(ByteString release, BindingKey key) {
+    long classes = getClasses(release, key);
+    return getHistory(key).stream().anyMatch(step -> step.getEarlier() == classes);
+  }
+
   /** Returns whether the classes of {@code bound} have replaced those of {@code release}. */
   boolean hasOlderClasses(ByteString release, ByteString bound, BindingKey key) {
     return !code.haveSameClasses(release, bound, key)

@@ -26,6 +26,9 @@ final class Conflicts {
     STALE_LIBRARIES(
         "the JAR has libraries that a later deploy or patch replaced by those of release %s",
         "revert to the JAR's libraries"),
+    REMOVED_FIX(
+        "the JAR has code that a later deploy replaced before it was removed, as in a branch that lacks a fix",
+        "run the JAR's code"),
     LOCK(
         "it is locked to release %s, by a hotfix or by --bind, and the JAR has other code",
         "run the JAR's code, if it includes that change"),
@@ -52,6 +55,11 @@ final class Conflicts {
       this.cause = cause;
       this.effect = effect;
     }
+
+    /** Returns false if the other code has no entry under the cell's key. */
+    boolean canKeepEntry() {
+      return this != PROJECTION_VERSION && this != REMOVED_FIX;
+    }
   }
 
   private record Conflict(Reason reason, ByteString other) {}
@@ -74,10 +82,8 @@ final class Conflicts {
     conflicts.forEach(
         (cell, conflict) -> {
           BindFlags.Flag flag = decisions.get(cell);
-          // No other projection version can be kept under this key.
           if (flag == null
-              || (conflict.reason() == Reason.PROJECTION_VERSION
-                  && flag.action() != BindFlags.Action.BIND)) {
+              || (!conflict.reason().canKeepEntry() && flag.action() != BindFlags.Action.BIND)) {
             versionsByLine
                 .computeIfAbsent(
                     new Line(BindingKeys.formatCode(cell.key()), conflict),
@@ -109,7 +115,7 @@ final class Conflicts {
     Reason reason = line.conflict().reason();
     ByteString other = line.conflict().other();
     String keep =
-        reason == Reason.PROJECTION_VERSION
+        !reason.canKeepEntry()
             ? "merge the fix first."
             : BindFlags.formatFlag(target, "keep") + " to leave it as it is.";
     String choices =

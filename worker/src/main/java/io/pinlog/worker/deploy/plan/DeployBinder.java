@@ -157,6 +157,7 @@ final class DeployBinder {
     if (declared.isEmpty()) {
       return;
     }
+    draft.checkRemovedFix(declared);
     String streamType = declared.getFirst().key().getStreamType();
     int startVersion = getStartVersion(planned, streamType);
     boolean isChanged = declared.stream().anyMatch(this::changesStartVersion);

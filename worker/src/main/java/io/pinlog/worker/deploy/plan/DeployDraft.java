@@ -103,6 +103,19 @@ final class DeployDraft {
     }
   }
 
+  /**
+   * The history of the code of {@code cells} outlives its last entry, as of a removed projection.
+   */
+  void checkRemovedFix(List<Cell> cells) {
+    BindingKey key = cells.getFirst().key();
+    String name = CodeHistories.getName(key);
+    if (histories.hasReplacedClasses(release, key)
+        && current.getBindingTable().getBindingsList().stream()
+            .noneMatch(binding -> CodeHistories.getName(binding.getKey()).equals(name))) {
+      cells.forEach(cell -> conflicts.addConflict(cell, Reason.REMOVED_FIX, release));
+    }
+  }
+
   /** Returns whether the JAR has the classes that a rollback has left active for {@code key}. */
   private boolean hasActiveClasses(BindingKey key) {
     return current.getBindingTable().getBindingsList().stream()
