@@ -25,6 +25,9 @@ public final class JvmOptions {
    */
   public static final String CACHE_FILE_PROPERTY = "pinlog.aot.cache";
 
+  /** The JDK's replacement of name resolution. A child process must resolve the same names. */
+  public static final String HOSTS_FILE_PROPERTY = "jdk.net.hosts.file";
+
   private JvmOptions() {}
 
   /** Returns the {@code java} executable of this process, with the options of every process. */
@@ -32,6 +35,8 @@ public final class JvmOptions {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(readOptions("common"));
+    Optional.ofNullable(System.getProperty(HOSTS_FILE_PROPERTY))
+        .ifPresent(file -> command.add("-D" + HOSTS_FILE_PROPERTY + "=" + file));
     findCacheFile()
         .filter(JvmOptions::isCacheComplete)
         .ifPresent(

@@ -8,7 +8,9 @@ import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.security.Security;
 import java.util.Comparator;
+import java.util.List;
 import java.util.ServiceLoader;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
@@ -35,6 +37,7 @@ public final class Main {
         System.exit(CommandLine.ExitCode.USAGE);
       }
     }
+    limitDnsCache();
     int exitCode = createCommandLine(arguments).execute(arguments);
     // PrintStream throws no IOException, so a truncated result would otherwise count as a success.
     if (exitCode == CommandLine.ExitCode.OK && System.out.checkError()) {
@@ -44,6 +47,14 @@ public final class Main {
       exitCode = CommandLine.ExitCode.SOFTWARE;
     }
     System.exit(exitCode);
+  }
+
+  /** A node may restart with a new IP address. The defaults are 30 s, and 10 s for a failure. */
+  private static void limitDnsCache() {
+    for (String name : List.of("ttl", "negative.ttl")) {
+      Security.setProperty(
+          "networkaddress.cache." + name, System.getProperty("sun.net.inetaddr." + name, "1"));
+    }
   }
 
   /** Omits the commands that {@code arguments} do not select, which shortens every start. */

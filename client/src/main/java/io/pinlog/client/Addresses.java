@@ -3,6 +3,7 @@ package io.pinlog.client;
 import com.google.common.base.Splitter;
 import com.google.common.net.HostAndPort;
 import com.google.common.net.HostSpecifier;
+import com.google.common.net.InetAddresses;
 import com.google.common.net.InternetDomainName;
 import io.grpc.netty.NettyChannelBuilder;
 import io.pinlog.api.PinlogException;
@@ -56,10 +57,8 @@ public final class Addresses {
   }
 
   private static NettyChannelBuilder selectResolver(HostAndPort address) {
-    try {
-      return NettyChannelBuilder.forAddress(address.getHost(), address.getPort());
-    } catch (IllegalArgumentException e) {
-      return NettyChannelBuilder.forTarget(HostResolverProvider.createTarget(address));
-    }
+    return InetAddresses.isInetAddress(address.getHost())
+        ? NettyChannelBuilder.forAddress(address.getHost(), address.getPort())
+        : NettyChannelBuilder.forTarget(HostResolverProvider.createTarget(address));
   }
 }

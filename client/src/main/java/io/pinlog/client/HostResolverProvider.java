@@ -11,13 +11,19 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.UnknownHostException;
-import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** Resolves the host names that gRPC's own resolver refuses, such as those with an underscore. */
+/**
+ * Resolves host names with a {@link NodeAddressBook}. gRPC's own resolver has another cache, and
+ * refuses names with an underscore.
+ */
 final class HostResolverProvider extends NameResolverProvider {
+  static final NameResolver.Args.Key<NodeAddressBook> ADDRESS_BOOK =
+      NameResolver.Args.Key.create("pinlog-address-book");
+
   private static final String SCHEME = "pinlog-host";
 
   static {
@@ -35,6 +41,7 @@ final class HostResolverProvider extends NameResolverProvider {
     return SCHEME.equals(target.getScheme())
         ? new HostResolver(
             HostAndPort.fromString(target.getPath().substring(1)),
+            Objects.requireNonNullElseGet(arguments.getArg(ADDRESS_BOOK), NodeAddressBook::new),
             Objects.requireNonNull(arguments.getOffloadExecutor()))
         : null;
   }
@@ -57,10 +64,12 @@ final class HostResolverProvider extends NameResolverProvider {
 
   private static final class HostResolver extends NameResolver {
     private final HostAndPort address;
+    private final NodeAddressBook addressBook;
     private final Executor executor;
     private @Nullable Listener2 listener;
 
-    HostResolver(HostAndPort address, Executor executor) {
+    HostResolver(HostAndPort address, NodeAddressBook addressBook, Executor executor) {
+      this.addressBook = addressBook;
       this.address = address;
       this.executor = executor;
     }
@@ -83,15 +92,23 @@ final class HostResolverProvider extends NameResolverProvider {
     }
 
     private void resolveHost(Listener2 receiver) {
+      List<InetAddress> resolvedIps = List.of();
+      Status failure = Status.UNAVAILABLE;
       try {
-        var groups =
-            Arrays.stream(InetAddress.getAllByName(address.getHost()))
-                .map(ip -> new EquivalentAddressGroup(new InetSocketAddress(ip, address.getPort())))
-                .toList();
+        resolvedIps = List.of(InetAddress.getAllByName(address.getHost()));
+      } catch (UnknownHostException e) {
+        failure =
+            failure.withDescription("Unable to resolve host " + address.getHost()).withCause(e);
+      }
+      var groups =
+          addressBook.selectIps(address.toString(), resolvedIps).stream()
+              .map(ip -> new EquivalentAddressGroup(new InetSocketAddress(ip, address.getPort())))
+              .toList();
+      if (groups.isEmpty()) {
+        receiver.onError(failure);
+      } else {
         receiver.onResult(
             ResolutionResult.newBuilder().setAddressesOrError(StatusOr.fromValue(groups)).build());
-      } catch (UnknownHostException e) {
-        receiver.onError(Status.UNAVAILABLE.withCause(e));
       }
     }
 

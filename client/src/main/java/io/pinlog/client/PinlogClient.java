@@ -55,13 +55,17 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
             new DefaultThreadFactory("pinlog-client", true),
             NioIoHandler.newFactory());
     Credentials credentials = builder.credentials;
+    NodeAddressBook addressBook = new NodeAddressBook();
     router =
         new Router(
             builder.addresses,
             loops,
             builder.connectTimeout,
             ClientEnvironment.createForNetwork(
-                address -> Addresses.createChannelBuilder(address, credentials)));
+                address ->
+                    Addresses.createChannelBuilder(address, credentials)
+                        .setNameResolverArg(HostResolverProvider.ADDRESS_BOOK, addressBook)));
+    router.setMapListener(addressBook::applyClusterMap);
     requestTimeout = builder.requestTimeout;
     maxInFlightRequests = builder.maxInFlightRequests;
     inFlightCount = new AtomicInteger();

@@ -33,6 +33,10 @@ public final class LocalClusterOptions {
     this.directory = directory.toAbsolutePath().normalize();
   }
 
+  public Path getDirectory() {
+    return directory;
+  }
+
   public LocalClusterOptions setNodeCount(int nodeCount) {
     this.nodeCount = nodeCount;
     return this;

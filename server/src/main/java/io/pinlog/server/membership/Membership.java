@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.toUnmodifiableSet;
 
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Multiset;
+import com.google.common.net.InetAddresses;
 import io.pinlog.api.ClusterMaps;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.MapDeltas;
@@ -17,7 +18,10 @@ import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.NodeFile;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.PeerHeartbeat;
+import io.pinlog.client.Addresses;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -128,6 +132,7 @@ public final class Membership {
         NodeInfo.newBuilder()
             .setNodeId(file.getNodeId())
             .setAddress(config.address())
+            .setIpAddress(resolveHostName(config.address()))
             .setZone(config.zone())
             .build();
     this.listedAsSeed = config.seedAddresses().contains(config.address());
@@ -388,6 +393,18 @@ public final class Membership {
         source.file().getHeldGroupIdsList().stream().filter(condition::test).toList();
     return new View(
         source.file().toBuilder().clearHeldGroupIds().addAllHeldGroupIds(groupIds).build());
+  }
+
+  /** Returns "" if the host is an IP address, or has none yet. */
+  private static String resolveHostName(String address) {
+    String host = Addresses.parseAddress(address).getHost();
+    try {
+      return InetAddresses.isInetAddress(host)
+          ? ""
+          : InetAddresses.toAddrString(InetAddress.getAllByName(host)[0]);
+    } catch (UnknownHostException e) {
+      return "";
+    }
   }
 
   private static void checkFeatureLevel(NodeFile file) {

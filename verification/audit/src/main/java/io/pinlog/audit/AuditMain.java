@@ -115,8 +115,8 @@ public final class AuditMain implements Callable<Integer> {
 
   private void recordClients(Path directory) throws IOException {
     try (ProxyNetwork network = new ProxyNetwork();
-        EffectSink sink = new EffectSink(sinkHost, record);
         LocalCluster cluster = addresses == null ? startCluster(directory, network) : null;
+        EffectSink sink = new EffectSink(sinkHost, record);
         AuditLoad load =
             new AuditLoad(
                 cluster == null ? requireNonNull(addresses) : cluster.getAddresses(),
@@ -149,15 +149,17 @@ public final class AuditMain implements Callable<Integer> {
     }
   }
 
-  private LocalCluster startCluster(Path directory, ProxyNetwork network) {
+  private LocalCluster startCluster(Path directory, ProxyNetwork network) throws IOException {
     System.out.println("Node JVMs: " + (smallJvms ? "without C2" : "default"));
-    return LocalCluster.start(
+    LocalClusterOptions options =
         new LocalClusterOptions(directory)
             .setNodeCount(nodeCount)
             .setSmallJvms(smallJvms)
             .setReplicaCount(replicaCount)
             // A short log makes lagging and wiped replicas catch up by state transfer.
             .addJavaOptions("-Dpinlog.wal.retentionBytes=" + (2 << 20))
-            .setAdvertisedAddressMapper(network::addProxy));
+            .setAdvertisedAddressMapper(network::addProxy);
+    FaultInjector.prepareCluster(options, network, kinds);
+    return LocalCluster.start(options);
   }
 }

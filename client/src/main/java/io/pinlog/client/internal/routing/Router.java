@@ -32,6 +32,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 
 /**
  * Sends each call to the leader of its group, and retries it until its deadline.
@@ -95,6 +96,7 @@ public final class Router {
   private final Set<GroupRoute> leaderlessRoutes = new LinkedHashSet<>();
   private final Map<NodeConnection, Long> relayRefusalNanos = new HashMap<>();
   private final Queue<Call> unroutedCalls = new ArrayDeque<>();
+  private volatile Consumer<ClusterMap> mapListener = _ -> {};
   private volatile boolean anyNodeReached;
   private volatile boolean closed;
   private String refreshError = "No node has returned the cluster map";
@@ -115,6 +117,11 @@ public final class Router {
     this.connectTimeoutNanos = connectTimeout.toNanos();
     this.seedAddresses = seedAddresses;
     this.table = new RoutingTable(seedAddresses);
+  }
+
+  /** {@code listener} gets each new cluster map, on an event loop. */
+  public void setMapListener(Consumer<ClusterMap> listener) {
+    mapListener = listener;
   }
 
   public NodeConnection getConnection(String address) {
@@ -200,6 +207,7 @@ public final class Router {
                   ? MapDeltas.applyDelta(cached, response.getCluster().getMapDelta())
                   : response.getCluster().getClusterMap();
           if (table.applyClusterMap(map, this::getConnection)) {
+            mapListener.accept(map);
             drainCalls(unroutedCalls).forEach(this::routeCall);
             List.copyOf(leaderlessRoutes).forEach(this::releaseWaitingCalls);
           }

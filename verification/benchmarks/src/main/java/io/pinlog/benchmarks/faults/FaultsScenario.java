@@ -102,10 +102,10 @@ public final class FaultsScenario extends Scenario {
   }
 
   @Override
-  protected void configureCluster(LocalClusterOptions options) {
+  protected void configureCluster(LocalClusterOptions options) throws IOException {
     options.setSmallJvms(smallJvms);
-    if (faultCount > 0 && kinds.stream().anyMatch(FaultKind::needsProxies)) {
-      options.setAdvertisedAddressMapper(network::addProxy);
+    if (faultCount > 0) {
+      FaultInjector.prepareCluster(options, network, kinds);
     }
   }
 

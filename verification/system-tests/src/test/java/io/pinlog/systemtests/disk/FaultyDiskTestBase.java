@@ -6,7 +6,10 @@ import io.pinlog.local.cluster.LocalCluster;
 import io.pinlog.local.cluster.LocalNode;
 import io.pinlog.systemtests.ClusterExtension;
 import io.pinlog.systemtests.cluster.AuditedLoad;
+import io.pinlog.testsupport.faults.DiskFault;
+import java.nio.file.Path;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -21,10 +24,13 @@ abstract class FaultyDiskTestBase {
   final ClusterExtension extension =
       new ClusterExtension(
           options ->
-              DiskFault.preloadLibrary(
-                  options
-                      .setPartitionCount(4)
-                      .addJavaOptions("-Dpinlog.wal.retentionBytes=" + LOG_RETENTION_BYTES)));
+              Assumptions.assumeTrue(
+                  DiskFault.preloadLibrary(
+                      options
+                          .setPartitionCount(4)
+                          .addJavaOptions("-Dpinlog.wal.retentionBytes=" + LOG_RETENTION_BYTES),
+                      Path.of("target")),
+                  "cc is not installed"));
 
   LocalCluster cluster;
   LocalNode faultyNode;

@@ -25,6 +25,7 @@ import io.pinlog.client.PinlogClient;
 import io.pinlog.client.ReleaseClient;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.local.cluster.LocalNode;
+import io.pinlog.testsupport.faults.DiskFault;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Duration;

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pinlog.api.v1.ClusterStatus;
 import io.pinlog.api.v1.GroupStatus;
 import io.pinlog.api.v1.NodeStatus;
+import io.pinlog.testsupport.faults.DiskFault;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;

@@ -1,17 +1,25 @@
 package io.pinlog.testsupport.faults;
 
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import com.google.common.io.MoreFiles;
 import io.pinlog.local.cluster.LocalNode;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
-/** Damages the data directory of a node that is not running. */
+/** Damages the data directory of a node, which must not be running unless stated otherwise. */
 public final class DiskFaults {
   private static final int BLOCK_BYTES = 4_096;
 
@@ -62,6 +70,30 @@ public final class DiskFaults {
       }
     }
     return String.join(", ", descriptions);
+  }
+
+  /** Flips a bit in a store of a running node, and describes the damage. */
+  static String corruptLargestRun(LocalNode node, int groupId, RandomGenerator random)
+      throws IOException {
+    Path directory = node.getDataDirectory().resolve("groups", Integer.toString(groupId));
+    Optional<Path> run =
+        MoreFiles.listFiles(directory).stream()
+            .filter(path -> holdsData(path) && path.toString().endsWith(".run"))
+            .max(Comparator.comparingLong(path -> path.toFile().length()));
+    if (run.isEmpty()) {
+      return "no run to damage";
+    }
+    try (FileChannel file = FileChannel.open(run.get(), READ, WRITE)) {
+      long offset = random.nextLong(file.size());
+      ByteBuffer content = ByteBuffer.allocate(1);
+      file.read(content, offset);
+      file.write(content.put(0, (byte) (content.get(0) ^ 1)).rewind(), offset);
+      file.force(/* metaData= */ false);
+      return "FLIP_BIT at offset %d of %s"
+          .formatted(offset, node.getDataDirectory().relativize(run.get()));
+    } catch (NoSuchFileException e) {
+      return corruptLargestRun(node, groupId, random); // A merge has replaced the run.
+    }
   }
 
   private static boolean holdsData(Path path) {

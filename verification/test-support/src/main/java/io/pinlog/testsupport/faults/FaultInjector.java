@@ -6,9 +6,12 @@ import static io.pinlog.testsupport.faults.FaultContext.RECOVERY_TIMEOUT;
 
 import io.pinlog.client.PinlogClient;
 import io.pinlog.local.cluster.LocalCluster;
+import io.pinlog.local.cluster.LocalClusterOptions;
 import io.pinlog.local.cluster.LocalNode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -40,6 +43,27 @@ public final class FaultInjector implements AutoCloseable {
     this.network = network;
     this.client = cluster.connectClient();
     this.scheduleRandom = new SplittableRandom(seed);
+  }
+
+  /**
+   * Sets the options that {@code kinds} need, before this JVM has used the network.
+   *
+   * @throws IllegalStateException if {@link FaultKind#SLOW_DISK} finds no C compiler
+   */
+  public static void prepareCluster(
+      LocalClusterOptions options, ProxyNetwork network, Collection<FaultKind> kinds)
+      throws IOException {
+    Path directory = Files.createDirectories(options.getDirectory());
+    if (kinds.contains(FaultKind.NEW_IP_ADDRESS)) {
+      network.useHostNames(directory.resolve("hosts"));
+    }
+    if (kinds.stream().anyMatch(FaultKind::needsProxies)) {
+      options.setAdvertisedAddressMapper(network::addProxy);
+    }
+    if (kinds.contains(FaultKind.SLOW_DISK) && !DiskFault.preloadLibrary(options, directory)) {
+      throw new IllegalStateException(
+          "Fault SLOW_DISK needs the C compiler cc. Install it, or omit that kind from --kinds");
+    }
   }
 
   /** Injects random permutations of {@code kinds}, so that each occurs before any repeats. */
@@ -94,6 +118,9 @@ public final class FaultInjector implements AutoCloseable {
       throw new UncheckedIOException(e);
     } finally {
       network.healPartitions();
+      if (kind == FaultKind.SLOW_DISK) {
+        DiskFault.clearFaults(List.of(context.getLeaderNode()));
+      }
       cluster.getNode(target.leader()).resume();
       cluster.getNodes().forEach(LocalNode::start);
     }
@@ -158,6 +185,14 @@ public final class FaultInjector implements AutoCloseable {
       case KILL_DURING_MOVE -> MoveFaults.killDuringMove(context);
       case SPLIT -> SplitFaults.splitPartition(context);
       case KILL_DURING_SPLIT -> SplitFaults.killDuringSplit(context);
+      case SLOW_NODE -> GrayFaults.slowDownNode(context);
+      case SLOW_DISK -> GrayFaults.slowDownDisk(context);
+      case SLOW_LINKS -> GrayFaults.slowDownLinks(context);
+      case ONE_WAY_LINK -> GrayFaults.blockOneDirection(context);
+      case FLAPPING_LINKS -> GrayFaults.flapLinks(context);
+      case NEW_IP_ADDRESS -> MaintenanceFaults.changeIpAddresses(context);
+      case RESTART_WITH_NODE_DOWN -> MaintenanceFaults.restartWhileNodeIsDown(context);
+      case LATENT_CORRUPTION -> MaintenanceFaults.rebuildFromCorruptStore(context);
       case METADATA_LOSS -> ProcessFaults.killMetadataMajority(context);
     };
   }

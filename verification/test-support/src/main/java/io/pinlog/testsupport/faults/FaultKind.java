@@ -1,6 +1,9 @@
 package io.pinlog.testsupport.faults;
 
-/** The faults that {@link FaultInjector} injects. At most one node's disk is damaged at a time. */
+/**
+ * The faults that {@link FaultInjector} injects. Only {@link #LATENT_CORRUPTION} damages two disks
+ * at a time.
+ */
 public enum FaultKind {
   /** SIGKILL of a store and its worker. */
   KILL_NODE,
@@ -44,18 +47,45 @@ public enum FaultKind {
   /** An online split of the target partition. */
   SPLIT,
   /** SIGKILL of the leader's node shortly after a split is requested. */
-  KILL_DURING_SPLIT;
+  KILL_DURING_SPLIT,
+  /** A node is paused for most of the time, but never for an election timeout. */
+  SLOW_NODE,
+  /** Each fsync of a node is delayed. */
+  SLOW_DISK,
+  /** Everything that a node sends or receives is delayed. */
+  SLOW_LINKS,
+  /** One direction between two nodes is blocked. */
+  ONE_WAY_LINK,
+  /** A node loses and regains its peers about once a second. */
+  FLAPPING_LINKS,
+  /**
+   * A partition's nodes restart gracefully, one by one, with new IP addresses under their names.
+   */
+  NEW_IP_ADDRESS,
+  /** A node restarts gracefully while another is down. */
+  RESTART_WITH_NODE_DOWN,
+  /** A node is wiped, and the store from which it is rebuilt has an unread corrupt block. */
+  LATENT_CORRUPTION;
 
   boolean killsStores() {
     return this != KILL_WORKER
         && this != SPLIT
         && this != MOVE_REPLICAS
+        && !isLinkFault()
+        && !name().startsWith("SLOW_")
         && !name().startsWith("PAUSE_")
         && !name().startsWith("PARTITION_");
   }
 
   /** Returns whether the cluster must advertise the addresses of a {@link ProxyNetwork}. */
   public boolean needsProxies() {
-    return name().startsWith("PARTITION_") || this == RESTORE_WITH_LAGGING_PEER;
+    return name().startsWith("PARTITION_")
+        || isLinkFault()
+        || this == RESTORE_WITH_LAGGING_PEER
+        || this == NEW_IP_ADDRESS;
+  }
+
+  private boolean isLinkFault() {
+    return this == SLOW_LINKS || this == ONE_WAY_LINK || this == FLAPPING_LINKS;
   }
 }

@@ -1,5 +1,8 @@
 package io.pinlog.testsupport.faults;
 
+import com.google.common.base.Preconditions;
+import com.google.common.net.InetAddresses;
+import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.PeerHandshake;
 import io.pinlog.client.Addresses;
 import io.pinlog.local.cluster.FreePorts;
@@ -12,15 +15,22 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Arrays;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A loopback TCP proxy in front of each node. Pass {@link #addProxy} to {@code
@@ -39,6 +49,10 @@ public final class ProxyNetwork implements AutoCloseable {
 
   private record Link(int source, int destination) {}
 
+  private record Proxy(ServerSocket listener, int nodePort, AtomicBoolean ignoring) {}
+
+  private record DelayedBytes(long dueNanos, ByteString bytes) {}
+
   @FunctionalInterface
   private interface SocketTask {
     void run() throws IOException, InterruptedException;
@@ -47,34 +61,52 @@ public final class ProxyNetwork implements AutoCloseable {
   private final Set<Closeable> sockets = ConcurrentHashMap.newKeySet();
   private final Map<Long, Integer> indexesByNodeId = new ConcurrentHashMap<>();
   private final Set<Link> blockedLinks = ConcurrentHashMap.newKeySet();
-  private final AtomicInteger proxyCount = new AtomicInteger();
+  private final Map<Integer, Duration> delaysByNode = new ConcurrentHashMap<>();
+  private final List<Proxy> proxies = new CopyOnWriteArrayList<>();
+  private @Nullable HostsFile hostsFile;
+
+  /** Gives the proxies host names. Must precede any use of the network in this JVM. */
+  synchronized void useHostNames(Path file) throws IOException {
+    hostsFile = new HostsFile(file);
+  }
 
   /** Starts the proxy of the next node, and returns its address. */
-  public String addProxy(String listenAddress) {
-    int nodeIndex = proxyCount.getAndIncrement();
+  public synchronized String addProxy(String listenAddress) {
+    int nodeIndex = proxies.size();
     int nodePort = Addresses.parseAddress(listenAddress).getPort();
+    int port = FreePorts.reservePort();
     try {
-      ServerSocket listener =
-          new ServerSocket(FreePorts.reservePort(), 1_024, InetAddress.getLoopbackAddress());
-      sockets.add(listener);
-      startThread(
-          () -> {
-            while (!listener.isClosed()) {
-              Socket caller = listener.accept();
-              Socket node = new Socket();
-              sockets.addAll(List.of(caller, node));
-              startThread(() -> serveConnection(caller, node, nodeIndex, nodePort), caller, node);
-            }
-          },
-          listener);
-      return "127.0.0.1:" + listener.getLocalPort();
+      proxies.add(startProxy(nodeIndex, nodePort, InetAddress.getLoopbackAddress(), port));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+    return (hostsFile == null ? "127.0.0.1" : formatHost(nodeIndex)) + ":" + port;
+  }
+
+  /**
+   * Moves the proxy of a stopped node to the next loopback address, under its host name.
+   *
+   * @param ignoring whether the old address leaves connections unanswered, instead of refusing them
+   */
+  synchronized void changeIpAddress(int nodeIndex, boolean ignoring) throws IOException {
+    Preconditions.checkState(hostsFile != null, "The proxies have no host names");
+    Proxy old = proxies.get(nodeIndex);
+    InetAddress ip = InetAddresses.increment(old.listener().getInetAddress());
+    int port = old.listener().getLocalPort();
+    old.ignoring().set(true);
+    if (!ignoring) {
+      closeSocket(old.listener());
+    }
+    proxies.set(nodeIndex, startProxy(nodeIndex, old.nodePort(), ip, port));
   }
 
   public int getProxyCount() {
-    return proxyCount.get();
+    return proxies.size();
+  }
+
+  /** Delays what the node sends and receives through proxies, until the network is healed. */
+  public void delayTraffic(int nodeIndex, Duration delay) {
+    delaysByNode.put(nodeIndex, delay);
   }
 
   /** Blocks what {@code source} sends to {@code destination}, whichever of them connected. */
@@ -94,6 +126,7 @@ public final class ProxyNetwork implements AutoCloseable {
 
   public synchronized void healPartitions() {
     blockedLinks.clear();
+    delaysByNode.clear();
     notifyAll();
   }
 
@@ -101,6 +134,35 @@ public final class ProxyNetwork implements AutoCloseable {
   public void close() {
     sockets.forEach(this::closeSocket);
     healPartitions();
+  }
+
+  private Proxy startProxy(int nodeIndex, int nodePort, InetAddress ip, int port)
+      throws IOException {
+    ServerSocket listener = new ServerSocket(port, 1_024, ip);
+    sockets.add(listener);
+    AtomicBoolean ignoring = new AtomicBoolean();
+    startThread(
+        () -> {
+          while (!listener.isClosed()) {
+            Socket caller = listener.accept();
+            sockets.add(caller);
+            if (!ignoring.get()) {
+              Socket node = new Socket();
+              sockets.add(node);
+              startThread(() -> serveConnection(caller, node, nodeIndex, nodePort), caller, node);
+            }
+          }
+        },
+        listener);
+    if (hostsFile != null) {
+      hostsFile.putEntry(formatHost(nodeIndex), ip);
+    }
+    return new Proxy(listener, nodePort, ignoring);
+  }
+
+  /** Resolvers answer for this reserved domain without asking a name server. */
+  private static String formatHost(int nodeIndex) {
+    return "node-%d.localhost".formatted(nodeIndex + 1);
   }
 
   private void serveConnection(Socket caller, Socket node, int nodeIndex, int nodePort)
@@ -147,14 +209,45 @@ public final class ProxyNetwork implements AutoCloseable {
       waitUntilOpen(link.get());
       consumed.writeTo(destination.getOutputStream());
       byte[] buffer = new byte[64 << 10];
+      Deque<DelayedBytes> queue = new ArrayDeque<>();
       int byteCount;
-      while ((byteCount = source.getInputStream().read(buffer)) >= 0) {
+      while ((byteCount = readBytes(source, buffer, queue.peekFirst())) >= 0) {
         waitUntilOpen(link.get());
-        destination.getOutputStream().write(buffer, 0, byteCount);
+        long delayNanos = getDelayNanos(link.get());
+        if (delayNanos == 0 && queue.isEmpty()) {
+          destination.getOutputStream().write(buffer, 0, byteCount);
+        } else if (byteCount > 0) {
+          queue.add(
+              new DelayedBytes(
+                  System.nanoTime() + delayNanos, ByteString.copyFrom(buffer, 0, byteCount)));
+        }
+        while (!queue.isEmpty() && System.nanoTime() - queue.getFirst().dueNanos() >= 0) {
+          queue.removeFirst().bytes().writeTo(destination.getOutputStream());
+        }
+      }
+      for (DelayedBytes delayed : queue) {
+        delayed.bytes().writeTo(destination.getOutputStream());
       }
     } finally {
       waitUntilOpen(link.get());
     }
+  }
+
+  /** Returns 0 if {@code next} becomes due first, and -1 at the end of the stream. */
+  private static int readBytes(Socket source, byte[] buffer, @Nullable DelayedBytes next)
+      throws IOException {
+    source.setSoTimeout(
+        next == null ? 0 : (int) Math.max(1, (next.dueNanos() - System.nanoTime()) / 1_000_000));
+    try {
+      return source.getInputStream().read(buffer);
+    } catch (SocketTimeoutException e) {
+      return 0;
+    }
+  }
+
+  private long getDelayNanos(Link link) {
+    return delaysByNode.getOrDefault(link.source(), Duration.ZERO).toNanos()
+        + delaysByNode.getOrDefault(link.destination(), Duration.ZERO).toNanos();
   }
 
   private synchronized void waitUntilOpen(Link link) throws InterruptedException {

@@ -21,16 +21,19 @@ public final class RollingUpgrade {
       Placement.checkRunning(node);
       node.stop();
       node.setBuildDirectory(buildDirectory);
-      node.start();
-      boolean ended =
-          Polling.waitUntil(
-              () -> node.isReady() || !node.isRunning(), FaultContext.RECOVERY_TIMEOUT);
-      Placement.checkRunning(node);
-      if (!ended) {
-        throw new IllegalStateException(
-            "Node %s is not ready %d s after its restart"
-                .formatted(node.getAddress(), FaultContext.RECOVERY_TIMEOUT.toSeconds()));
-      }
+      startAndAwaitReadiness(node);
+    }
+  }
+
+  static void startAndAwaitReadiness(LocalNode node) {
+    node.start();
+    boolean ended =
+        Polling.waitUntil(() -> node.isReady() || !node.isRunning(), FaultContext.RECOVERY_TIMEOUT);
+    Placement.checkRunning(node);
+    if (!ended) {
+      throw new IllegalStateException(
+          "Node %s is not ready %d s after its restart"
+              .formatted(node.getAddress(), FaultContext.RECOVERY_TIMEOUT.toSeconds()));
     }
   }
 

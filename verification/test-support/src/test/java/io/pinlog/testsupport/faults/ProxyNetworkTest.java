@@ -13,6 +13,7 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 final class ProxyNetworkTest {
@@ -48,6 +49,26 @@ final class ProxyNetworkTest {
         second.setSoTimeout(DELIVERY_TIMEOUT_MS);
         assertThat(second.getInputStream().read()).isEqualTo(7);
       }
+    }
+  }
+
+  @Test
+  void delayedBytesArriveLateAndInOrder() throws IOException {
+    try (ProxyNetwork network = new ProxyNetwork();
+        ServerSocket node = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+        Socket client = connectTo(network.addProxy("127.0.0.1:" + node.getLocalPort()));
+        Socket session = node.accept()) {
+      assertDelivered(client, session, "GET /".getBytes(UTF_8));
+      network.delayTraffic(0, Duration.ofMillis(300));
+      long startNanos = System.nanoTime();
+      assertDelivered(client, session, new byte[] {1});
+      assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+          .isGreaterThanOrEqualTo(Duration.ofMillis(300));
+
+      client.getOutputStream().write(2);
+      network.healPartitions();
+      client.getOutputStream().write(3);
+      assertThat(session.getInputStream().readNBytes(2)).containsExactly(2, 3);
     }
   }
 
