@@ -8,7 +8,8 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | Entry | Status |
 |---|---|
 | [Our own Raft core](raft-core.md) | Holds |
-| [The restart rule](restart-rule.md) | Holds |
+| [The restart rule](restart-rule.md) | Amended by [self-healing](self-healing.md) |
+| [Damaged voters and graceful restarts](self-healing.md) | Holds |
 | [Review of two exceptions around empty replicas](restart-rule-review.md) | Review record |
 | [Promotion through a joint configuration](joint-configurations.md) | Holds |
 | [Epochs in batched log entries](epochs.md) | Holds |

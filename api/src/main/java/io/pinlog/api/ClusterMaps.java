@@ -15,7 +15,7 @@ public final class ClusterMaps {
   private static final PlacementSettings DEFAULT_SETTINGS =
       PlacementSettings.newBuilder()
           .setRebalancing(true)
-          .setRepairDelaySeconds(600)
+          .setRepairDelaySeconds(60)
           .setMoveMibPerSecond(32)
           .setPartitionCount(0)
           .build();

@@ -13,6 +13,7 @@ import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.InitializeCluster;
 import io.pinlog.api.v1.NodeStatus;
+import io.pinlog.api.v1.PermitStop;
 import io.pinlog.api.v1.PlacementSettings;
 import io.pinlog.api.v1.PurgeReport;
 import io.pinlog.api.v1.RemoveNode;
@@ -107,6 +108,17 @@ public final class ClusterClient {
     return updateMap(
         ClusterMapUpdate.newBuilder()
             .setDrainNode(DrainNode.newBuilder().addAllNodeIds(nodeIds).setCancel(!draining)));
+  }
+
+  /**
+   * Obtains or returns the nodes' stop permits. Fails with {@code CONFLICT} if a group would keep
+   * no majority of healthy voters without a permit. A restart returns a node's permit.
+   */
+  public CompletableFuture<ClusterMap> setStopPermitted(
+      Collection<Long> nodeIds, boolean permitted) {
+    return updateMap(
+        ClusterMapUpdate.newBuilder()
+            .setPermitStop(PermitStop.newBuilder().addAllNodeIds(nodeIds).setCancel(!permitted)));
   }
 
   /** Replaces the settings that are present in {@code settings}. */

@@ -38,7 +38,7 @@ final class NodeAddressBook {
     for (NodeInfo node : map.getNodesList()) {
       if (InetAddresses.isInetAddress(node.getIpAddress())) {
         InetAddress ip = InetAddresses.forString(node.getIpAddress());
-        Entry entry = entries.computeIfAbsent(node.getAddress(), _ -> new Entry());
+        Entry entry = entries.computeIfAbsent(node.getAddress(), key -> new Entry());
         if (entry.publishedIp != null) {
           entry.formerIps.add(entry.publishedIp);
         }
@@ -55,7 +55,7 @@ final class NodeAddressBook {
    * @param resolvedIps the result of a lookup, or empty if it has failed
    */
   synchronized List<InetAddress> selectIps(String address, List<InetAddress> resolvedIps) {
-    Entry entry = entries.computeIfAbsent(address, _ -> new Entry());
+    Entry entry = entries.computeIfAbsent(address, key -> new Entry());
     if (!resolvedIps.isEmpty()) {
       entry.resolvedIps = resolvedIps;
       entry.updateConfirmation();

@@ -2,6 +2,7 @@ package io.pinlog.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.net.InetAddresses;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.NodeInfo;
 import java.net.InetAddress;
@@ -11,9 +12,9 @@ import org.junit.jupiter.api.Test;
 /** The addresses are only compared, and are reserved for documentation. */
 final class NodeAddressBookTest {
   private static final String ADDRESS = "db1:7400";
-  private static final InetAddress OLD_IP = InetAddress.ofLiteral("192.0.2.1");
-  private static final InetAddress NEW_IP = InetAddress.ofLiteral("192.0.2.2");
-  private static final InetAddress TRANSLATED_IP = InetAddress.ofLiteral("198.51.100.1");
+  private static final InetAddress OLD_IP = InetAddresses.forString("192.0.2.1");
+  private static final InetAddress NEW_IP = InetAddresses.forString("192.0.2.2");
+  private static final InetAddress TRANSLATED_IP = InetAddresses.forString("198.51.100.1");
 
   private final NodeAddressBook book = new NodeAddressBook();
 

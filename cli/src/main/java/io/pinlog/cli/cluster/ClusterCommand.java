@@ -21,6 +21,7 @@ import picocli.CommandLine.Command;
       PurgeCommand.class,
       FinalizeUpgradeCommand.class,
       SplitCommand.class,
+      PermitStopCommand.class,
       DrainCommand.class,
       RemoveCommand.class
     })

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** A command that takes replicas and leaderships off nodes. */
+/** A command that prepares nodes for a stop or a removal. */
 abstract class NodeChangeCommand extends ClientCommand {
   @Parameters(
       paramLabel = "NODE",
@@ -55,12 +55,16 @@ abstract class NodeChangeCommand extends ClientCommand {
    */
   protected final ClusterStatus waitForMoves(
       ClusterClient cluster, ClusterMap map, Set<Long> nodeIds) {
-    return new StatusPoller(cluster, this::printProgress, Duration.ofSeconds(timeoutSeconds))
+    return createPoller(cluster)
         .waitUntilDone(
             status ->
                 status.getMapVersion() < map.getVersion()
                     ? Optional.of("map version " + map.getVersion() + " to spread")
                     : describePendingMoves(status, nodeIds));
+  }
+
+  protected final StatusPoller createPoller(ClusterClient cluster) {
+    return new StatusPoller(cluster, this::printProgress, Duration.ofSeconds(timeoutSeconds));
   }
 
   protected static List<String> formatNodeIds(Set<Long> nodeIds) {

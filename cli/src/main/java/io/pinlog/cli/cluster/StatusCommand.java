@@ -52,7 +52,18 @@ public final class StatusCommand extends ClientCommand {
                     .formatted(status.getMissingReplicaCount()),
             formatNodes(status),
             DiskText.formatDisks(status),
-            formatGroups(status));
+            formatGroups(status) + formatAdvice(status));
+  }
+
+  /** Names the command for each node that a group waits for. */
+  private static String formatAdvice(ClusterStatus status) {
+    return status.getGroupsList().stream()
+        .flatMap(group -> group.getAwaitedNodeIdsList().stream())
+        .distinct()
+        .map(nodeId -> ClusterHealth.describeRemedy(status, nodeId))
+        .filter(remedy -> !remedy.isEmpty())
+        .map(remedy -> "\n\n" + remedy)
+        .collect(joining());
   }
 
   private static TextTable formatNodes(ClusterStatus status) {
@@ -76,6 +87,9 @@ public final class StatusCommand extends ClientCommand {
     String state = node.getReady() ? "ready" : node.getProblem();
     if (node.getClockContradicted()) {
       state += ", refuses steps because of clock skew";
+    }
+    if (node.getNode().getStopPermitProcessId() != 0) {
+      state += ", may stop";
     }
     if (node.getNode().getDraining()) {
       return "draining, " + state;

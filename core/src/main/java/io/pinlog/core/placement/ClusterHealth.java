@@ -2,6 +2,7 @@ package io.pinlog.core.placement;
 
 import static java.util.stream.Collectors.toSet;
 
+import io.pinlog.api.ClusterMaps;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterStatus;
@@ -91,6 +92,44 @@ public final class ClusterHealth {
         && !node.getNode().getDraining()
         && !node.getDisk().getSlow()
         && !node.getDisk().getWriteBlocked();
+  }
+
+  /** Returns what an operator must do about a node that a group waits for, or "". */
+  public static String describeRemedy(ClusterStatus status, long nodeId) {
+    String id = ClusterMaps.formatNodeId(nodeId);
+    String removal = "run `pinlog cluster remove %s --lost`.".formatted(id);
+    NodeStatus node =
+        status.getNodesList().stream()
+            .filter(candidate -> candidate.getNode().getNodeId() == nodeId)
+            .findAny()
+            .orElse(null);
+    if (node == null) {
+      return "Node %s has been replaced, but is still a voter: %s".formatted(id, removal);
+    } else if (!node.getReachable()) {
+      return "Start node %s (%s). Only if its data is gone, %s"
+          .formatted(id, node.getNode().getAddress(), removal);
+    }
+    // The removal is refused while a group lacks another node.
+    List<GroupStatus> waitingGroups =
+        status.getGroupsList().stream()
+            .filter(group -> group.getAwaitedNodeIdsList().contains(nodeId))
+            .toList();
+    boolean blocking =
+        waitingGroups.stream().allMatch(group -> group.getAwaitedNodeIdsCount() == 1)
+            && waitingGroups.stream().anyMatch(group -> isEmptyReplica(node, group));
+    return blocking
+        ? "Node %s (%s) has no data of a group that waits for it. Stop it, and %s"
+            .formatted(id, node.getNode().getAddress(), removal)
+        : "";
+  }
+
+  private static boolean isEmptyReplica(NodeStatus node, GroupStatus group) {
+    return node.getReplicasList().stream()
+        .anyMatch(
+            report ->
+                report.getGroupId() == group.getGroup().getGroupId()
+                    && report.getVoterNodeIdsCount() == 0
+                    && !report.getStateLost());
   }
 
   private static GroupStatus summarizeGroup(GroupInfo group, Map<Long, ReplicaReport> reports) {

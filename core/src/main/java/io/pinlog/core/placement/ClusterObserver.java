@@ -34,6 +34,9 @@ public final class ClusterObserver {
   /** Separates the operations on one group, so that their delays do not add up for a request. */
   private static final long GROUP_COOLDOWN_MS = 3_000;
 
+  /** The minimum repair delay of a node with a stop permit, which covers a reboot. */
+  private static final long PERMITTED_DOWNTIME_MS = 900_000;
+
   private final LoadTracker load;
 
   /** By time of observation, the map versions of the last cooldown period. */
@@ -93,7 +96,7 @@ public final class ClusterObserver {
     return new ClusterObservation(
         reachableIds,
         selectNodes(accepting, nowMs - AVAILABLE_DELAY_MS),
-        repairDelayMs == 0 ? Set.of() : selectNodes(unreachable, nowMs - repairDelayMs),
+        repairDelayMs == 0 ? Set.of() : selectFailedNodes(map, repairDelayMs, nowMs),
         selectHealthyGroups(map, groups, nowMs),
         load.addSample(map, groups, nowMs),
         Set.copyOf(splitRequestMs.keySet()),
@@ -125,6 +128,13 @@ public final class ClusterObserver {
         .filter(group -> group.getChangedVersion() > settledVersion)
         .forEach(group -> groupIds.remove(group.getGroupId()));
     return groupIds;
+  }
+
+  private Set<Long> selectFailedNodes(ClusterMap map, long repairDelayMs, long nowMs) {
+    Set<Long> overdueIds = selectNodes(unreachableSinceMs, nowMs - PERMITTED_DOWNTIME_MS);
+    return selectNodes(unreachableSinceMs, nowMs - repairDelayMs).stream()
+        .filter(id -> overdueIds.contains(id) || !StopPermits.hasPermit(map, id))
+        .collect(Collectors.toSet());
   }
 
   private static Set<Long> selectNodes(Map<Long, Long> sinceMs, long latestMs) {

@@ -47,6 +47,7 @@ public final class MapUpdates {
       case RAISE_FEATURE_LEVEL -> raiseFeatureLevel(update.getRaiseFeatureLevel(), next);
       case CHANGE_SETTINGS -> changeSettings(map, update.getChangeSettings(), next);
       case ASSIGN_GROUP -> assignGroup(update.getAssignGroup(), next);
+      case PERMIT_STOP -> StopPermits.applyUpdate(map, update.getPermitStop(), next);
       case CHANGE_NOT_SET -> {}
     }
     PartitionSplits.removeFormerInitialNodes(next);

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pinlog.api.ClusterMaps;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterMapUpdate;
+import io.pinlog.api.v1.PermitStop;
 import io.pinlog.api.v1.PlacementSettings;
+import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -82,6 +84,24 @@ final class ControlPlaneSimulationTest {
         .hasSizeBetween(24, 32);
     cluster.runForSeconds(5);
     assertCost(cluster, 5, 60, 45);
+  }
+
+  @Test
+  void stopPermitPostponesTheReplacement() {
+    ControlPlaneSimulation cluster = startCluster(12);
+    cluster.applyUpdate(
+        ClusterMapUpdate.newBuilder()
+            .setPermitStop(PermitStop.newBuilder().addNodeIds(9).addProcessIds(7))
+            .build());
+
+    List.of(9L, 12L).forEach(cluster::stopNode);
+    cluster.runForSeconds(120);
+    assertThat(ClusterMaps.listHostedGroups(cluster.map, 12)).isEmpty();
+    assertThat(ClusterMaps.listHostedGroups(cluster.map, 9)).isNotEmpty();
+
+    cluster.runForSeconds(450);
+    cluster.runForSeconds(450);
+    assertThat(ClusterMaps.listHostedGroups(cluster.map, 9)).isEmpty();
   }
 
   @Test

@@ -13,9 +13,11 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.MapVersion;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.NodeStatus;
+import io.pinlog.api.v1.PermitStop;
 import io.pinlog.api.v1.RaiseFeatureLevel;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.WaitingNodeList;
+import io.pinlog.core.placement.StopPermits;
 import io.pinlog.core.placement.UpgradePlanner;
 import io.pinlog.server.membership.Membership;
 import io.pinlog.server.purge.ClusterPurge;
@@ -116,7 +118,7 @@ final class ControlPlane {
               ErrorCode.INVALID_ARGUMENT,
               "Only a node may request " + request.getUpdateMap().getChangeCase());
         }
-        yield response.setClusterMap(maps.forwardUpdate(request.getUpdateMap()));
+        yield response.setClusterMap(maps.forwardUpdate(addObservations(request.getUpdateMap())));
       }
       case SCRUB -> response.setScrub(scrubs.pollScrub(request.getScrub()));
       case PURGE ->
@@ -157,6 +159,19 @@ final class ControlPlane {
       }
       case EXECUTE_UPDATE, OPERATION_NOT_SET -> throw createUnknownOperationError();
     };
+  }
+
+  private ClusterMapUpdate addObservations(ClusterMapUpdate update) {
+    if (!update.hasPermitStop()) {
+      return update;
+    }
+    ClusterMap map = maps.readLatestMap();
+    PermitStop request = update.getPermitStop();
+    List<NodeStatus> observed =
+        statuses.fetchNodeStatuses(StopPermits.listAffectedNodes(map, request));
+    return update.toBuilder()
+        .setPermitStop(StopPermits.addObservations(map, observed, request))
+        .build();
   }
 
   private ClusterMap finalizeUpgrade() {

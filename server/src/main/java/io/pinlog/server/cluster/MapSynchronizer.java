@@ -102,7 +102,8 @@ final class MapSynchronizer {
 
   /**
    * Joins while the map lacks this node. A changed address or zone is registered once per start, so
-   * two copies of one data directory cannot overwrite each other's entry forever.
+   * two copies of one data directory cannot overwrite each other's entry forever. Joining again
+   * also returns the stop permit of an earlier process.
    */
   private void registerLocalNode() {
     NodeInfo localNode = membership.getLocalNode();
@@ -111,10 +112,13 @@ final class MapSynchronizer {
         entry.isPresent()
             && entry.get().toBuilder()
                 .clearDraining()
+                .clearStopPermitProcessId()
                 .clearChangedVersion()
                 .build()
                 .equals(localNode);
-    if ((entry.isEmpty() || !registered)
+    long permitId = entry.map(NodeInfo::getStopPermitProcessId).orElse(0L);
+    boolean permitUsed = permitId != 0 && permitId != membership.getProcessId();
+    if ((entry.isEmpty() || !registered || permitUsed)
         && membership.isInitialized()
         && !membership.isExcluded(localNode.getNodeId())
         && System.nanoTime() - nextJoinNanos >= 0) {

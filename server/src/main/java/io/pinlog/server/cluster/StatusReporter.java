@@ -96,6 +96,7 @@ final class StatusReporter {
     return NodeStatus.newBuilder()
         .setNode(membership.getLocalNode().toBuilder().setDraining(membership.isDraining()))
         .setReachable(true)
+        .setProcessId(membership.getProcessId())
         .setBuild(FeatureLevels.CURRENT_BUILD)
         .setRequiredFeatureLevel(FeatureLevels.getRequiredLevel(membership.getMap()))
         .setReady(problem.isEmpty())
@@ -129,10 +130,13 @@ final class StatusReporter {
                     Stream.of(membership.getLocalNode()), membership.getSeedNodes().stream())
                 .toList();
     List<NodeStatus> statuses = new ArrayList<>(fetchNodeStatuses(nodes));
-    // Like the groups, the draining flags are those of the reported map version.
+    // Like the groups, the draining flags and the permits are those of the reported map version.
     for (int i = 0; i < nodes.size(); i++) {
       NodeStatus.Builder status = statuses.get(i).toBuilder();
-      status.getNodeBuilder().setDraining(nodes.get(i).getDraining());
+      status
+          .getNodeBuilder()
+          .setDraining(nodes.get(i).getDraining())
+          .setStopPermitProcessId(nodes.get(i).getStopPermitProcessId());
       statuses.set(i, status.build());
     }
     return ClusterHealth.summarizeStatus(map, statuses);

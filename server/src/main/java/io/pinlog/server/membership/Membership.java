@@ -22,6 +22,7 @@ import io.pinlog.client.Addresses;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.UnknownHostException;
+import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -108,6 +109,7 @@ public final class Membership {
   private final List<NodeInfo> seedNodes;
   private final boolean listedAsSeed;
   private final Multiset<Long> pendingLostIds = ConcurrentHashMultiset.create();
+  private final long processId = new SecureRandom().nextLong(2, Long.MAX_VALUE);
   private long saveNanos = System.nanoTime();
   private volatile View view;
   private volatile @Nullable Long saveStartNanos;
@@ -152,6 +154,11 @@ public final class Membership {
 
   public long getNodeId() {
     return localNode.getNodeId();
+  }
+
+  /** Returns a number above 1 that identifies this run of the node. */
+  public long getProcessId() {
+    return processId;
   }
 
   /** Returns the node as configured, which may differ from its entry in the map. */

@@ -249,7 +249,7 @@ final class AccessPolicy {
           forCluster(ROLE_ADMIN);
       case UPDATE_MAP ->
           switch (request.getUpdateMap().getChangeCase()) {
-            case DRAIN_NODE, REMOVE_NODE, CHANGE_SETTINGS -> forCluster(ROLE_ADMIN);
+            case DRAIN_NODE, PERMIT_STOP, REMOVE_NODE, CHANGE_SETTINGS -> forCluster(ROLE_ADMIN);
             case SPLIT ->
                 request.getUpdateMap().getSplit().hasRequest() ? forCluster(ROLE_ADMIN) : NODE_ONLY;
             default -> NODE_ONLY;

@@ -14,6 +14,7 @@ import io.pinlog.api.v1.GroupStatus;
 import io.pinlog.api.v1.Response;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
+import io.pinlog.core.placement.ClusterHealth;
 import io.pinlog.server.membership.ClusterNodeConfig;
 import io.pinlog.server.membership.DataDirectory;
 import io.pinlog.server.membership.Membership;
@@ -252,6 +253,8 @@ final class ClusterMembershipTest {
     awaitCondition()
         .during(Duration.ofSeconds(2))
         .until(() -> isEveryGroupWaitingFor(cluster.getStatus(), lostId));
+    assertThat(ClusterHealth.describeRemedy(cluster.getStatus(), lostId))
+        .startsWith("Start node %016x".formatted(lostId));
     callWithRetries(() -> client.removeLostNode(lostId));
     cluster.waitUntilHealthy(2);
     cluster.writeKeys();
@@ -288,6 +291,8 @@ final class ClusterMembershipTest {
         .contains(
             "has no data",
             "stop this node and run `pinlog cluster remove %016x --lost`".formatted(emptyId));
+    assertThat(ClusterHealth.describeRemedy(cluster.getStatus(), emptyId))
+        .endsWith("Stop it, and run `pinlog cluster remove %016x --lost`.".formatted(emptyId));
     assertThatThrownBy(() -> Futures.await(empty.createClient().removeLostNode(emptyId)))
         .hasMessageContaining("stop the node");
 

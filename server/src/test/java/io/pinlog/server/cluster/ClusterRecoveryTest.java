@@ -1,9 +1,12 @@
 package io.pinlog.server.cluster;
 
 import static io.pinlog.server.cluster.TestCluster.awaitCondition;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
 import io.pinlog.api.v1.NodeFile;
+import io.pinlog.api.v1.ReplicaReport;
 import io.pinlog.storage.wal.ChecksummedFile;
 import io.pinlog.storage.wal.DiskDirectory;
 import java.io.IOException;
@@ -59,6 +62,38 @@ final class ClusterRecoveryTest {
     cluster.startNodes();
     cluster.waitUntilHealthy(3);
     cluster.assertKeysArePresent();
+  }
+
+  @Test
+  void stopPermitExcludesOthersUntilItsNodeHasRecovered() throws IOException {
+    cluster.startCluster(3);
+    List<Long> nodeIds = cluster.nodes.stream().map(node -> node.node.getNodeId()).toList();
+    TestNode restarted = cluster.nodes.getLast();
+    assertThatThrownBy(() -> setPermitted(nodeIds.subList(0, 2), true))
+        .hasMessageContaining("majority of the 3 voters of group 0 to remain, found 1");
+    setPermitted(nodeIds.subList(2, 3), true);
+    setPermitted(nodeIds.subList(2, 3), true);
+    assertThatThrownBy(() -> setPermitted(nodeIds.subList(0, 1), true))
+        .hasMessageContaining("permit-stop %016x --cancel".formatted(nodeIds.get(2)));
+
+    restarted.stopGracefully();
+    setPermitted(nodeIds.subList(2, 3), false);
+    assertThatThrownBy(() -> setPermitted(nodeIds.subList(0, 1), true))
+        .hasMessageContaining("is down");
+    waitUntilRunningNodesAreReady();
+    setPermitted(nodeIds.subList(2, 3), true);
+
+    restarted.start();
+    awaitCondition()
+        .ignoreExceptionsMatching(error -> error.toString().contains("to remain"))
+        .untilAsserted(() -> setPermitted(nodeIds.subList(0, 1), true));
+    assertThat(restarted.node.getNodeStatus().getReplicasList())
+        .noneMatch(ReplicaReport::getRecovering);
+  }
+
+  private void setPermitted(List<Long> nodeIds, boolean permitted) {
+    TestCluster.callWithRetries(
+        () -> cluster.nodes.getFirst().createClient().setStopPermitted(nodeIds, permitted));
   }
 
   private void waitUntilRunningNodesAreReady() {

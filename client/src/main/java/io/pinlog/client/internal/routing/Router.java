@@ -96,7 +96,7 @@ public final class Router {
   private final Set<GroupRoute> leaderlessRoutes = new LinkedHashSet<>();
   private final Map<NodeConnection, Long> relayRefusalNanos = new HashMap<>();
   private final Queue<Call> unroutedCalls = new ArrayDeque<>();
-  private volatile Consumer<ClusterMap> mapListener = _ -> {};
+  private volatile Consumer<ClusterMap> mapListener = map -> {};
   private volatile boolean anyNodeReached;
   private volatile boolean closed;
   private String refreshError = "No node has returned the cluster map";

@@ -30,7 +30,7 @@ final class ResizeTest {
                 .runCommand("cluster", "configure", "--move-rate", "1")
                 .requireSuccess()
                 .output())
-        .contains("--repair-delay 600 --move-rate 1");
+        .contains("--repair-delay 60 --move-rate 1");
     AuditedLoad.deployCounter(CLUSTER.getClient());
 
     try (AuditedLoad load = new AuditedLoad(CLUSTER.getClient(), "resize")) {

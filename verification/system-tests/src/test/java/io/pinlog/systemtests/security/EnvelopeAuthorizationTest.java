@@ -67,6 +67,7 @@ class EnvelopeAuthorizationTest {
       ADMIN CLUSTER token.create import_command cluster.initialize_cluster cluster.declare_lost
       ADMIN CLUSTER cluster.update_map.drain_node cluster.update_map.remove_node cluster.scrub
       ADMIN CLUSTER cluster.update_map.change_settings cluster.update_map.split.request
+      ADMIN CLUSTER cluster.update_map.permit_stop
       """;
 
   private static final SecuredCluster CLUSTER = SecuredCluster.createSingleNode();
