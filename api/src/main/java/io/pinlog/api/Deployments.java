@@ -124,14 +124,22 @@ public final class Deployments {
     return releases;
   }
 
-  /** Returns whether the snapshot's release serves or shadows its stream in {@code deployment}. */
   public static boolean usesSnapshot(Deployment deployment, SnapshotKey snapshot) {
-    VersionAssignment assignment =
-        findReplayAssignment(
-            deployment, StreamIds.getType(snapshot.getStreamId()), snapshot.getLogicVersion());
+    return keepsSnapshots(
+        deployment,
+        StreamIds.getType(snapshot.getStreamId()),
+        snapshot.getLogicVersion(),
+        snapshot.getRelease());
+  }
+
+  /** Returns whether {@code release} serves or shadows the version, or is ready for a rollback. */
+  public static boolean keepsSnapshots(
+      Deployment deployment, String streamType, int logicVersion, ByteString release) {
+    VersionAssignment assignment = findReplayAssignment(deployment, streamType, logicVersion);
     return assignment != null
-        && (assignment.getRelease().equals(snapshot.getRelease())
-            || assignment.getShadowRelease().equals(snapshot.getRelease()));
+        && (assignment.getRelease().equals(release)
+            || assignment.getShadowRelease().equals(release)
+            || assignment.getPreviousRelease().equals(release));
   }
 
   /** Sums two counts of the same logic version. */

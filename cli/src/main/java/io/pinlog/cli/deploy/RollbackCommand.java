@@ -38,6 +38,12 @@ public final class RollbackCommand extends ProgressCommand implements TopLevelCo
           "Let the logic versions that the generation lacks continue on the code that they run now.")
   private boolean keep;
 
+  @Option(
+      names = "--immediate",
+      description =
+          "Stop the withdrawn release first, even if steps must then wait for their histories' replay.")
+  private boolean immediate;
+
   @Mixin private BindOption bindOption = new BindOption();
 
   @Option(names = "--dry-run", description = "Show the result, but change nothing.")
@@ -59,6 +65,7 @@ public final class RollbackCommand extends ProgressCommand implements TopLevelCo
             .setToGeneration(generation)
             .setPark(park)
             .setKeep(keep)
+            .setImmediate(immediate)
             .addAllBinds(bindOption.values)
             .setUndoGeneration(undoGeneration);
     expectedGeneration.value.ifPresent(options::setExpectedGeneration);

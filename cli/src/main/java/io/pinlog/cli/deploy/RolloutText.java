@@ -34,10 +34,15 @@ public final class RolloutText {
     if (rollout.hasPreparation()) {
       lines.add("Prepared " + formatReplay(rollout.getPreparation()));
     }
+    if (rollout.getFencesFirst()) {
+      lines.add("After the handoff, replayed " + formatReplay(rollout.getParking()));
+    }
     if (rollout.hasVerification()) {
       lines.add("Verified " + formatReplay(rollout.getVerification()));
     }
-    (rollout.hasPreparation() ? rollout.getPreparation() : rollout.getVerification())
+    (rollout.hasPreparation()
+            ? rollout.getPreparation()
+            : rollout.getFencesFirst() ? rollout.getParking() : rollout.getVerification())
         .getFieldChangesList()
         .forEach(change -> lines.add(formatFieldChange("Query", change)));
     if (rollout.getParking().getDivergedCount() > 0) {

@@ -114,6 +114,7 @@ final class AdminRoutes {
             "expectedGeneration",
             "park",
             "keep",
+            "immediate",
             "binds",
             "dryRun");
     RollbackOptions.Builder options =
@@ -122,6 +123,7 @@ final class AdminRoutes {
             .setUndoGeneration(body.getLong("undoGeneration", 0))
             .setPark(body.getFlag("park"))
             .setKeep(body.getFlag("keep"))
+            .setImmediate(body.getFlag("immediate"))
             .addAllBinds(splitList(body, "binds"));
     if (body.hasField("expectedGeneration")) {
       options.setExpectedGeneration(body.getLong("expectedGeneration", 0));

@@ -1018,6 +1018,7 @@ components:
         expectedGeneration: {type: integer, format: int64}
         park: {type: boolean}
         keep: {type: boolean}
+        immediate: {type: boolean}
         binds: {type: string, description: "Decisions as KEY[@VERSIONS]=RELEASE, separated by commas."}
         dryRun: {type: boolean}
         requestId: {type: string}

@@ -109,7 +109,8 @@ final class RolloutDriver implements AutoCloseable {
           RolloutRequest.newBuilder()
               .setApplication(application)
               .setRequestId(
-                  "automatic-finalization-" + nowMs / FINALIZATION_RETRY_INTERVAL.toMillis())
+                  RolloutTransitions.AUTOMATIC_FINALIZATION_PREFIX
+                      + nowMs / FINALIZATION_RETRY_INTERVAL.toMillis())
               .setFinalizeTakeover(Empty.getDefaultInstance())
               .build());
     }

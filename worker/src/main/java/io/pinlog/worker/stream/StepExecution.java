@@ -307,6 +307,10 @@ final class StepExecution {
     if (standby != null && session.hasRecords()) {
       advanceStandby(standby);
     }
+    if (RollbackSnapshots.endsInterval(
+        instance.getNextPosition(), records.size(), servingState.getSnapshotBytes())) {
+      queuePreviousRelease();
+    }
     session.startAppend(records, headSnapshots, answers);
   }
 
@@ -358,6 +362,16 @@ final class StepExecution {
       updates.add(
           new StateUpdate(
               state, next, snapshots.createIfDue(state, next, cost, session.runner), false));
+    }
+  }
+
+  private void queuePreviousRelease() {
+    VersionAssignment assignment = session.findAssignment();
+    if (assignment != null && !assignment.getPreviousRelease().isEmpty()) {
+      session
+          .services
+          .rollbackSnapshots()
+          .queueStream(session.partition, session.streamId, assignment.getPreviousRelease());
     }
   }
 

@@ -65,6 +65,7 @@ public final class StreamService {
       StandbyStates standbyStates,
       StreamListener listener,
       long memoryBytes) {
+    var snapshots = new SnapshotWriter(store);
     var services =
         new StreamServices(
             link,
@@ -73,8 +74,9 @@ public final class StreamService {
             watchdog,
             replayer,
             throttle,
-            new SnapshotWriter(store),
+            snapshots,
             standbys,
+            new RollbackSnapshots(backgroundReplayer, watchdog, snapshots),
             standbyStates,
             listener);
     this.listener = listener;

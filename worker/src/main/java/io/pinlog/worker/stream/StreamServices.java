@@ -18,5 +18,6 @@ record StreamServices(
     ReplayThrottle throttle,
     SnapshotWriter snapshots,
     StandbyRegistry standbys,
+    RollbackSnapshots rollbackSnapshots,
     StandbyStates standbyStates,
     StreamListener listener) {}

@@ -70,7 +70,7 @@ final class StreamSession {
   final CachedStream stream;
   final LogicRunner runner;
   private final int slot;
-  private final OwnedPartition partition;
+  final OwnedPartition partition;
 
   private OwnedApplication application;
   private final StreamLoader loader;

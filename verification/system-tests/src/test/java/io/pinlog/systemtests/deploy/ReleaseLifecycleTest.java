@@ -203,7 +203,7 @@ class ReleaseLifecycleTest {
   }
 
   @Test
-  void pruningKeepsTheSnapshotsOfServingAndShadowReleases() {
+  void pruningKeepsTheSnapshotsOfServingShadowAndPreviousReleases() {
     SampleApplication application = new SampleApplication(CLUSTER, "pruned").deployOriginal();
     application.createHistoriesWithSnapshots(20);
     await(deploys.deployTakeover(application.buildRelease(REFACTORED)));
@@ -214,6 +214,10 @@ class ReleaseLifecycleTest {
     assertThat(countSnapshots(previous)).isEqualTo(20);
 
     await(deploys.finalizeTakeover("pruned"));
+    await(deploys.collectSnapshots());
+    assertThat(countSnapshots(previous)).isEqualTo(20);
+
+    await(deploys.retireRelease("pruned", previous, false));
     assertThat(CLUSTER.runCommand("release", "prune").requireSuccess().output())
         .contains("Deleted 20 ");
     assertThat(countSnapshots(previous)).isZero();

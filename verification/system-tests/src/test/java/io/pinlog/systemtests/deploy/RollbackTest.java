@@ -113,7 +113,7 @@ class RollbackTest {
         .contains("Query field value: changed in 1 stream");
     assertThat(readState("negated/0")).isEqualTo("{\"value\":-20}");
     await(deploys.finalizeTakeover("negated"));
-    assertThat(await(deploys.rollBackApplication("negated")).getPreparation().getFieldChangesList())
+    assertThat(await(deploys.rollBackApplication("negated")).getParking().getFieldChangesList())
         .map(FieldChanges::describeValues)
         .containsExactly("-20 -> 20");
     assertThat(readState("negated/0")).isEqualTo("{\"value\":20}");

@@ -90,7 +90,7 @@ class RolloutControlTest {
                 .runCommand("rollback", "target", "--to", "1", "--keep")
                 .requireSuccess()
                 .output())
-        .contains("generation 5", "Prepared 10 streams");
+        .contains("generation 5", "After the handoff, replayed 10 streams");
     await(application.sendAdd("0", 1));
     assertThat(
             await(new StoreClient(CLUSTER.getClient()).readStream("target/0", 1))

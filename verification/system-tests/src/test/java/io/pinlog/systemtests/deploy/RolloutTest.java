@@ -133,8 +133,7 @@ class RolloutTest {
     application.incrementStreams(3);
     assertThat(CLUSTER.runCommand("finalize", application.name).requireSuccess().output())
         .contains("Verified 4 streams");
-    assertThat(
-            await(deploys.rollBackApplication(application.name)).getPreparation().getStreamCount())
+    assertThat(await(deploys.rollBackApplication(application.name)).getParking().getStreamCount())
         .isEqualTo(3);
   }
 

@@ -2,6 +2,7 @@ package io.pinlog.worker.deploy.job;
 
 import static io.pinlog.client.Futures.await;
 
+import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
@@ -19,12 +20,14 @@ import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionRelease;
 import io.pinlog.client.StoreClient;
+import io.pinlog.worker.extension.ReplaySummary;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.VersionReleases;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Moves one partition to a committed deployment, and parks the streams that cannot run in it. */
 final class HandoffTask implements StreamTask {
@@ -34,12 +37,14 @@ final class HandoffTask implements StreamTask {
   private final HandoffJob job;
   private final Deployment deployment;
   private final VersionReleases restoredTargets;
+  private final SnapshotBuffer snapshots;
 
   HandoffTask(WorkerContext context, int groupId, HandoffJob job) {
     this.context = context;
     this.groupId = groupId;
     this.job = job;
     store = new StoreClient(context.getExecutor());
+    snapshots = new SnapshotBuffer(context);
     deployment = job.getDeployment();
     restoredTargets = new VersionReleases(job.getRestoredTargetsList());
   }
@@ -94,14 +99,33 @@ final class HandoffTask implements StreamTask {
         : replayStreams(heads);
   }
 
-  /** The withdrawn release wrote until the handoff, so the preparation's result is outdated. */
+  /** The withdrawn release wrote until the handoff, so a preparation's result is outdated. */
   private List<StreamResult> replayStreams(List<StreamHead> heads) {
-    return context
-        .prepareStreams(
-            WorkerContext.Preparation.createAll(heads, restoredTargets), _ -> ByteString.EMPTY)
-        .stream()
-        .map(summary -> StreamResult.createSuccess(summary.head().getNextPosition()))
+    List<ReplaySummary> summaries =
+        context.prepareStreams(
+            WorkerContext.Preparation.createAll(heads, restoredTargets), this::selectBaseline);
+    summaries.forEach(snapshots::addSnapshot);
+    return summaries.stream()
+        .map(
+            summary ->
+                StreamResult.createSuccess(summary.head().getNextPosition())
+                    .withFieldChanges(summary.fieldChanges()))
         .toList();
+  }
+
+  /** Returns the withdrawn release, unless a preparation has compared the query results. */
+  private ByteString selectBaseline(StreamHead head) {
+    VersionAssignment assignment =
+        Deployments.findAssignment(
+            deployment, StreamIds.getType(head.getStreamId()), head.getPin().getLogicVersion());
+    return assignment == null || job.getStandbyTargetsCount() > 0
+        ? ByteString.EMPTY
+        : Iterables.getLast(assignment.getWithdrawnReleasesList(), ByteString.EMPTY);
+  }
+
+  @Override
+  public void flushResults() {
+    snapshots.flushSnapshots();
   }
 
   @Override
@@ -155,7 +179,7 @@ final class HandoffTask implements StreamTask {
 
   /** Loads the incoming code before the handoff, so that no step waits for a download. */
   private void loadReleases() {
-    job.getStandbyTargetsList().stream()
+    Stream.concat(job.getStandbyTargetsList().stream(), job.getRestoredTargetsList().stream())
         .map(VersionRelease::getRelease)
         .distinct()
         .forEach(context::getRelease);

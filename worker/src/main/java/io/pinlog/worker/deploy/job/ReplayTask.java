@@ -19,7 +19,6 @@ import io.pinlog.api.v1.PartitionState;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.ReplayJob;
-import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
@@ -30,22 +29,19 @@ import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.VersionReleases;
 import java.time.Duration;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Replays histories to verify them, or to write a release's snapshots before a takeover. */
 final class ReplayTask implements StreamTask {
-  private static final int MAX_SNAPSHOT_BATCH_BYTES = 64 << 10;
-
   /** About one response of the store, and 2 ms of one core. */
   static final int MAX_BATCH_RECORD_COUNT = 400;
 
@@ -57,15 +53,14 @@ final class ReplayTask implements StreamTask {
   private final VersionReleases previousTargets;
   private final VersionReleases baselines;
   private final Map<String, Deployment> deploymentsByType = new ConcurrentHashMap<>();
-  private final Lock snapshotLock = new ReentrantLock();
-  private final List<Snapshot> unwrittenSnapshots = new ArrayList<>();
-  private int unwrittenBytes;
+  private final SnapshotBuffer snapshots;
 
   ReplayTask(WorkerContext context, int groupId, ReplayJob job) {
     this.context = context;
     this.groupId = groupId;
     this.job = job;
     store = new StoreClient(context.getExecutor());
+    snapshots = new SnapshotBuffer(context);
     targets = new VersionReleases(job.getTargetsList());
     previousTargets = new VersionReleases(job.getPreviousTargetsList());
     baselines = new VersionReleases(job.getBaselinesList());
@@ -164,21 +159,72 @@ final class ReplayTask implements StreamTask {
 
   @Override
   public List<StreamResult> processStreams(List<StreamHead> heads) {
-    if (!job.getWriteSnapshots()) {
-      return verifyStreams(heads, Set.of());
-    }
-    List<StreamResult> results = new ArrayList<>();
-    for (ReplaySummary summary :
-        context.prepareStreams(
-            WorkerContext.Preparation.createAll(heads, targets), baselines::getRelease)) {
-      Snapshot snapshot = summary.snapshot();
-      if (snapshot != null && !job.getDryRun()) {
-        bufferSnapshot(snapshot);
-      }
+    if (job.getWriteSnapshots()) {
       // The release has verified the records that its own earlier snapshot covers.
-      results.add(checkQueryResult(summary, summary.head().getNextPosition()));
+      return prepareStreams(heads).stream()
+          .map(summary -> checkQueryResult(summary, summary.head().getNextPosition()))
+          .toList();
+    } else if (job.getFromSnapshots()) {
+      try {
+        return continueVerification(heads);
+      } catch (PinlogException e) {
+        // A closed stream's state need not have a snapshot, so only a whole replay can refuse it.
+        if (heads.size() > 1 || !HistoryReplayer.isReplayFailure(e)) {
+          throw e;
+        }
+      }
     }
-    return results;
+    return verifyStreams(heads, Set.of());
+  }
+
+  private List<ReplaySummary> prepareStreams(List<StreamHead> heads) {
+    List<ReplaySummary> summaries =
+        context.prepareStreams(
+            WorkerContext.Preparation.createAll(heads, targets), baselines::getRelease);
+    if (!job.getDryRun()) {
+      summaries.forEach(snapshots::addSnapshot);
+    }
+    return summaries;
+  }
+
+  /** Replays each last segment from its target's snapshot, and every other segment whole. */
+  private List<StreamResult> continueVerification(List<StreamHead> heads) {
+    List<StreamHead> pinned =
+        heads.stream().filter(head -> !targets.getRelease(head).isEmpty()).toList();
+    List<ReplaySummary> prepared = prepareStreams(pinned);
+    Map<String, ReplaySummary> lastSegments = new HashMap<>();
+    for (int index = 0; index < pinned.size(); index++) {
+      StreamHead head = prepared.get(index).head();
+      // A stream that has migrated since it was listed was not replayed.
+      if (head.getPin().getLogicVersion() == pinned.get(index).getPin().getLogicVersion()) {
+        lastSegments.put(head.getStreamId(), prepared.get(index));
+      }
+    }
+    Function<String, Long> verifiedStart =
+        streamId ->
+            Optional.ofNullable(lastSegments.get(streamId))
+                .map(summary -> summary.head().getPinPosition())
+                .orElse(-1L);
+    Map<String, ReplaySummary> summaries = new HashMap<>(lastSegments);
+    context
+        .verifyStreams(
+            heads.stream()
+                .map(StreamHead::getStreamId)
+                .filter(streamId -> verifiedStart.apply(streamId) != 0)
+                .toList(),
+            (streamId, start) ->
+                start.getPosition() == verifiedStart.apply(streamId)
+                    ? ByteString.EMPTY
+                    : selectRelease(streamId, start.getPin()),
+            head ->
+                lastSegments.containsKey(head.getStreamId())
+                    ? ByteString.EMPTY
+                    : baselines.getRelease(head))
+        .forEach(summary -> summaries.putIfAbsent(summary.head().getStreamId(), summary));
+    return heads.stream()
+        .map(head -> requireNonNull(summaries.get(head.getStreamId())))
+        .map(summary -> checkQueryResult(summary, summary.head().getNextPosition()))
+        .toList();
   }
 
   /** Skips the segments that start at {@code skippedPositions}. */
@@ -252,36 +298,12 @@ final class ReplayTask implements StreamTask {
 
   @Override
   public void flushResults() {
-    snapshotLock.lock();
-    try {
-      if (!unwrittenSnapshots.isEmpty()) {
-        List<Snapshot> batch = List.copyOf(unwrittenSnapshots);
-        unwrittenSnapshots.clear();
-        unwrittenBytes = 0;
-        Waits.retryAction(context.getEnvironment(), () -> await(store.putSnapshots(batch)));
-      }
-    } finally {
-      snapshotLock.unlock();
-    }
+    snapshots.flushSnapshots();
   }
 
   @Override
   public boolean stopsOnFailure() {
     return job.getStopOnMismatch();
-  }
-
-  /** One small batch at a time is in the partition's log, so that steps do not queue behind it. */
-  private void bufferSnapshot(Snapshot snapshot) {
-    snapshotLock.lock();
-    try {
-      if (unwrittenBytes + snapshot.getSerializedSize() > MAX_SNAPSHOT_BATCH_BYTES) {
-        flushResults();
-      }
-      unwrittenSnapshots.add(snapshot);
-      unwrittenBytes += snapshot.getSerializedSize();
-    } finally {
-      snapshotLock.unlock();
-    }
   }
 
   private ByteString getServingRelease(String streamId, Pin pin) {

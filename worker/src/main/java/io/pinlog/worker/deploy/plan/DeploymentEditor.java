@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Derives the next deployment from the current one, and records each version's change. */
 final class DeploymentEditor {
@@ -94,6 +95,7 @@ final class DeploymentEditor {
   void takeOverVersions(Map<VersionKey, ReleaseManifest> releases, boolean shadowed) {
     if (!releases.isEmpty()) {
       finalizeVersions();
+      clearPreviousReleases(_ -> true);
     }
     releases.forEach(
         (key, release) ->
@@ -112,10 +114,20 @@ final class DeploymentEditor {
             VersionChangeKind.VERSION_FINALIZED,
             key,
             excludeWithdrawn(getAssignment(key), getAssignment(key).getRelease())
+                .setPreviousRelease(getAssignment(key).getShadowRelease())
                 .clearShadowRelease()
                 .clearQueryCheck());
       }
     }
+  }
+
+  /** Stops keeping the selected releases ready for a rollback. */
+  void clearPreviousReleases(Predicate<ByteString> selector) {
+    assignments.replaceAll(
+        (_, assignment) ->
+            selector.test(assignment.getPreviousRelease())
+                ? assignment.toBuilder().clearPreviousRelease().build()
+                : assignment);
   }
 
   /** Hands a version back to its shadow release, if it has one. */

@@ -66,6 +66,7 @@ public final class RetirementPlanner {
           throw createConflict(release, "another rollout has changed the application; retry");
         }
         keys.forEach(editor::removeVersion);
+        editor.clearPreviousReleases(release::equals);
         // Creates a generation even if the release served no version, because only a commit
         // changes the retained releases.
         Plan plan = editor.buildPlan(state.getParentGeneration());

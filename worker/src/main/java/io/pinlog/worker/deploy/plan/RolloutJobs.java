@@ -77,6 +77,7 @@ public final class RolloutJobs {
     ReplayJob.Builder job = ReplayJob.newBuilder().setStopOnMismatch(true);
     if (rollout.getPhase() == RolloutPhase.ROLLOUT_VERIFYING) {
       return job.addAllTargets(listTargets(rollout, VersionChangeKind.VERSION_FINALIZED))
+          .setFromSnapshots(true)
           .setRetiredRelease(rollout.getRequest().getRetirement().getRelease())
           .build();
     }
@@ -110,7 +111,9 @@ public final class RolloutJobs {
   /** Returns the versions that {@code rollout} replays on other releases before its handoff. */
   public static List<VersionRelease> listPreparedTargets(Rollout rollout) {
     if (restoresVersions(rollout)) {
-      return listTargets(rollout, VersionChangeKind.VERSION_RESTORED);
+      return rollout.getFencesFirst()
+          ? List.of()
+          : listTargets(rollout, VersionChangeKind.VERSION_RESTORED);
     }
     return rollout.getRequest().getDeploy().getSkipPreparation()
         ? List.of()

@@ -41,6 +41,8 @@ public final class RolloutTransitions {
 
   public static final String PARKING_NOTE_PREFIX = "Not parked until its next use: ";
 
+  public static final String AUTOMATIC_FINALIZATION_PREFIX = "automatic-finalization-";
+
   public static final int FORMAT_VERSION = 1;
   private static final Duration MAX_SHADOW_DURATION = Duration.ofHours(24);
 
@@ -73,7 +75,8 @@ public final class RolloutTransitions {
 
   /**
    * Starts a rollout. A rollback may replace the one in progress, and so may a reversal unless that
-   * is a rollback or has committed a later generation. Others get CONFLICT.
+   * is a rollback or has committed a later generation. A deploy may replace a finalization that has
+   * not committed. Others get CONFLICT.
    */
   public static Transition startRollout(
       ApplicationState state, RolloutRequest request, Plan plan, long nowMs) {
@@ -89,6 +92,9 @@ public final class RolloutTransitions {
     if (!plan.deployment().getBindingTable().equals(state.getDeployment().getBindingTable())) {
       rollout.setBindingTable(plan.deployment().getBindingTable());
     }
+    if (RolloutJobs.restoresVersions(rollout.build())) {
+      planRestoration(state, rollout);
+    }
     if (request.hasShadowMismatch() && rollout.getUnchanged()) {
       return new Transition(
           state, List.of(rollout.setPhase(RolloutPhase.ROLLOUT_COMPLETED).build()), null);
@@ -96,16 +102,7 @@ public final class RolloutTransitions {
     List<Rollout> replaced = List.of();
     if (state.hasRollout()) {
       checkReplaceable(state, request);
-      Failure failure =
-          request.hasRollback()
-              ? Failures.createFailure(
-                  ErrorCode.CONFLICT,
-                  "The rollout was %s by a rollback"
-                      .formatted(isUncommitted(state) ? "aborted" : "replaced"))
-              : Failures.createFailure(
-                  ErrorCode.DIGEST_MISMATCH,
-                  REVERSAL_MESSAGE_PREFIX + request.getShadowMismatch().getDescription());
-      replaced = failRollout(state, failure).finishedRollouts();
+      replaced = failRollout(state, explainReplacement(state, request)).finishedRollouts();
     }
     ApplicationState started =
         state.toBuilder()
@@ -119,6 +116,52 @@ public final class RolloutTransitions {
             .build();
     Transition transition = enterPhase(started, RolloutPhase.ROLLOUT_PREPARING, nowMs);
     return new Transition(transition.state(), replaced, transition.generation());
+  }
+
+  /** Without recent snapshots, a handoff before the replay would make the steps wait for it. */
+  private static void planRestoration(ApplicationState state, Rollout.Builder rollout) {
+    boolean isPrepared =
+        RolloutJobs.listTargets(rollout.build(), VersionChangeKind.VERSION_RESTORED).stream()
+            .allMatch(
+                target ->
+                    Deployments.keepsSnapshots(
+                        state.getDeployment(),
+                        target.getStreamType(),
+                        target.getLogicVersion(),
+                        target.getRelease()));
+    if (isPrepared || rollout.getRequest().getRollback().getImmediate()) {
+      // A dry run replays, because it has no handoff to report from.
+      rollout.setFencesFirst(!rollout.getRequest().getDryRun());
+    } else {
+      rollout.addNotes(
+          "The restored release has no recent snapshots, so the withdrawn one writes until the open streams are replayed. --immediate stops it first, and lets their steps wait.");
+    }
+  }
+
+  private static Failure explainReplacement(ApplicationState state, RolloutRequest request) {
+    if (request.hasShadowMismatch()) {
+      return Failures.createFailure(
+          ErrorCode.DIGEST_MISMATCH,
+          REVERSAL_MESSAGE_PREFIX + request.getShadowMismatch().getDescription());
+    }
+    return Failures.createFailure(
+        ErrorCode.CONFLICT,
+        request.hasRollback()
+            ? "The rollout was %s by a rollback"
+                .formatted(isUncommitted(state) ? "aborted" : "replaced")
+            : "The finalization was interrupted by a %s, and the shadow stays. Repeat it: it continues from the snapshots that it has written."
+                .formatted(request.hasChangeBuild() ? "projection's build" : "deploy"));
+  }
+
+  /** A finalization can last for hours, so no fix waits for it. */
+  private static boolean interruptsFinalization(ApplicationState state, RolloutRequest request) {
+    RolloutRequest active = state.getRollout().getRequest();
+    return active.hasFinalizeTakeover()
+        && isUncommitted(state)
+        && (request.hasDeploy()
+            || request.hasPatch()
+            || (request.hasChangeBuild()
+                && active.getRequestId().startsWith(AUTOMATIC_FINALIZATION_PREFIX)));
   }
 
   private static void checkReplaceable(ApplicationState state, RolloutRequest request) {
@@ -137,7 +180,7 @@ public final class RolloutTransitions {
             "Application %s is handing off generation %d"
                 .formatted(request.getApplication(), active.getGeneration()));
       }
-    } else if (!request.hasRollback()) {
+    } else if (!request.hasRollback() && !interruptsFinalization(state, request)) {
       // A change of builds decides on no code, so it and a rollout can wait for each other.
       boolean canWait = request.hasChangeBuild() || active.getRequest().hasChangeBuild();
       throw new PinlogException(

@@ -103,8 +103,7 @@ class RolloutPlanningTest {
         .containsExactly(ROLLOUT_VERIFYING, ROLLOUT_HANDING_OFF);
     assertThat(RolloutTransitions.isFinalizationDue(model.state, Duration.ofHours(25).toMillis()))
         .isFalse();
-    assertThat(model.startRollback(0, false).completeJobs())
-        .containsExactly(ROLLOUT_PREPARING, ROLLOUT_HANDING_OFF);
+    assertThat(model.startRollback(0, false).completeJobs()).containsExactly(ROLLOUT_HANDING_OFF);
     model.reportMismatch(4).completeJobs();
     assertThat(model.formatDeployment()).isEqualTo("1=A 2=B start=1 current=A");
     assertThat(model.getStreamType().getVersions(0).getWithdrawnReleasesList())

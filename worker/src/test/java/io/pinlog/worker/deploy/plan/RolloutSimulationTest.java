@@ -139,11 +139,25 @@ class RolloutSimulationTest {
       boolean reverted =
           after.getRelease().equals(before.getShadowRelease())
               && after.getShadowRelease().isEmpty();
-      if (after.equals(before) || reverted) {
+      if (after.equals(before)
+          || after.equals(before.toBuilder().clearPreviousRelease().build())
+          || reverted) {
         return;
       }
       if (model.generations.getLast().getRequest().hasRollback()) {
-        assertThat(preparedTargets).contains(createTarget(after));
+        if (!List.of(before.getRelease(), before.getPreviousRelease())
+            .contains(after.getRelease())) {
+          assertThat(preparedTargets)
+              .as("a release without recent snapshots is restored only after preparation")
+              .contains(createTarget(after));
+        }
+        assertThat(
+                RolloutJobs.findNextJob(model.state)
+                    .orElseThrow()
+                    .getHandoff()
+                    .getRestoredTargetsList())
+            .as("the handoff replays the streams of a restored release")
+            .contains(createTarget(after));
         assertThat(after.getShadowRelease())
             .as("a withdrawn release is never the shadow")
             .isEmpty();
