@@ -103,7 +103,7 @@ public final class FailoverScenario extends NodeFaultScenario {
   @Override
   protected long runScenario(ScenarioRun run) throws IOException {
     if (mix) {
-      MixApplication application = new MixApplication(run, streamCount, releaseCount);
+      MixApplication application = new MixApplication(run, run.client(), streamCount, releaseCount);
       return measureAndAudit(run, application.getLoad(), application::auditRecords);
     }
     await(new DeployClient(run.client()).deployRelease(Examples.getReleaseJar("counter-v1")));

@@ -1,4 +1,5 @@
 package io.pinlog.benchmarks.throughput;
+import io.pinlog.api.RequestExecutor;
 
 import static io.pinlog.client.Futures.await;
 
@@ -23,7 +24,7 @@ public final class MixApplication {
   private final Target target;
 
   /** Deploys the releases, and starts each one's workflows before the next. */
-  public MixApplication(ScenarioRun run, int longLivedCount, int releaseCount) throws IOException {
+  public MixApplication(ScenarioRun run, RequestExecutor stepExecutor, int longLivedCount, int releaseCount) throws IOException {
     String streamType = "mix-" + run.keyPrefix();
     LOG.info("Building {} releases", releaseCount);
     ReleasePadding padding = new ReleasePadding();
@@ -37,7 +38,7 @@ public final class MixApplication {
             .toList();
     run.putResult("releaseCount", releaseCount);
     run.putResult("releaseBytes", Files.size(jars.getFirst()));
-    target = Target.createForDeployedMix(run, streamType, longLivedCount);
+    target = Target.createForDeployedMix(run, stepExecutor, streamType, longLivedCount);
     DeployClient deploys = new DeployClient(run.client());
     for (int index = 0; index < releaseCount; index++) {
       int remainder = index;

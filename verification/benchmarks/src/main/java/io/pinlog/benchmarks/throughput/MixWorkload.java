@@ -1,4 +1,5 @@
 package io.pinlog.benchmarks.throughput;
+import io.pinlog.api.RequestExecutor;
 
 import static io.pinlog.client.Futures.await;
 import static java.nio.charset.StandardCharsets.US_ASCII;
@@ -61,8 +62,8 @@ final class MixWorkload implements Workload {
 
   private final Map<String, Queue<MixChecker.QueryResult>> queryResults = new ConcurrentHashMap<>();
 
-  MixWorkload(ScenarioRun run, String streamType, int longLivedCount) {
-    this.workflows = new WorkflowClient(run.client());
+  MixWorkload(ScenarioRun run, RequestExecutor executor, String streamType, int longLivedCount) {
+    this.workflows = new WorkflowClient(executor);
     this.projections = new ProjectionClient(run.client());
     this.violations = run.violations();
     this.seed = run.seed();

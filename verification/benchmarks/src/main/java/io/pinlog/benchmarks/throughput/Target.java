@@ -43,11 +43,11 @@ record Target(
     await(
         new DeployClient(run.client())
             .deployRelease(MixRelease.buildRelease(streamType, 1, Map.of(), run.directory())));
-    return createForDeployedMix(run, streamType, longLivedCount);
+    return createForDeployedMix(run, run.client(), streamType, longLivedCount);
   }
 
-  static Target createForDeployedMix(ScenarioRun run, String streamType, int longLivedCount) {
-    MixWorkload workload = new MixWorkload(run, streamType, longLivedCount);
+  static Target createForDeployedMix(ScenarioRun run, RequestExecutor executor, String streamType, int longLivedCount) {
+    MixWorkload workload = new MixWorkload(run, executor, streamType, longLivedCount);
     LoadGenerator load = new LoadGenerator(workload, run.seed(), run.violations());
     load.enableBursts();
     return new Target(

@@ -1,4 +1,10 @@
 package io.pinlog.benchmarks.upgrade;
+import java.util.function.LongSupplier;
+import java.util.concurrent.ThreadLocalRandom;
+import io.pinlog.benchmarks.throughput.MixApplication;
+import io.pinlog.benchmarks.scenario.ScenarioRun;
+import io.pinlog.api.v1.NodeInfo;
+import io.pinlog.api.RequestExecutor;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
@@ -88,6 +94,14 @@ final class ShardCommand implements Callable<Integer> {
       description = "Leave the replay of all streams to shard 0 of a concurrent run.")
   private boolean clusterAuditSkipped;
 
+  @Option(
+      names = "--mix-releases",
+      description = "Instead of counters, send the load of `steps --mix` to this many releases in all shards together. Each shard deploys an application of its own.")
+  private int mixReleaseCount;
+
+  @Option(names = "--http-percent", description = "Of the signals, sent over HTTP to random nodes.")
+  private int httpPercent;
+
   @Option(names = "--seed", description = "Seeds the load.")
   private long seed = 1;
 
@@ -95,6 +109,14 @@ final class ShardCommand implements Callable<Integer> {
   @Mixin private CredentialOptions credentials = new CredentialOptions();
 
   private volatile boolean stopRequested;
+
+  /**
+   * One shard's workflows.
+   *
+   * @param stop waits for the writes in flight, and returns the count of refused stale probes
+   * @param audit returns the count of acknowledged writes
+   */
+  private record ShardLoad(LoadGenerator generator, LongSupplier stop, LongSupplier audit) {}
 
   @Override
   public Integer call() throws IOException {
@@ -156,27 +178,27 @@ final class ShardCommand implements Callable<Integer> {
     waitForDeployment(client);
     boolean auditsCluster = shardIndex == 0 && !clusterAuditSkipped;
     int streamCount = (loadOptions.streamCount + shardIndex) / shardCount;
+    List<String> nodeAddresses =
+        await(client.getClusterMap()).getNodesList().stream().map(NodeInfo::getAddress).toList();
     file.appendLine(
         new ShardFile.Header(
             runName,
             shardIndex,
             shardCount,
             streamCount,
-            await(client.getClusterMap()).getNodesCount()));
+            nodeAddresses.size()));
     long initialStaleCount = auditsCluster ? ClusterAudit.countStaleAppends(client) : 0;
     Violations violations = new Violations();
     LOG.info("Creating {} workflows", streamCount);
-    UpgradeLoad load =
-        new UpgradeLoad(
-            clients,
-            runName + "-" + shardIndex,
-            streamCount,
-            loadOptions,
-            seed + ((long) shardIndex << Integer.SIZE),
-            violations);
+    RequestExecutor executor =
+        request -> clients.get(ThreadLocalRandom.current().nextInt(clients.size())).execute(request);
+    if (httpPercent > 0) {
+      executor = new HttpCallers(executor, nodeAddresses, httpPercent);
+    }
+    SlowRequests slowRequests = new SlowRequests(executor);
+    ShardLoad load = createLoad(client, slowRequests, streamCount, violations);
     LOG.info("The load is running");
-    long staleProbeCount =
-        recordLoad(load, await(new ClusterClient(client).listPartitions()), file, violations);
+    long staleProbeCount = recordLoad(load, slowRequests, await(new ClusterClient(client).listPartitions()), file, violations);
     LOG.info("Auditing");
     CompletableFuture<Long> staleCount =
         !auditsCluster
@@ -187,7 +209,7 @@ final class ShardCommand implements Callable<Integer> {
                   return ClusterAudit.countStaleAppends(client) - initialStaleCount;
                 },
                 Thread::startVirtualThread);
-    long acknowledgedCount = load.auditHistories();
+    long acknowledgedCount = load.audit().getAsLong();
     long staleAppendCount = await(staleCount);
     return new ShardFile.Summary(
         acknowledgedCount,
@@ -195,6 +217,34 @@ final class ShardCommand implements Callable<Integer> {
         violations.getDescriptions(),
         staleProbeCount,
         staleAppendCount);
+  }
+
+  private ShardLoad createLoad(
+      PinlogClient client, RequestExecutor executor, int streamCount, Violations violations)
+      throws IOException {
+    String keyPrefix = runName + "-" + shardIndex;
+    long shardSeed = seed + ((long) shardIndex << Integer.SIZE);
+    if (mixReleaseCount == 0) {
+      UpgradeLoad counters =
+          new UpgradeLoad(client, executor, keyPrefix, streamCount, loadOptions, shardSeed, violations);
+      return new ShardLoad(counters.getGenerator(), counters::stopLoad, counters::auditHistories);
+    }
+    MixApplication mix =
+        new MixApplication(
+            new ScenarioRun(client, address, null, outputDirectory, shardSeed, keyPrefix, violations, new HashMap<>()),
+            executor,
+            streamCount,
+            Math.max(1, (mixReleaseCount + shardIndex) / shardCount));
+    if (loadOptions.distribution == UpgradeLoad.Distribution.UNIFORM) {
+      mix.getLoad().disableSkew();
+    }
+    return new ShardLoad(
+        mix.getLoad(),
+        () -> {
+          mix.getLoad().stopLoad();
+          return 0;
+        },
+        mix::auditRecords);
   }
 
   private static void waitForDeployment(PinlogClient client) {
@@ -216,9 +266,9 @@ final class ShardCommand implements Callable<Integer> {
 
   /** Runs and stops the load, and returns the count of refused stale probes. */
   private long recordLoad(
-      UpgradeLoad load, List<GroupInfo> partitions, ShardFile file, Violations violations)
+      ShardLoad load, SlowRequests slowRequests, List<GroupInfo> partitions, ShardFile file, Violations violations)
       throws IOException {
-    LoadGenerator generator = load.getGenerator();
+    LoadGenerator generator = load.generator();
     LoadGenerator.Measurement measurement = generator.startMeasurement();
     if (inFlightCount > 0) {
       generator.startClosedLoop(Math.ceilDiv(inFlightCount, shardCount));
@@ -244,13 +294,13 @@ final class ShardCommand implements Callable<Integer> {
           interval.p99Ms(),
           interval.maxMs(),
           violations.getTotalCount(),
-          load.getSlowRequests().drainMaxMs(partitions));
+          slowRequests.drainMaxMs(partitions));
       if (measurement.getCount() > maxRequestCount) {
         LOG.warn("Ending the load: the heap holds the records of {} requests", maxRequestCount);
         stopRequested = true;
       }
     }
-    long staleProbeCount = load.stopLoad();
+    long staleProbeCount = load.stop().getAsLong();
     file.appendLine(ShardFile.Interval.fromHistogram(second, measurement.drainHistogram()));
     return staleProbeCount;
   }

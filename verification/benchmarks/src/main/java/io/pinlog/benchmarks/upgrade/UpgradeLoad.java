@@ -42,32 +42,31 @@ final class UpgradeLoad {
 
     @Option(names = "--history", description = "The records of each stream before the load.")
     int initialRecordCount = 1;
+
+    @Option(names = "--long-history", description = "The further records of one stream in 100.")
+    int longRecordCount = 19;
   }
 
   private final PinlogClient client;
   private final LoadGenerator generator;
   private final StaleOwner staleOwner;
-  private final SlowRequests slowRequests;
 
-  /** Creates {@code streamCount} workflows, of which one in 100 starts with 19 more records. */
+  /** Creates {@code streamCount} workflows, of which one in 100 starts with a longer history. */
   UpgradeLoad(
-      List<PinlogClient> clients,
+      PinlogClient client,
+      RequestExecutor stepExecutor,
       String keyPrefix,
       int streamCount,
       Options options,
       long seed,
       Violations violations) {
-    client = clients.getFirst();
-    RequestExecutor executor =
-        request ->
-            clients.get(ThreadLocalRandom.current().nextInt(clients.size())).execute(request);
-    slowRequests = new SlowRequests(executor);
-    CounterWorkload workload = new CounterWorkload(slowRequests, keyPrefix, streamCount, seed);
+    this.client = client;
+    CounterWorkload workload = new CounterWorkload(stepExecutor, keyPrefix, streamCount, seed);
     generator = new LoadGenerator(workload, seed, violations);
     if (options.distribution == Distribution.UNIFORM) {
       generator.disableSkew();
     }
-    generator.preloadStreams(index -> options.initialRecordCount + (index % 100 == 99 ? 19 : 0));
+    generator.preloadStreams(index -> options.initialRecordCount + (index % 100 == 99 ? options.longRecordCount : 0));
     // The least busy streams, whose position rarely changes during a probe.
     staleOwner =
         new StaleOwner(
@@ -76,10 +75,6 @@ final class UpgradeLoad {
                 .mapToObj(workload::getStreamId)
                 .toList(),
             violations);
-  }
-
-  SlowRequests getSlowRequests() {
-    return slowRequests;
   }
 
   LoadGenerator getGenerator() {

@@ -93,7 +93,7 @@ public final class UpgradeScenario extends Scenario {
       LOG.info("Creating {} workflows", loadOptions.streamCount);
       UpgradeLoad load =
           new UpgradeLoad(
-              List.of(client),
+              client, client,
               run.keyPrefix(),
               loadOptions.streamCount,
               loadOptions,

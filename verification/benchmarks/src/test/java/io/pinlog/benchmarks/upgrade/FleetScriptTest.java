@@ -42,7 +42,8 @@ final class FleetScriptTest {
         for index in 0 1 2; do
           fleet/bin/fleet node $schedule --index $index --data-dir "$PWD/data$index" --output-dir results/$index &
         done
-        fleet/bin/fleet load $schedule --index 0 --streams 100 --rate 20 --output-dir results/load &
+        fleet/bin/fleet load $schedule --index 0 --streams 100 --rate 20 --output-dir results/load \
+          --mix-streams 20 --mix-rate 10 --mix-releases 2 --http-percent 20 &
         fleet/bin/fleet source $schedule --rows 1000 --change-rate 20 --data-dir source --output-dir results/source &
         fleet/bin/fleet importer $schedule --output-dir results/importer &
         wait
@@ -68,6 +69,7 @@ final class FleetScriptTest {
       runScript(violationCount, REPORT_COMMAND);
     }
     assertThat(directory.resolve("results/load.svg")).isNotEmptyFile();
+    assertThat(directory.resolve("results/mix.svg")).isNotEmptyFile();
     assertThat(directory.resolve("results/1/node.log"))
         .content()
         .containsPattern("(?s)Started worker.*Started worker");
