@@ -1,8 +1,8 @@
 package io.pinlog.benchmarks.throughput;
-import io.pinlog.api.RequestExecutor;
 
 import static io.pinlog.client.Futures.await;
 
+import io.pinlog.api.RequestExecutor;
 import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.client.DeployClient;
 import io.pinlog.local.load.LoadGenerator;
@@ -24,7 +24,9 @@ public final class MixApplication {
   private final Target target;
 
   /** Deploys the releases, and starts each one's workflows before the next. */
-  public MixApplication(ScenarioRun run, RequestExecutor stepExecutor, int longLivedCount, int releaseCount) throws IOException {
+  public MixApplication(
+      ScenarioRun run, RequestExecutor stepExecutor, int longLivedCount, int releaseCount)
+      throws IOException {
     String streamType = "mix-" + run.keyPrefix();
     LOG.info("Building {} releases", releaseCount);
     ReleasePadding padding = new ReleasePadding();

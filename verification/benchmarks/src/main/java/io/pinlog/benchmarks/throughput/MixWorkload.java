@@ -1,10 +1,10 @@
 package io.pinlog.benchmarks.throughput;
-import io.pinlog.api.RequestExecutor;
 
 import static io.pinlog.client.Futures.await;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.client.ProjectionClient;

@@ -46,7 +46,8 @@ record Target(
     return createForDeployedMix(run, run.client(), streamType, longLivedCount);
   }
 
-  static Target createForDeployedMix(ScenarioRun run, RequestExecutor executor, String streamType, int longLivedCount) {
+  static Target createForDeployedMix(
+      ScenarioRun run, RequestExecutor executor, String streamType, int longLivedCount) {
     MixWorkload workload = new MixWorkload(run, executor, streamType, longLivedCount);
     LoadGenerator load = new LoadGenerator(workload, run.seed(), run.violations());
     load.enableBursts();

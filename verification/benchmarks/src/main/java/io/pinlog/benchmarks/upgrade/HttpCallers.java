@@ -10,6 +10,7 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.api.v1.WorkflowResponse;
 import io.pinlog.local.cluster.NodeHttp;
 import java.io.IOException;
 import java.net.HttpURLConnection;
@@ -24,8 +25,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * Sends a share of the signals over HTTP to random nodes, as callers behind a load balancer do. Such
- * a caller repeats a request at another node after a timeout or a retryable error.
+ * Sends a share of the signals over HTTP to random nodes, as callers behind a load balancer do.
+ * Such a caller repeats a request at another node after a timeout or a retryable error.
  */
 final class HttpCallers implements RequestExecutor {
   private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(1);
@@ -45,14 +46,18 @@ final class HttpCallers implements RequestExecutor {
 
   @Override
   public CompletableFuture<Response> execute(Request request) {
-    if (!request.hasSignal() || ThreadLocalRandom.current().nextInt(100) >= percent) {
+    if (!request.getWorkflow().hasSignal() || ThreadLocalRandom.current().nextInt(100) >= percent) {
       return otherRequests.execute(request);
     }
     CompletableFuture<Response> result = new CompletableFuture<>();
     Thread.startVirtualThread(
         () -> {
           try {
-            result.complete(Response.newBuilder().setSignal(sendSignal(request.getSignal())).build());
+            SignalResponse response = sendSignal(request.getWorkflow().getSignal());
+            result.complete(
+                Response.newBuilder()
+                    .setWorkflow(WorkflowResponse.newBuilder().setSignal(response))
+                    .build());
           } catch (InterruptedException | RuntimeException e) {
             result.completeExceptionally(e);
           }

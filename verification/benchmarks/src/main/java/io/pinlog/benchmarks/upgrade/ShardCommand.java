@@ -1,10 +1,4 @@
 package io.pinlog.benchmarks.upgrade;
-import java.util.function.LongSupplier;
-import java.util.concurrent.ThreadLocalRandom;
-import io.pinlog.benchmarks.throughput.MixApplication;
-import io.pinlog.benchmarks.scenario.ScenarioRun;
-import io.pinlog.api.v1.NodeInfo;
-import io.pinlog.api.RequestExecutor;
 
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
@@ -12,8 +6,12 @@ import static io.pinlog.client.Futures.await;
 import static io.pinlog.local.cluster.Polling.sleepFor;
 
 import com.google.common.io.Closer;
+import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.NodeInfo;
+import io.pinlog.benchmarks.scenario.ScenarioRun;
+import io.pinlog.benchmarks.throughput.MixApplication;
 import io.pinlog.cli.CredentialOptions;
 import io.pinlog.cli.JsonOutput;
 import io.pinlog.client.ClusterClient;
@@ -35,6 +33,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -96,7 +96,8 @@ final class ShardCommand implements Callable<Integer> {
 
   @Option(
       names = "--mix-releases",
-      description = "Instead of counters, send the load of `steps --mix` to this many releases in all shards together. Each shard deploys an application of its own.")
+      description =
+          "Instead of counters, send the load of `steps --mix` to this many releases in all shards together. Each shard deploys an application of its own.")
   private int mixReleaseCount;
 
   @Option(names = "--http-percent", description = "Of the signals, sent over HTTP to random nodes.")
@@ -181,24 +182,26 @@ final class ShardCommand implements Callable<Integer> {
     List<String> nodeAddresses =
         await(client.getClusterMap()).getNodesList().stream().map(NodeInfo::getAddress).toList();
     file.appendLine(
-        new ShardFile.Header(
-            runName,
-            shardIndex,
-            shardCount,
-            streamCount,
-            nodeAddresses.size()));
+        new ShardFile.Header(runName, shardIndex, shardCount, streamCount, nodeAddresses.size()));
     long initialStaleCount = auditsCluster ? ClusterAudit.countStaleAppends(client) : 0;
     Violations violations = new Violations();
     LOG.info("Creating {} workflows", streamCount);
     RequestExecutor executor =
-        request -> clients.get(ThreadLocalRandom.current().nextInt(clients.size())).execute(request);
+        request ->
+            clients.get(ThreadLocalRandom.current().nextInt(clients.size())).execute(request);
     if (httpPercent > 0) {
       executor = new HttpCallers(executor, nodeAddresses, httpPercent);
     }
     SlowRequests slowRequests = new SlowRequests(executor);
     ShardLoad load = createLoad(client, slowRequests, streamCount, violations);
     LOG.info("The load is running");
-    long staleProbeCount = recordLoad(load, slowRequests, await(new ClusterClient(client).listPartitions()), file, violations);
+    long staleProbeCount =
+        recordLoad(
+            load,
+            slowRequests,
+            await(new ClusterClient(client).listPartitions()),
+            file,
+            violations);
     LOG.info("Auditing");
     CompletableFuture<Long> staleCount =
         !auditsCluster
@@ -226,12 +229,21 @@ final class ShardCommand implements Callable<Integer> {
     long shardSeed = seed + ((long) shardIndex << Integer.SIZE);
     if (mixReleaseCount == 0) {
       UpgradeLoad counters =
-          new UpgradeLoad(client, executor, keyPrefix, streamCount, loadOptions, shardSeed, violations);
+          new UpgradeLoad(
+              client, executor, keyPrefix, streamCount, loadOptions, shardSeed, violations);
       return new ShardLoad(counters.getGenerator(), counters::stopLoad, counters::auditHistories);
     }
     MixApplication mix =
         new MixApplication(
-            new ScenarioRun(client, address, null, outputDirectory, shardSeed, keyPrefix, violations, new HashMap<>()),
+            new ScenarioRun(
+                client,
+                address,
+                null,
+                outputDirectory,
+                shardSeed,
+                keyPrefix,
+                violations,
+                new HashMap<>()),
             executor,
             streamCount,
             Math.max(1, (mixReleaseCount + shardIndex) / shardCount));
@@ -266,7 +278,11 @@ final class ShardCommand implements Callable<Integer> {
 
   /** Runs and stops the load, and returns the count of refused stale probes. */
   private long recordLoad(
-      ShardLoad load, SlowRequests slowRequests, List<GroupInfo> partitions, ShardFile file, Violations violations)
+      ShardLoad load,
+      SlowRequests slowRequests,
+      List<GroupInfo> partitions,
+      ShardFile file,
+      Violations violations)
       throws IOException {
     LoadGenerator generator = load.generator();
     LoadGenerator.Measurement measurement = generator.startMeasurement();

@@ -7,8 +7,6 @@ import io.pinlog.local.load.LoadGenerator;
 import io.pinlog.local.load.StoreHistoryReader;
 import io.pinlog.local.load.Violations;
 import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import picocli.CommandLine.Option;
 
@@ -66,7 +64,8 @@ final class UpgradeLoad {
     if (options.distribution == Distribution.UNIFORM) {
       generator.disableSkew();
     }
-    generator.preloadStreams(index -> options.initialRecordCount + (index % 100 == 99 ? options.longRecordCount : 0));
+    generator.preloadStreams(
+        index -> options.initialRecordCount + (index % 100 == 99 ? options.longRecordCount : 0));
     // The least busy streams, whose position rarely changes during a probe.
     staleOwner =
         new StaleOwner(

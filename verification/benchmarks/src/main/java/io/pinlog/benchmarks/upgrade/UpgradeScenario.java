@@ -93,7 +93,8 @@ public final class UpgradeScenario extends Scenario {
       LOG.info("Creating {} workflows", loadOptions.streamCount);
       UpgradeLoad load =
           new UpgradeLoad(
-              client, client,
+              client,
+              client,
               run.keyPrefix(),
               loadOptions.streamCount,
               loadOptions,
