@@ -109,9 +109,10 @@ final class NodeRuntime implements ClusterNode, PeerListener {
         closer.register(openLog(directory, syncTimer, membership, threads, random.split()));
     BackgroundThreads storeThreads = new BackgroundThreads();
     closer.register(storeThreads::close);
-    stores =
+    StoreOptions options = StoreOptions.createForHeap(config.memoryBytes());
+stores =
         new RunEnvironment(
-            StoreOptions.createForHeap(config.memoryBytes()),
+            options.withFilterBytes(Long.getLong("pinlog.store.filterBytes", options.filterBytes())),
             storeThreads,
             random.split(),
             config.fatalErrorHandler());

@@ -1,5 +1,7 @@
 package io.pinlog.storage.runs;
 
+import io.pinlog.storage.runs.file.RequestFilter;
+
 import com.google.protobuf.ByteString;
 import io.pinlog.api.HeadCache;
 import io.pinlog.core.history.StreamKey;
@@ -31,11 +33,11 @@ final class AppendPrefetcher {
     long streamHash;
     long requestHash;
 
-    /** Whether the filter of some run has the request ID. */
+    /** False if the filters in memory exclude the request ID from all runs. */
     boolean requestMayBeStored;
 
     private int keyAddress;
-    private long[] filter = BloomFilters.getEmptyFilter();
+    
 
     private Append(StreamKey stream, ByteString requestId) {
       this.stream = stream;
@@ -89,11 +91,12 @@ final class AppendPrefetcher {
   private void prefetchWindow(Append[] window) {
     computeHashes(window);
     loadedSum += loadSlots(window) + loadEntries(window) + loadLastRows(window);
-    if (window.length > 1 && files.directory.isDiskBound()) {
-      prefetchStoredHeads(window);
-    }
+    boolean prefetching = window.length > 1 && files.directory.isDiskBound();
     for (RunFile run : layout.runs.requests) {
-      testFilters(window, run);
+      testFilter(window, run.requestFilter, prefetching);
+    }
+    if (prefetching) {
+      prefetchStoredHeads(window);
     }
   }
 
@@ -153,12 +156,14 @@ final class AppendPrefetcher {
     LookupPrefetcher.prefetchStates(layout.runs.state, misses);
   }
 
-  private static void testFilters(Append[] window, RunFile run) {
+  private static void testFilter(Append[] window, RequestFilter filter, boolean prefetching) {
     for (Append append : window) {
-      append.filter = run.getRequestFilter(append.requestHash);
-    }
-    for (Append append : window) {
-      append.requestMayBeStored |= BloomFilters.mayContain(append.filter, append.requestHash);
+      if (append.requestHash != 0 && filter.needsRead(append.requestHash)) {
+        append.requestMayBeStored = true;
+        if (prefetching) {
+          filter.prefetchLookup(append.requestHash);
+        }
+      }
     }
   }
 }

@@ -50,10 +50,8 @@ final class LookupPrefetcher {
     RunFile.Summary summary = run.getSummary();
     int section = summary.findSection(key);
     if (section < summary.block.entryCount && summary.needsRead(section, hash)) {
-      run.prefetchBytes(
-          summary.block.getFrameOffset(section),
-          (long) summary.block.getFrameBytes(section, 0) + summary.block.getFrameBytes(section, 1));
-    }
+      run.prefetchSection(summary.block, section);
+}
   }
 
   /** Returns the prefetched size. {@code run} must have a key at or above {@code firstKey}. */

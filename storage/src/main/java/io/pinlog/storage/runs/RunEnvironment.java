@@ -36,7 +36,11 @@ import java.util.random.RandomGenerator;
  */
 public final class RunEnvironment {
   static final int MAX_FLUSH_TASK_COUNT = 2;
-  static final int READ_QUEUE_COUNT = 2;
+  
+/** Purge scans, space estimates, and the {@link FilterLoader}. */
+static final int READ_QUEUE_COUNT = 3;
+
+
 
   private static final long MAX_FLUSH_BYTES = 64 << 20;
 
@@ -51,7 +55,8 @@ public final class RunEnvironment {
   final AtomicLong mergedBytes = new AtomicLong();
   final AtomicLong transferEventCount = new AtomicLong();
   final ReadQueue purgeScans = new ReadQueue(this, /* pauseFactor= */ 3, RunStore::runPurgeScan);
-  final List<RunStore> stores = new CopyOnWriteArrayList<>();
+  final FilterLoader filterLoader = new FilterLoader(this);
+final List<RunStore> stores = new CopyOnWriteArrayList<>();
 
   /** The large buffers of {@link RunOutput}, for the flushes and one merge of records. */
   final Queue<byte[]> spareOutputBuffers = new ArrayBlockingQueue<>(MAX_FLUSH_TASK_COUNT + 1);
@@ -141,7 +146,8 @@ public final class RunEnvironment {
         Math.max(0, sizes.getMax()),
         runSets.stream().mapToLong(runs -> runs.all.size()).sum(),
         activeBytes.get() + frozenBytes.get(),
-        stores.stream().mapToLong(store -> store.files.getMergePlan().getBacklogBytes()).sum(),
+filterLoader.getUsedBytes(),
+ stores.stream().mapToLong(store -> store.files.getMergePlan().getBacklogBytes()).sum(),
         stores.stream().mapToLong(store -> store.files.getMergePlan().getGarbageBytes()).sum(),
         flushedBytes.get(),
         mergedBytes.get(),
@@ -245,7 +251,8 @@ public final class RunEnvironment {
 
   void onRunsChanged(RunStore store) {
     startMerges();
-    spaceEstimates.addStore(store);
+    filterLoader.requestUpdate();
+spaceEstimates.addStore(store);
   }
 
   void startMerges() {

@@ -158,7 +158,7 @@ abstract class RunReader implements HistoryReader {
     }
     RunFile[] runs = layout.runs.requests;
     for (int index = 0; position < 0 && requestMayBeStored && index < runs.length; index++) {
-      if (runs[index].mayContainRequest(hash)) {
+      if (runs[index].requestFilter.mayContain(hash)) {
         position =
             RequestIds.findPosition(
                 runs[index], hash, candidate -> hasRequestId(stream, candidate, requestId));

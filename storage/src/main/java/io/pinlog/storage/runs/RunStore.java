@@ -184,6 +184,7 @@ final class RunStore implements HistoryStore {
       state.setFailure(StoreState.createClosedException());
     }
     files.environment.stores.remove(this);
+files.environment.filterLoader.requestUpdate();
     files.environment.cancelMerges(this);
     boolean empty = getAppliedIndex() == 0;
     state.releaseState();
@@ -365,6 +366,22 @@ final class RunStore implements HistoryStore {
       corruptionListener.accept(corruption);
     } else {
       files.environment.reportFatalError(failure);
+    }
+  }
+
+  /** Runs a background read of {@code run}, and returns whether it succeeded. */
+  boolean tryReadRun(RunFile run, Runnable read) {
+    try {
+      read.run();
+      return true;
+    } catch (CorruptDataException | UncheckedIOException e) {
+      synchronized (files) {
+        // Damage in a run that has been replaced no longer matters.
+        if (state.isUsable() && files.getManifest().runs().all.contains(run)) {
+          reportFailure(e);
+        }
+      }
+      return false;
     }
   }
 

@@ -1,5 +1,7 @@
 package io.pinlog.storage.runs;
 
+import io.pinlog.storage.runs.file.RequestFilter;
+
 import static io.pinlog.storage.runs.StoreFixture.applyNextEntry;
 import static io.pinlog.storage.runs.StoreFixture.assertConsistent;
 import static io.pinlog.storage.runs.StoreFixture.startTransfer;
@@ -277,13 +279,15 @@ class RunStoreTest {
         new EntryFilter(List.of(), 0, null),
         Long.MAX_VALUE);
     RunFile run = writer.finishRun(Slots.ALL, 0, 0).getFirst();
-    for (int index = 0; index < itemCount; index++) {
+    for (int layerCount = 0; layerCount <= RequestFilter.LAYER_COUNT; layerCount++) {
+ if (layerCount > 0) { run.requestFilter.loadLayers(layerCount); }
+ for (int index = 0; index < itemCount; index++) {
       long expected = index;
-      assertThat(run.mayContainRequest(pairs[2 * index])).isTrue();
+      assertThat(run.requestFilter.mayContain(pairs[2 * index])).isTrue();
       assertThat(RequestIds.findPosition(run, pairs[2 * index], position -> position == expected))
           .isEqualTo(expected);
     }
-  }
+  }}
 
   @Test
   void concurrentViewsStayConsistentOnRealFilesAndThreads(@TempDir Path path) throws Exception {

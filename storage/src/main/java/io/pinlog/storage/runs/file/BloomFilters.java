@@ -8,8 +8,8 @@ public final class BloomFilters {
   /** About one absent key in 2,000 passes. */
   private static final int BITS_PER_KEY = 20;
 
-  private static final int BLOCK_WORDS = 4;
-  private static final int BLOCK_BYTES = BLOCK_WORDS * Long.BYTES;
+  static final int BLOCK_WORDS = 4;
+  static final int BLOCK_BYTES = BLOCK_WORDS * Long.BYTES;
   private static final int WORD_SELECTOR_BITS = 12;
 
   /** Spreads the low bits upwards, because the hashes in one section may share their high bits. */
@@ -63,8 +63,18 @@ public final class BloomFilters {
         == 0;
   }
 
+  /** Returns the index of the group of words for {@code hash}. */
+  static int selectGroup(int groupCount, long hash) {
+    return (int) (((hash & 0xffff) * groupCount) >>> Short.SIZE);
+  }
+
+  /** Tests {@code hash} in one word of its group. */
+  static boolean matchesWord(long word, int wordIndex, long hash) {
+    return (getMask(hash * MULTIPLIER, wordIndex) & ~word) == 0;
+  }
+
   private static int getFirstWord(long[] words, long hash) {
-    return BLOCK_WORDS * (int) (((hash & 0xffff) * (words.length / BLOCK_WORDS)) >>> Short.SIZE);
+    return BLOCK_WORDS * selectGroup(words.length / BLOCK_WORDS, hash);
   }
 
   private static long getMask(long bits, int word) {

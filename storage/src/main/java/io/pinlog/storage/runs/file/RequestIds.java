@@ -1,5 +1,7 @@
 package io.pinlog.storage.runs.file;
 
+import com.google.common.primitives.Longs;
+
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.replica.CorruptDataException;
@@ -57,17 +59,25 @@ public final class RequestIds {
 
   /** Returns the first position with {@code hash} that {@code verifier} accepts, or -1. */
   public static long findPosition(RunFile run, long hash, LongPredicate verifier) {
-    byte[] key = new byte[Long.BYTES];
-    Bytes.putLong(key, 0, hash);
-    Items items = new StoredItems(new RunCursor(run, key, key));
-    while (items.advanceItem() && Long.compareUnsigned(items.hash, hash) <= 0) {
-      if (items.hash == hash
-          && !isCancellation(items.location)
-          && verifier.test(getPosition(items.location))) {
-        return getPosition(items.location);
+    for (int skippedCount = 0; ; skippedCount++) {
+      Cursor block = run.requestFilter.openBlock(hash, skippedCount);
+      byte[] key = Longs.toByteArray(hash);
+      Items items = new StoredItems(block == null ? new RunCursor(run, key, key) : block);
+      boolean empty = true;
+      for (; items.advanceItem(); empty = false) {
+        if (Long.compareUnsigned(items.hash, hash) > 0) {
+          return -1;
+        } else if (items.hash == hash
+            && !isCancellation(items.location)
+            && verifier.test(getPosition(items.location))) {
+          return getPosition(items.location);
+        }
+      }
+      // Equal hashes may continue in the next block.
+      if (block == null || empty) {
+        return -1;
       }
     }
-    return -1;
   }
 
   /** Returns the entries for {@code itemCount} unsorted pairs of a hash and a location. */

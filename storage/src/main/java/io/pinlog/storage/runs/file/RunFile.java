@@ -63,7 +63,7 @@ public final class RunFile {
     }
 
     /** Like {@link #findSection}, for keys that start with a uniformly distributed hash. */
-    private int findHashSection(long hash) {
+    int findHashSection(long hash) {
       long prefix = hash ^ Long.MIN_VALUE;
       int section = (int) Math.unsignedMultiplyHigh(hash, prefixes.length);
       while (section > 0 && prefixes[section - 1] >= prefix) {
@@ -82,7 +82,10 @@ public final class RunFile {
   /** The creator holds the first reference. */
   public final ReferenceCount references;
 
-  private final LogFile file;
+  /** Only a requests run uses it. */
+public final RequestFilter requestFilter = new RequestFilter(this);
+
+private final LogFile file;
   private final String path;
   private final BlockCache cache;
   private final AtomicReferenceArray<@Nullable Summary> cachedSummary =
@@ -141,15 +144,6 @@ public final class RunFile {
     return BloomFilters.mayContain(getFilter(summary, summary.findSection(key)), hash);
   }
 
-  public boolean mayContainRequest(long hash) {
-    return BloomFilters.mayContain(getRequestFilter(hash), hash);
-  }
-
-  public long[] getRequestFilter(long hash) {
-    Summary summary = getSummary();
-    return getFilter(summary, summary.findHashSection(hash));
-  }
-
   public Summary getSummary() {
     Summary summary = cachedSummary.get(0);
     return summary == null ? loadSummary() : summary;
@@ -201,6 +195,22 @@ public final class RunFile {
     file.prefetchBytes(offset, length);
   }
 
+  /** Starts reading the index and the filter of a section. */
+  public void prefetchSection(Block summary, int section) {
+    prefetchBytes(
+        summary.getFrameOffset(section),
+        (long) summary.getFrameBytes(section, 0) + summary.getFrameBytes(section, 1));
+  }
+
+  Block readSummary() {
+    return new Block(readFrame(info.sizeBytes() - info.summaryBytes(), info.summaryBytes()));
+  }
+
+  long[] readFilter(Block summary, int section) {
+    return BloomFilters.decodeFilter(
+        readFrame(summary.getFrameEnd(section), summary.getFrameBytes(section, 1)));
+  }
+
   /** Reads unverified bytes. An unreadable sector is corruption, which a peer can repair. */
   public byte[] readBytes(long offset, long length) {
     return readBytes(offset, length, /* uncached= */ false);
@@ -245,7 +255,7 @@ public final class RunFile {
   }
 
   private Summary loadSummary() {
-    Block block = new Block(readFrame(info.sizeBytes() - info.summaryBytes(), info.summaryBytes()));
+    Block block = readSummary();
     return cache.cacheValue(
         this,
         cachedSummary,
@@ -255,13 +265,11 @@ public final class RunFile {
   }
 
   private long[] loadFilter(Summary summary, int section) {
-    long offset = summary.block.getFrameOffset(section) + summary.block.getFrameBytes(section, 0);
-    long[] filter =
-        BloomFilters.decodeFilter(readFrame(offset, summary.block.getFrameBytes(section, 1)));
-    return cache.cacheValue(this, summary.filters, section, filter, filter.length * Long.BYTES);
+    long[] filter = readFilter(summary.block, section);
+return cache.cacheValue(this, summary.filters, section, filter, filter.length * Long.BYTES);
   }
 
-  private Frames.Content readFrame(long offset, int frameBytes) {
+  Frames.Content readFrame(long offset, int frameBytes) {
     return Frames.decodeFrame(readBytes(offset, frameBytes), 0, info.salt(), offset, path);
   }
 

@@ -1,0 +1,101 @@
+package io.pinlog.storage.runs;
+
+import com.google.protobuf.ByteString;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.provider.CsvSource;
+import io.pinlog.core.history.HistoryStore;
+import io.pinlog.core.history.HistoryTransaction;
+import io.pinlog.core.history.HistoryView;
+import org.junit.jupiter.params.ParameterizedTest;
+import io.pinlog.storage.wal.PowerLossDirectory;
+import io.pinlog.storage.runs.file.RequestFilter;
+import io.pinlog.storage.runs.file.RunFile;
+import io.pinlog.core.history.StreamKey;
+import io.pinlog.api.v1.StreamRecord;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** Deduplication with filters that fit their budget wholly, partly or not at all. */
+class RequestFilterTest {
+  private static final int RECORD_COUNT = 60_000;
+  private static final StreamKey STREAM = new StreamKey("order/1");
+  private static final StoreOptions OPTIONS =
+      new StoreOptions(1 << 20, 64 << 10, 8 << 10, /* blockBytes= */ 512, /* recordFanIn= */ 8);
+
+  private final PowerLossDirectory directory = new PowerLossDirectory();
+
+  /** The last column bounds the disk reads for 1,000 new request IDs. */
+  @ParameterizedTest
+  @CsvSource({"0, 12000", "8, 700", "12, 150", "24, 15"})
+  void smallerBudgetCostsReadsButNoAnswer(int bitsPerRecord, int maxReadCount) {
+    long budgetBytes = (long) RECORD_COUNT * bitsPerRecord / Byte.SIZE;
+    StoreFixture fixture = new StoreFixture(OPTIONS.withFilterBytes(budgetBytes));
+    HistoryStore store = fixture.environment.openStore(directory);
+    for (int position = 0; position < RECORD_COUNT; position += 500) {
+      appendRecords(store, position, position + 500);
+      fixture.runTasks();
+      assertThat(fixture.environment.getStatistics().filterBytes()).isBetween(0L, budgetBytes);
+    }
+    try (HistoryView view = store.openView()) {
+      for (int position = 0; position < RECORD_COUNT; position += 7) {
+        assertThat(view.findPosition(STREAM, createRequestId(position))).isEqualTo(position);
+      }
+      int readCount = 0;
+      for (int position = RECORD_COUNT; position < RECORD_COUNT + 1_000; position++) {
+        assertThat(view.findPosition(STREAM, createRequestId(position))).isEqualTo(-1);
+        long hash = ((RunView) view).hashRequestId(createRequestId(position));
+        for (RunFile run : ((RunView) view).layout.runs.requests) {
+          readCount += run.requestFilter.needsRead(hash) ? 1 : 0;
+        }
+      }
+      assertThat(readCount).isLessThan(maxReadCount);
+    }
+    store.close();
+    fixture.runTasks();
+    assertThat(fixture.environment.getStatistics().filterBytes()).isZero();
+    assertThat(fixture.fatalErrors).isEmpty();
+  }
+
+  @Test
+  void lookupsSurviveTheFreeingOfTheirLayers() throws Exception {
+    StoreFixture fixture = new StoreFixture(OPTIONS.withFilterBytes(0));
+    HistoryStore store = fixture.environment.openStore(directory);
+    appendRecords(store, 0, RECORD_COUNT);
+    fixture.runTasks();
+    try (RunView view = (RunView) store.openView()) {
+      RequestFilter filter = view.layout.runs.requests[0].requestFilter;
+      CompletableFuture<?> reloads =
+          CompletableFuture.runAsync(
+              () -> {
+                for (int round = 0; round < 200; round++) {
+                  filter.loadLayers(2);
+                  filter.freeLastLayer();
+                  filter.freeLastLayer();
+                }
+              });
+      for (int position = 0; !reloads.isDone(); position = (position + 1) % RECORD_COUNT) {
+        assertThat(view.findPosition(STREAM, createRequestId(position))).isEqualTo(position);
+      }
+      reloads.get();
+    }
+  }
+
+  private static void appendRecords(HistoryStore store, int startPosition, int endPosition) {
+    long index = store.getAppliedIndex() + 1;
+    HistoryTransaction transaction = store.beginTransaction();
+    for (int position = startPosition; position < endPosition; position++) {
+      transaction.appendRecord(
+          STREAM,
+          StreamRecord.newBuilder()
+              .setPosition(position)
+              .setLogIndex(index)
+              .setRequestIdBytes(createRequestId(position))
+              .build());
+    }
+    transaction.commit(index, ByteString.EMPTY);
+  }
+
+  private static ByteString createRequestId(int position) {
+    return ByteString.copyFromUtf8("request-" + position);
+  }
+}
