@@ -148,6 +148,19 @@ public final class Leader implements Requester {
     updateFollowers();
   }
 
+  /**
+   * Returns the lowest index from which this log can continue a follower's, or the maximum.
+   *
+   * @param assumedIndex stands for a follower that has not responded in this term
+   */
+  public long findLowestFollowerIndex(long assumedIndex) {
+    return followers.stream()
+        .mapToLong(follower -> follower.reportedIndex < 0 ? assumedIndex : follower.reportedIndex)
+        .filter(index -> index >= log.getCheckpoint().index())
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
   /** Appends a split entry and returns its index. */
   public long appendSplit(byte[] data) {
     appendEntry(EntryType.SPLIT, data);
@@ -244,6 +257,7 @@ public final class Leader implements Requester {
     follower.trusted |= message.health().isTrusted();
     follower.healthy |= message.health() == Health.HEALTHY;
     follower.appliedIndex = response.appliedIndex();
+    follower.reportedIndex = response.index();
     follower.leadershipAvoided = response.leadershipAvoided();
     follower.stateRequired = response.requiredStateIndex() > 0;
     if (!follower.healthy) {

@@ -67,6 +67,12 @@ public final class LogMetadata {
     }
   }
 
+  /** Appends entries of the last term up to {@code index}. None of them is a configuration. */
+  public void extendLastTerm(long index) {
+    checkRange(index, lastIndex, Long.MAX_VALUE);
+    lastIndex = index;
+  }
+
   public Checkpoint getCheckpoint() {
     return checkpoint;
   }

@@ -66,6 +66,9 @@ public interface WriteAheadLog {
    * Returns, by group ID, the index up to which each group must compact so that the log can delete
    * the segments beyond its retention size. Empty while the log is within that size. The host polls
    * this about once a second, flushes those state machines and then calls {@link #compactLog}.
+   *
+   * @param peerIndexes by group ID, the lowest index at which a peer's log ends. The entries after
+   *     it are kept beyond the retention size, up to a limit.
    */
-  Map<Integer, Long> getCompactionTargets();
+  Map<Integer, Long> getCompactionTargets(Map<Integer, Long> peerIndexes);
 }

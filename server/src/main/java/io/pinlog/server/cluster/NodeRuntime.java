@@ -26,6 +26,7 @@ import io.pinlog.core.replica.ReplicaOptions;
 import io.pinlog.core.replica.host.ReplicaHost;
 import io.pinlog.server.disk.DiskMonitor;
 import io.pinlog.server.disk.DiskUsageTracker;
+import io.pinlog.server.disk.LogRetention;
 import io.pinlog.server.disk.SyncTimer;
 import io.pinlog.server.group.GroupRuntime;
 import io.pinlog.server.group.GroupTable;
@@ -90,6 +91,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   private final ReplicaHost host;
   private final DiskSupervisor disk;
   private final DivergenceMonitor divergence;
+  private final LogRetention logRetention;
   private final GossipService gossip;
   private final StatusReporter statuses;
   private final ControlPlane controlPlane;
@@ -110,9 +112,10 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     BackgroundThreads storeThreads = new BackgroundThreads();
     closer.register(storeThreads::close);
     StoreOptions options = StoreOptions.createForHeap(config.memoryBytes());
-stores =
+    stores =
         new RunEnvironment(
-            options.withFilterBytes(Long.getLong("pinlog.store.filterBytes", options.filterBytes())),
+            options.withFilterBytes(
+                Long.getLong("pinlog.store.filterBytes", options.filterBytes())),
             storeThreads,
             random.split(),
             config.fatalErrorHandler());
@@ -169,6 +172,7 @@ stores =
             threads,
             monitor,
             new DiskUsageTracker(stores, monitor));
+    logRetention = new LogRetention(log, host, monitor, transport::getHeartbeats);
     ScrubService scrubs = closer.register(disk.getScrubService());
     divergence =
         new DivergenceMonitor(membership.getNodeId(), disk, scrubs, transport::getHeartbeats);
@@ -351,6 +355,7 @@ stores =
     return membership.createHeartbeat().toBuilder()
         .setWriteHashes(divergence.createExchange(peerId, lastReceived))
         .setDisk(disk.getDiskStatus())
+        .setPeerIndexes(logRetention.getPeerIndexes())
         .setLeadership(leadership.getReport())
         .build();
   }
@@ -388,6 +393,8 @@ stores =
         Duration.ofMillis(ReplicaOptions.DEFAULT.raft().heartbeatMs()),
         this::runTick);
     disk.startTasks();
+    threads.repeatOnLoop(
+        LogRetention.INTERVAL, LogRetention.INTERVAL, logRetention::updateRetention);
     replicas.openRecoveredReplicas();
     // The peers have backed off, and a follower or learner sends nothing until its leader does.
     membership.getHostedGroups().stream()
@@ -476,7 +483,7 @@ stores =
         throw new CorruptDataException("The log in " + logDirectory + " is missing");
       }
       long retentionBytes =
-          Long.getLong("pinlog.wal.retentionBytes", LogOptions.DEFAULT_RETENTION_BYTES);
+          Long.getLong(LogRetention.RETENTION_PROPERTY, LogOptions.DEFAULT_RETENTION_BYTES);
       return SegmentedLog.open(
           syncTimer.wrapDirectory(logDirectory),
           LogOptions.createForRetention(retentionBytes, repairable),

@@ -191,8 +191,11 @@ final class NodeMetrics implements AutoCloseable {
         "pinlog.store.merge.backlog.bytes",
         "The runs whose merge is due or running",
         () -> node.getStoreStatistics().mergeBacklogBytes());
-    addGauge("pinlog.store.filter.bytes", "The memory of the filters of request IDs", () -> node.getStoreStatistics().filterBytes());
-addGauge(
+    addGauge(
+        "pinlog.store.filter.bytes",
+        "The memory of the filters of request IDs",
+        () -> node.getStoreStatistics().filterBytes());
+    addGauge(
         "pinlog.store.garbage.bytes",
         "The estimated size of the deleted data in runs",
         () -> node.getStoreStatistics().garbageBytes());

@@ -1,12 +1,10 @@
 package io.pinlog.storage.runs;
 
-import io.pinlog.storage.runs.file.RequestFilter;
-
 import com.google.protobuf.ByteString;
 import io.pinlog.api.HeadCache;
 import io.pinlog.core.history.StreamKey;
-import io.pinlog.storage.runs.file.BloomFilters;
 import io.pinlog.storage.runs.file.Bytes;
+import io.pinlog.storage.runs.file.RequestFilter;
 import io.pinlog.storage.runs.file.RunFile;
 import io.pinlog.storage.runs.file.RunKeys;
 import io.pinlog.storage.runs.memtable.MemtableKeys;
@@ -37,7 +35,6 @@ final class AppendPrefetcher {
     boolean requestMayBeStored;
 
     private int keyAddress;
-    
 
     private Append(StreamKey stream, ByteString requestId) {
       this.stream = stream;

@@ -1,13 +1,13 @@
 package io.pinlog.storage.runs;
 
+import io.pinlog.storage.runs.file.RequestFilter;
+import io.pinlog.storage.runs.file.RunFile;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import io.pinlog.storage.runs.file.RequestFilter;
-import io.pinlog.storage.runs.file.RunFile;
 import java.util.Set;
 
 /**

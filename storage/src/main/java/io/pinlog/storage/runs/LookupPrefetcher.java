@@ -51,7 +51,7 @@ final class LookupPrefetcher {
     int section = summary.findSection(key);
     if (section < summary.block.entryCount && summary.needsRead(section, hash)) {
       run.prefetchSection(summary.block, section);
-}
+    }
   }
 
   /** Returns the prefetched size. {@code run} must have a key at or above {@code firstKey}. */

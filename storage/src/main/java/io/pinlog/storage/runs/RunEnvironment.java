@@ -36,11 +36,9 @@ import java.util.random.RandomGenerator;
  */
 public final class RunEnvironment {
   static final int MAX_FLUSH_TASK_COUNT = 2;
-  
-/** Purge scans, space estimates, and the {@link FilterLoader}. */
-static final int READ_QUEUE_COUNT = 3;
 
-
+  /** Purge scans, space estimates, and the {@link FilterLoader}. */
+  static final int READ_QUEUE_COUNT = 3;
 
   private static final long MAX_FLUSH_BYTES = 64 << 20;
 
@@ -56,7 +54,7 @@ static final int READ_QUEUE_COUNT = 3;
   final AtomicLong transferEventCount = new AtomicLong();
   final ReadQueue purgeScans = new ReadQueue(this, /* pauseFactor= */ 3, RunStore::runPurgeScan);
   final FilterLoader filterLoader = new FilterLoader(this);
-final List<RunStore> stores = new CopyOnWriteArrayList<>();
+  final List<RunStore> stores = new CopyOnWriteArrayList<>();
 
   /** The large buffers of {@link RunOutput}, for the flushes and one merge of records. */
   final Queue<byte[]> spareOutputBuffers = new ArrayBlockingQueue<>(MAX_FLUSH_TASK_COUNT + 1);
@@ -146,8 +144,8 @@ final List<RunStore> stores = new CopyOnWriteArrayList<>();
         Math.max(0, sizes.getMax()),
         runSets.stream().mapToLong(runs -> runs.all.size()).sum(),
         activeBytes.get() + frozenBytes.get(),
-filterLoader.getUsedBytes(),
- stores.stream().mapToLong(store -> store.files.getMergePlan().getBacklogBytes()).sum(),
+        filterLoader.getUsedBytes(),
+        stores.stream().mapToLong(store -> store.files.getMergePlan().getBacklogBytes()).sum(),
         stores.stream().mapToLong(store -> store.files.getMergePlan().getGarbageBytes()).sum(),
         flushedBytes.get(),
         mergedBytes.get(),
@@ -252,7 +250,7 @@ filterLoader.getUsedBytes(),
   void onRunsChanged(RunStore store) {
     startMerges();
     filterLoader.requestUpdate();
-spaceEstimates.addStore(store);
+    spaceEstimates.addStore(store);
   }
 
   void startMerges() {

@@ -184,7 +184,7 @@ final class RunStore implements HistoryStore {
       state.setFailure(StoreState.createClosedException());
     }
     files.environment.stores.remove(this);
-files.environment.filterLoader.requestUpdate();
+    files.environment.filterLoader.requestUpdate();
     files.environment.cancelMerges(this);
     boolean empty = getAppliedIndex() == 0;
     state.releaseState();

@@ -15,7 +15,9 @@ import io.pinlog.storage.wal.LogOptions;
  * @param recordFanIn how many record runs of one size are merged into one
  */
 public record StoreOptions(
-    long memtableBytes, long filterBytes, long indexCacheBytes,
+    long memtableBytes,
+    long filterBytes,
+    long indexCacheBytes,
     long headCacheBytes,
     int blockBytes,
     int recordFanIn) {
@@ -25,8 +27,19 @@ public record StoreOptions(
   private static final long MIN_MEMTABLE_BYTES = 8 << 20;
 
   /** Gives the filters three times the memory of the indexes. */
-  public StoreOptions(long memtableBytes, long indexCacheBytes, long headCacheBytes, int blockBytes, int recordFanIn) {
-    this(memtableBytes, 3 * indexCacheBytes, indexCacheBytes, headCacheBytes, blockBytes, recordFanIn);
+  public StoreOptions(
+      long memtableBytes,
+      long indexCacheBytes,
+      long headCacheBytes,
+      int blockBytes,
+      int recordFanIn) {
+    this(
+        memtableBytes,
+        3 * indexCacheBytes,
+        indexCacheBytes,
+        headCacheBytes,
+        blockBytes,
+        recordFanIn);
   }
 
   /** Scales the memory with the heap, which is the operator's one setting. */
@@ -40,8 +53,10 @@ public record StoreOptions(
   }
 
   public StoreOptions withFilterBytes(long newFilterBytes) {
-    checkArgument(newFilterBytes >= 0, "Expected filterBytes of at least 0, found %s", newFilterBytes);
-    return new StoreOptions(memtableBytes, newFilterBytes, indexCacheBytes, headCacheBytes, blockBytes, recordFanIn);
+    checkArgument(
+        newFilterBytes >= 0, "Expected filterBytes of at least 0, found %s", newFilterBytes);
+    return new StoreOptions(
+        memtableBytes, newFilterBytes, indexCacheBytes, headCacheBytes, blockBytes, recordFanIn);
   }
 
   /** Returns the size up to which records, or request ID items, share one entry of a run. */

@@ -8,9 +8,12 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads entries by their locations. Not thread-safe. */
+/** Reads the entries of spans. Not thread-safe. */
 final class EntryReader {
   private static final int READ_AHEAD_BYTES = 128 << 10;
+
+  /** Bounds the duration of one read of a group whose entries are far apart. */
+  private static final int MAX_SCANNED_BYTES = 32 << 20;
 
   private final SegmentPool pool;
   private @Nullable SegmentReader reader;
@@ -20,22 +23,32 @@ final class EntryReader {
   }
 
   /** Reads as {@code WriteAheadLog.readEntries} does, and retires a corrupt segment. */
-  List<Entry> readEntries(int groupId, long firstIndex, long[] locations, int maxBytes) {
+  List<Entry> readEntries(int groupId, long firstIndex, List<EntrySpans.Span> spans, int maxBytes) {
     List<Entry> entries = new ArrayList<>();
     long sizeBytes = 0;
-    for (long location : locations) {
-      Segment segment = pool.findSegment(Locations.getSequence(location));
+    long scannedBytes = 0;
+    for (EntrySpans.Span span : spans) {
+      Segment segment = pool.findSegment(Locations.getSequence(span.location()));
       if (segment == null) {
         return List.of();
       }
+      long offset = Locations.getOffset(span.location());
       try {
         if (reader == null || reader.getSequence() != segment.sequence()) {
           reader = new SegmentReader(segment, READ_AHEAD_BYTES);
+          scannedBytes += READ_AHEAD_BYTES;
         }
-        if (!(reader.readRecord(Locations.getOffset(location)) instanceof Append append)) {
-          throw new IOException("checksum mismatch");
+        for (long index = span.firstIndex(); index <= span.lastIndex(); index++) {
+          offset = reader.findAppend(offset, groupId);
+          if (index >= firstIndex) {
+            entries.add(readEntry(reader, offset, index));
+            sizeBytes += entries.getLast().getSizeBytes();
+            if (sizeBytes >= maxBytes) {
+              return entries;
+            }
+          }
+          offset = reader.skipRecord(offset);
         }
-        entries.add(append.entry());
       } catch (IOException e) {
         if (pool.findSegment(segment.sequence()) == null) {
           return List.of(); // The segment was deleted or recycled during the read.
@@ -47,11 +60,18 @@ final class EntryReader {
                     firstIndex + entries.size(), groupId, segment.getFileName(), e.getMessage()),
             e);
       }
-      sizeBytes += entries.getLast().getSizeBytes();
-      if (sizeBytes >= maxBytes) {
+      scannedBytes += offset - Locations.getOffset(span.location());
+      if (scannedBytes >= MAX_SCANNED_BYTES) {
         break;
       }
     }
     return entries;
+  }
+
+  private static Entry readEntry(SegmentReader reader, long offset, long index) throws IOException {
+    if (reader.readRecord(offset) instanceof Append append && append.entry().index() == index) {
+      return append.entry();
+    }
+    throw new IOException("checksum mismatch");
   }
 }

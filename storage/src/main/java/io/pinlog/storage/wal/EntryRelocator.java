@@ -1,9 +1,12 @@
 package io.pinlog.storage.wal;
 
+import static com.google.common.base.Preconditions.checkState;
+
 import io.pinlog.raft.Entry;
 import io.pinlog.storage.wal.GroupIndex.Extent;
 import io.pinlog.storage.wal.LogRecord.Append;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -18,6 +21,8 @@ final class EntryRelocator {
   /** Bounds the delay of a commit. */
   private static final long MAX_GROUP_BYTES = 256 << 20;
 
+  private static final int READ_BYTES = 1 << 20;
+
   private final SegmentPool pool;
   private final LogIndex index;
 
@@ -27,15 +32,15 @@ final class EntryRelocator {
   }
 
   /**
-   * Returns the new locations by group ID. After a {@code CorruptDataException}, the caller must
-   * discard what was written.
+   * Returns by group ID the new locations, and then their end. After a {@code
+   * CorruptDataException}, the caller must discard what was written.
    */
   Map<Integer, long[]> copyStalledGroups(SegmentWriter writer) throws IOException {
     Map<Integer, long[]> locations = new TreeMap<>();
     for (int groupId : index.listGroupsEndingBefore(pool.findFirstOverdueSequence())) {
       Extent extent = index.getExtent(groupId);
       // A purge must erase the entries of retired segments.
-      if (Locations.getSequence(extent.locations()[0]) > pool.getLastRetiredSequence()
+      if (extent.firstSequence() > pool.getLastRetiredSequence()
           && extent.sizeBytes() <= MAX_GROUP_BYTES
           && 2 * extent.sizeBytes() <= pool.sumBytesAfter(extent.lastSequence())
           && writer.getEndOffset() < writer.getCapacityBytes()) {
@@ -47,12 +52,18 @@ final class EntryRelocator {
 
   private long[] copyEntries(int groupId, Extent extent, SegmentWriter writer) throws IOException {
     EntryReader reader = new EntryReader(pool);
-    long[] locations = new long[extent.locations().length];
-    for (int i = 0; i < locations.length; i++) {
-      long[] source = {extent.locations()[i]};
-      Entry entry = reader.readEntries(groupId, extent.firstIndex() + i, source, 1).getFirst();
-      locations[i] = writer.writeRecord(new Append(groupId, entry));
+    long[] locations = new long[Math.toIntExact(extent.lastIndex() - extent.firstIndex() + 2)];
+    for (int count = 0; count + 1 < locations.length; ) {
+      long firstIndex = extent.firstIndex() + count;
+      List<EntrySpans.Span> spans = index.findSpans(groupId, firstIndex, extent.lastIndex());
+      List<Entry> entries = reader.readEntries(groupId, firstIndex, spans, READ_BYTES);
+      checkState(!entries.isEmpty(), "Entry %s of group %s is missing", firstIndex, groupId);
+      for (Entry entry : entries) {
+        locations[count++] = writer.writeRecord(new Append(groupId, entry));
+      }
     }
+    locations[locations.length - 1] =
+        Locations.createLocation(writer.getSegment().sequence(), writer.getEndOffset());
     return locations;
   }
 }

@@ -1,6 +1,7 @@
 package io.pinlog.storage.wal;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import io.pinlog.core.replica.RecoveredGroup;
 import io.pinlog.raft.Checkpoint;
@@ -9,20 +10,23 @@ import io.pinlog.raft.EntryType;
 import io.pinlog.raft.HardState;
 import io.pinlog.raft.LogMetadata;
 import io.pinlog.storage.wal.LogRecord.GroupState;
-import java.util.Arrays;
+import java.io.DataOutput;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
 /**
- * One group's durable state and the location of each of its entries.
+ * One group's durable state and the locations of its entries.
  *
  * <p>During recovery the entries may start above the checkpoint: the missing ones were in deleted
  * segments, and the compaction that allowed the deletion comes later in the log.
  */
 final class GroupIndex {
   /** All entries of a group that has any. */
-  @SuppressWarnings("ArrayRecordComponent") // It is never compared, and owns its array.
-  record Extent(long firstIndex, long[] locations, long lastSequence, long sizeBytes) {}
+  record Extent(
+      long firstIndex, long lastIndex, long firstSequence, long lastSequence, long sizeBytes) {}
 
   private static final byte[] NO_DATA = new byte[0];
 
@@ -32,10 +36,15 @@ final class GroupIndex {
   private final NavigableMap<Long, Entry> configurationEntries = new TreeMap<>();
   private HardState hardState = HardState.INITIAL;
   private Checkpoint checkpoint = Checkpoint.EMPTY;
-  private long[] locations = new long[0];
-  private int[] entrySizes = new int[0];
-  private long firstIndex = 1;
-  private int entryCount;
+  private EntrySpans spans = new EntrySpans(1);
+
+  EntrySpans getSpans() {
+    return spans;
+  }
+
+  long getCheckpointIndex() {
+    return checkpoint.index();
+  }
 
   void setHardState(HardState newHardState) {
     hardState = newHardState;
@@ -43,20 +52,15 @@ final class GroupIndex {
 
   void appendEntry(Entry entry, long location) {
     long index = entry.index();
-    if (index < firstIndex || index > firstIndex + entryCount) {
+    if (index <= spans.getFirstIndex() || index > spans.getNextIndex()) {
       discardEntries(index);
-    } else if (index < firstIndex + entryCount) {
-      entryCount = (int) (index - firstIndex);
+    } else if (index < spans.getNextIndex()) {
+      spans.discardSuffix(index);
       terms.tailMap(index).clear();
       configurationEntries.tailMap(index).clear();
     }
-    if (entryCount == locations.length) {
-      locations = Arrays.copyOf(locations, Math.max(16, 2 * entryCount));
-      entrySizes = Arrays.copyOf(entrySizes, locations.length);
-    }
-    entrySizes[entryCount] =
-        RecordCodec.PREFIX_BYTES + RecordCodec.MAX_FIELD_BYTES + entry.data().length;
-    locations[entryCount++] = location;
+    spans.addEntry(
+        location, RecordCodec.PREFIX_BYTES + RecordCodec.MAX_FIELD_BYTES + entry.data().length);
     if (terms.isEmpty() || requireNonNull(terms.lastEntry()).getValue() != entry.term()) {
       terms.put(index, entry.term());
     }
@@ -71,71 +75,45 @@ final class GroupIndex {
   }
 
   void compactLog(Checkpoint newCheckpoint) {
-    if (newCheckpoint.index() < checkpoint.index()) {
-      return;
+    if (newCheckpoint.index() >= checkpoint.index()) {
+      checkpoint = newCheckpoint;
+      discardEntriesBefore(checkpoint.index() + 1);
     }
-    checkpoint = newCheckpoint;
-    long discardedCount = checkpoint.index() + 1 - firstIndex;
-    if (discardedCount >= entryCount) {
-      discardEntries(checkpoint.index() + 1);
-    } else if (discardedCount > 0) {
-      locations = Arrays.copyOfRange(locations, (int) discardedCount, entryCount);
-      entrySizes = Arrays.copyOfRange(entrySizes, (int) discardedCount, entryCount);
-      entryCount = locations.length;
-      firstIndex += discardedCount;
-      terms.headMap(requireNonNull(terms.floorKey(firstIndex))).clear();
-      configurationEntries.headMap(firstIndex).clear();
+  }
+
+  /** Forgets the entries of the segments before {@code sequence}, which have been deleted. */
+  void discardSegmentsBefore(long sequence) {
+    if (spans.getNewestSequence() < sequence) {
+      resetLog(checkpoint);
+    } else if (spans.getOldestSequence() < sequence) {
+      discardEntriesBefore(spans.findLastIndexBefore(sequence) + 1);
     }
   }
 
   /** Discards the entries if they do not follow the checkpoint, and returns whether it did. */
   boolean discardEntriesAfterGap() {
-    boolean gapFound = firstIndex != checkpoint.index() + 1;
+    boolean gapFound = spans.getFirstIndex() != checkpoint.index() + 1;
     if (gapFound) {
       resetLog(checkpoint);
     }
     return gapFound;
   }
 
-  /** Returns the locations that exist from {@code fromIndex} to {@code toIndex}, inclusive. */
-  long[] findLocations(long fromIndex, long toIndex) {
-    if (fromIndex < firstIndex || fromIndex >= firstIndex + entryCount) {
-      return new long[0];
-    }
-    return Arrays.copyOfRange(
-        locations,
-        (int) (fromIndex - firstIndex),
-        (int) Math.min(entryCount, toIndex - firstIndex + 1));
-  }
-
-  /** Returns the sequence of the segment with the first entry, or the maximum if there is none. */
-  long getOldestSequence() {
-    return entryCount == 0 ? Long.MAX_VALUE : Locations.getSequence(locations[0]);
-  }
-
-  /** Returns the sequence of the segment with the last entry, or the maximum if there is none. */
-  long getNewestSequence() {
-    return entryCount == 0 ? Long.MAX_VALUE : Locations.getSequence(locations[entryCount - 1]);
-  }
-
   Extent getExtent() {
     return new Extent(
-        firstIndex,
-        Arrays.copyOf(locations, entryCount),
-        getNewestSequence(),
-        Arrays.stream(entrySizes, 0, entryCount).asLongStream().sum());
+        spans.getFirstIndex(),
+        spans.getNextIndex() - 1,
+        spans.getOldestSequence(),
+        spans.getNewestSequence(),
+        spans.sumSizes());
   }
 
-  void relocateEntries(long[] newLocations) {
-    System.arraycopy(newLocations, 0, locations, 0, entryCount);
-  }
-
-  /** Returns the highest index that is stored in a segment before {@code sequence}. */
-  long findLastIndexBefore(long sequence) {
-    // No record is at offset 0, so the search always yields an insertion point.
-    long segmentStart = Locations.createLocation(sequence, 0);
-    int earlierCount = -Arrays.binarySearch(locations, 0, entryCount, segmentStart) - 1;
-    return firstIndex + earlierCount - 1;
+  /** {@code locations} are those of adjacent copies of all entries, and then their end. */
+  void relocateEntries(long[] locations) {
+    spans = new EntrySpans(spans.getFirstIndex());
+    for (int i = 0; i + 1 < locations.length; i++) {
+      spans.addEntry(locations[i], locations[i + 1] - locations[i]);
+    }
   }
 
   GroupState createStateRecord(int groupId) {
@@ -144,21 +122,80 @@ final class GroupIndex {
 
   RecoveredGroup createRecoveredGroup() {
     LogMetadata log = new LogMetadata(checkpoint);
-    for (long index = firstIndex; index < firstIndex + entryCount; index++) {
+    for (long index = spans.getFirstIndex(); index < spans.getNextIndex(); ) {
       long term = requireNonNull(terms.floorEntry(index)).getValue();
       log.appendEntry(
           configurationEntries.getOrDefault(
               index, new Entry(index, term, EntryType.NO_OP, NO_DATA)));
+      index =
+          Math.min(
+              requireNonNullElse(terms.higherKey(index), spans.getNextIndex()),
+              requireNonNullElse(configurationEntries.higherKey(index), spans.getNextIndex()));
+      log.extendLastTerm(index - 1);
     }
     return new RecoveredGroup(hardState, log);
   }
 
+  /** Writes the group's part of an {@link IndexSnapshot}. */
+  void writeGroup(DataOutput output) throws IOException {
+    output.writeLong(hardState.term());
+    output.writeLong(hardState.votedFor());
+    output.writeLong(hardState.votedForNonce());
+    writeBytes(checkpoint.toBytes(), output);
+    spans.writeSpans(output);
+    output.writeInt(terms.size());
+    for (Map.Entry<Long, Long> term : terms.entrySet()) {
+      output.writeLong(term.getKey());
+      output.writeLong(term.getValue());
+    }
+    output.writeInt(configurationEntries.size());
+    for (Entry entry : configurationEntries.values()) {
+      output.writeLong(entry.index());
+      output.writeLong(entry.term());
+      writeBytes(entry.data(), output);
+    }
+  }
+
+  static GroupIndex readGroup(ByteBuffer input) {
+    GroupIndex group = new GroupIndex();
+    group.hardState = new HardState(input.getLong(), input.getLong(), input.getLong());
+    group.checkpoint = Checkpoint.fromBytes(readBytes(input));
+    group.spans = EntrySpans.readSpans(input);
+    for (int remaining = input.getInt(); remaining > 0; remaining--) {
+      group.terms.put(input.getLong(), input.getLong());
+    }
+    for (int remaining = input.getInt(); remaining > 0; remaining--) {
+      Entry entry =
+          new Entry(input.getLong(), input.getLong(), EntryType.CONFIGURATION, readBytes(input));
+      group.configurationEntries.put(entry.index(), entry);
+    }
+    return group;
+  }
+
+  private void discardEntriesBefore(long index) {
+    if (index >= spans.getNextIndex()) {
+      discardEntries(index);
+    } else if (index > spans.getFirstIndex()) {
+      spans.discardPrefix(index);
+      terms.headMap(requireNonNull(terms.floorKey(index))).clear();
+      configurationEntries.headMap(index).clear();
+    }
+  }
+
   private void discardEntries(long nextIndex) {
-    firstIndex = nextIndex;
-    entryCount = 0;
-    locations = new long[0];
-    entrySizes = new int[0];
+    spans = new EntrySpans(nextIndex);
     terms.clear();
     configurationEntries.clear();
+  }
+
+  private static void writeBytes(byte[] bytes, DataOutput output) throws IOException {
+    output.writeInt(bytes.length);
+    output.write(bytes);
+  }
+
+  private static byte[] readBytes(ByteBuffer input) {
+    byte[] bytes = new byte[input.getInt()];
+    input.get(bytes);
+    return bytes;
   }
 }

@@ -10,6 +10,9 @@ import io.pinlog.storage.wal.LogRecord.GroupState;
 import io.pinlog.storage.wal.LogRecord.Reset;
 import io.pinlog.storage.wal.LogRecord.SaveHardState;
 import io.pinlog.storage.wal.LogRecord.SyncMarker;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -18,6 +21,9 @@ import java.util.TreeMap;
 
 /** The state of every group after all synced records. Thread-safe; does no I/O under its lock. */
 final class LogIndex {
+  private static final int MAX_SPANS_PER_READ = 1_024;
+  private static final int OLD_SPAN_BYTES_PER_GROUP = 256 << 10;
+
   private final Map<Integer, GroupIndex> groups = new TreeMap<>();
 
   synchronized void applyRecords(List<LogRecord> records, long[] locations) {
@@ -66,15 +72,51 @@ final class LogIndex {
         .toList();
   }
 
-  synchronized long[] findLocations(int groupId, long fromIndex, long toIndex) {
+  /** Returns spans that cover a prefix of the range, or none if its start is not in the log. */
+  synchronized List<EntrySpans.Span> findSpans(int groupId, long fromIndex, long toIndex) {
     GroupIndex group = groups.get(groupId);
-    return group == null ? new long[0] : group.findLocations(fromIndex, toIndex);
+    return group == null
+        ? List.of()
+        : group.getSpans().findSpans(fromIndex, toIndex, MAX_SPANS_PER_READ);
+  }
+
+  /** Bounds the memory for the segments before {@code sequence}, whatever the number of groups. */
+  synchronized void joinSpansBefore(long sequence) {
+    long spanBytes = (long) OLD_SPAN_BYTES_PER_GROUP * groups.size();
+    groups.values().forEach(group -> group.getSpans().joinSpans(sequence, spanBytes));
+  }
+
+  synchronized int countSpans() {
+    return groups.values().stream().mapToInt(group -> group.getSpans().getSpanCount()).sum();
+  }
+
+  /** Returns whether the log has the group's entry after {@code index}, or will have it. */
+  synchronized boolean continuesFrom(int groupId, long index) {
+    GroupIndex group = groups.get(groupId);
+    return group != null && group.getCheckpointIndex() <= index;
+  }
+
+  synchronized void writeGroups(DataOutputStream output) throws IOException {
+    for (Map.Entry<Integer, GroupIndex> group : groups.entrySet()) {
+      output.writeInt(group.getKey());
+      group.getValue().writeGroup(output);
+    }
+  }
+
+  /**
+   * Reads what {@link #writeGroups} wrote, except for the segments before {@code firstSequence}.
+   */
+  synchronized void readGroups(ByteBuffer input, long firstSequence) {
+    while (input.hasRemaining()) {
+      groups.put(input.getInt(), GroupIndex.readGroup(input));
+    }
+    groups.values().forEach(group -> group.discardSegmentsBefore(firstSequence));
   }
 
   /** Returns the sequence of the oldest segment with an entry, or the maximum if there is none. */
   synchronized long getOldestSequence() {
     return groups.values().stream()
-        .mapToLong(GroupIndex::getOldestSequence)
+        .mapToLong(group -> group.getSpans().getOldestSequence())
         .min()
         .orElse(Long.MAX_VALUE);
   }
@@ -84,8 +126,8 @@ final class LogIndex {
     Map<Integer, Long> indexes = new TreeMap<>();
     groups.forEach(
         (groupId, group) -> {
-          if (group.getOldestSequence() < sequence) {
-            indexes.put(groupId, group.findLastIndexBefore(sequence));
+          if (group.getSpans().getOldestSequence() < sequence) {
+            indexes.put(groupId, group.getSpans().findLastIndexBefore(sequence));
           }
         });
     return indexes;
@@ -94,8 +136,8 @@ final class LogIndex {
   /** Returns the groups whose entries all precede {@code sequence}, the oldest entries first. */
   synchronized List<Integer> listGroupsEndingBefore(long sequence) {
     return groups.entrySet().stream()
-        .filter(group -> group.getValue().getNewestSequence() < sequence)
-        .sorted(Comparator.comparingLong(group -> group.getValue().getOldestSequence()))
+        .filter(group -> group.getValue().getSpans().getNewestSequence() < sequence)
+        .sorted(Comparator.comparingLong(group -> group.getValue().getSpans().getOldestSequence()))
         .map(Map.Entry::getKey)
         .toList();
   }

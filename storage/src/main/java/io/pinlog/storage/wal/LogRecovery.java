@@ -15,6 +15,7 @@ final class LogRecovery {
   private final List<String> rejectedNames = new ArrayList<>();
   private List<Reset> resets = List.of();
   private long endOffset;
+  private int skippedCount;
   private @Nullable String corruption;
 
   private LogRecovery() {}
@@ -23,6 +24,8 @@ final class LogRecovery {
     LogRecovery recovery = new LogRecovery();
     try {
       recovery.readHeaders(directory);
+      recovery.skippedCount =
+          IndexSnapshot.restoreIndex(directory, recovery.segments, recovery.index);
       recovery.readRecords();
       return recovery;
     } catch (IOException | RuntimeException e) {
@@ -48,6 +51,11 @@ final class LogRecovery {
   /** Returns the records that make the next recovery discard the same entries. */
   List<LogRecord> getRepairRecords() {
     return List.copyOf(resets);
+  }
+
+  /** Returns whether a snapshot of the index stood in for the oldest segments. */
+  boolean hasSkippedSegments() {
+    return skippedCount > 0;
   }
 
   /** Returns where the valid records of the last segment end. */
@@ -97,7 +105,7 @@ final class LogRecovery {
   }
 
   private void readRecords() throws IOException {
-    for (int i = 0; i < segments.size(); i++) {
+    for (int i = skippedCount; i < segments.size(); i++) {
       boolean last = i + 1 == segments.size();
       long limit = last ? Long.MAX_VALUE : segments.get(i + 1).previousEndOffset();
       SegmentReader reader = new SegmentReader(segments.get(i), READ_AHEAD_BYTES);

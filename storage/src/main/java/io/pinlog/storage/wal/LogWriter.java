@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -26,6 +27,11 @@ final class LogWriter {
   private final Object maintenanceLock = new Object();
   private SegmentWriter active;
   private volatile long durableLocation;
+
+  /** The segment of the last snapshot of the index, and that snapshot until it is saved. */
+  private long snapshotSequence;
+
+  private final AtomicReference<@Nullable IndexSnapshot> unsavedSnapshot = new AtomicReference<>();
 
   /** Once set, nothing more is written: the content of a file is unknown after a failed fsync. */
   private volatile @Nullable Exception failure;
@@ -131,6 +137,12 @@ final class LogWriter {
       writer = writeGroupStates(spare, sequence, previousEndOffset);
     }
     Segment segment = writer.getSegment();
+    if (pool.isSnapshotDue(snapshotSequence)) {
+      index.joinSpansBefore(pool.findFirstRetainedSequence());
+      // Saving it before the segment has its name is harmless, because it includes the salt.
+      unsavedSnapshot.set(IndexSnapshot.createSnapshot(index, segment));
+      snapshotSequence = sequence;
+    }
     pool.putSegment(
         segment, Math.max(spare.capacityBytes(), writer.getEndOffset() + estimateSize(records)));
     syncBatch(writer, relocations, records);
@@ -172,7 +184,7 @@ final class LogWriter {
     // Computed between batches, when the index and the active segment's name are both durable.
     long oldestSequence = Math.min(index.getOldestSequence(), active.getSegment().sequence());
     boolean spareNeeded = !pool.hasSpare() && 2 * active.getEndOffset() > active.getCapacityBytes();
-    if ((spareNeeded || pool.hasSegmentBefore(oldestSequence))
+    if ((spareNeeded || pool.hasSegmentBefore(oldestSequence) || unsavedSnapshot.get() != null)
         && maintenanceScheduled.compareAndSet(false, true)) {
       executor.execute(() -> maintainPool(oldestSequence, spareNeeded));
     }
@@ -185,6 +197,10 @@ final class LogWriter {
           pool.releaseSegmentsBefore(oldestSequence);
           if (spareNeeded && !pool.hasSpare()) {
             pool.prepareSpare();
+          }
+          IndexSnapshot snapshot = unsavedSnapshot.getAndSet(null);
+          if (snapshot != null) {
+            snapshot.saveSnapshot(directory);
           }
         }
       } catch (IOException | RuntimeException e) {

@@ -24,6 +24,9 @@ final class RecordCodec {
   static final int MAX_FIELD_BYTES = 1 + Integer.BYTES + 3 * Long.BYTES;
   static final int MAX_BODY_BYTES = MAX_FIELD_BYTES + Entry.MAX_DATA_BYTES;
 
+  /** The prefix, the type and a group ID. No record is shorter. */
+  static final int HEAD_BYTES = PREFIX_BYTES + 1 + Integer.BYTES;
+
   /** The offset of the salt in a sync marker. */
   static final int MARKER_SALT_OFFSET = PREFIX_BYTES + 1;
 
@@ -71,6 +74,11 @@ final class RecordCodec {
         yield NO_PAYLOAD;
       }
     };
+  }
+
+  /** Tests the first {@link #HEAD_BYTES} of a record. */
+  static boolean isAppend(ByteBuffer head, int groupId) {
+    return head.get(PREFIX_BYTES) == APPEND && head.getInt(PREFIX_BYTES + 1) == groupId;
   }
 
   /** Decodes a body whose checksum is valid. */

@@ -37,6 +37,11 @@ final class SegmentPool {
   private final AtomicLong spareCount = new AtomicLong();
   private final AtomicLong lastRetiredSequence = new AtomicLong();
   private volatile boolean recyclingSuspended;
+  private volatile long maxRetentionBytes;
+
+  /** Whether a group keeps entries beyond the retention size for a peer. */
+  private volatile boolean extended;
+
   private volatile long nextCapacityBytes;
 
   SegmentPool(LogDirectory directory, LogOptions options) throws IOException {
@@ -82,9 +87,33 @@ final class SegmentPool {
     return findFirstSequenceWithin(options.retentionBytes());
   }
 
+  /** Like {@link #findFirstRetainedSequence}, for the size that no lagging replica may exceed. */
+  long findFirstAllowedSequence() {
+    return findFirstSequenceWithin(Math.max(maxRetentionBytes, options.retentionBytes()));
+  }
+
   /** The entries before this sequence have outlasted their compaction by the retention size. */
   long findFirstOverdueSequence() {
-    return findFirstSequenceWithin(2 * options.retentionBytes());
+    long retainedBytes = extended ? maxRetentionBytes : 0;
+    return findFirstSequenceWithin(
+        Math.max(retainedBytes, options.retentionBytes()) + options.retentionBytes());
+  }
+
+  /**
+   * Returns whether the log is long, and has grown by half its retention size since {@code
+   * sequence}.
+   */
+  boolean isSnapshotDue(long sequence) {
+    return findFirstSequenceWithin(2 * options.retentionBytes()) > 0
+        && findFirstSequenceWithin(options.retentionBytes() / 2) > sequence;
+  }
+
+  void setMaxRetentionBytes(long maxRetentionBytes) {
+    this.maxRetentionBytes = maxRetentionBytes;
+  }
+
+  void setExtended(boolean extended) {
+    this.extended = extended;
   }
 
   long sumBytesAfter(long sequence) {

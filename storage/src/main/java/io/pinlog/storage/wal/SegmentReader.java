@@ -52,6 +52,23 @@ final class SegmentReader {
     return RecordCodec.decodeRecord(body);
   }
 
+  /**
+   * Returns the offset of the group's first append at or after the record at {@code startOffset}.
+   * Verifies no checksum, so damage to the content of another group's record has no effect.
+   */
+  long findAppend(long startOffset, int groupId) throws IOException {
+    long offset = startOffset;
+    while (!RecordCodec.isAppend(readHead(offset), groupId)) {
+      offset = skipRecord(offset);
+    }
+    return offset;
+  }
+
+  /** Returns the unverified end of the record at {@code offset}. */
+  long skipRecord(long offset) throws IOException {
+    return offset + RecordCodec.PREFIX_BYTES + readHead(offset).getInt(0);
+  }
+
   /** Returns whether a later sync marker proves that the bytes at {@code offset} were durable. */
   boolean hasSyncMarkerAfter(long offset) throws IOException {
     long scanOffset = offset + 1 + RecordCodec.MARKER_SALT_OFFSET;
@@ -75,6 +92,16 @@ final class SegmentReader {
       }
     }
     return false;
+  }
+
+  private ByteBuffer readHead(long offset) throws IOException {
+    if (offset + RecordCodec.HEAD_BYTES <= fileSize) {
+      ByteBuffer head = readRange(offset, RecordCodec.HEAD_BYTES);
+      if (head.getInt(0) > 0) {
+        return head;
+      }
+    }
+    throw new IOException("invalid record at offset " + offset);
   }
 
   private int findSalt(ByteBuffer range) {

@@ -88,6 +88,11 @@ public final class SegmentedLog implements WriteAheadLog, Closeable {
         segment.file().syncData();
         pool.putSegment(segment, segment.file().getSize());
       }
+      if (recovery.hasSkippedSegments()) {
+        // Until the groups report, an idle one must not count as stalled.
+        pool.setMaxRetentionBytes(pool.sumBytesAfter(0));
+        pool.setExtended(true);
+      }
       return new SegmentedLog(
           directory,
           pool,
@@ -164,18 +169,46 @@ public final class SegmentedLog implements WriteAheadLog, Closeable {
   @Override
   public CompletableFuture<List<Entry>> readEntries(
       int groupId, long firstIndex, long lastIndex, int maxBytes) {
-    long[] locations =
-        index.findLocations(
+    List<EntrySpans.Span> spans =
+        index.findSpans(
             groupId, firstIndex, Math.min(lastIndex, firstIndex + MAX_ENTRIES_PER_READ - 1));
     return CompletableFuture.supplyAsync(
-        () -> new EntryReader(pool).readEntries(groupId, firstIndex, locations, maxBytes),
-        executor);
+        () -> new EntryReader(pool).readEntries(groupId, firstIndex, spans, maxBytes), executor);
   }
 
   @Override
-  public Map<Integer, Long> getCompactionTargets() {
-    return index.findLastIndexesBefore(
-        Math.max(pool.findFirstRetainedSequence(), pool.getLastRetiredSequence() + 1));
+  public Map<Integer, Long> getCompactionTargets(Map<Integer, Long> peerIndexes) {
+    long firstIntactSequence = pool.getLastRetiredSequence() + 1;
+    Map<Integer, Long> targets =
+        index.findLastIndexesBefore(
+            Math.max(pool.findFirstRetainedSequence(), firstIntactSequence));
+    Map<Integer, Long> forcedTargets =
+        index.findLastIndexesBefore(Math.max(pool.findFirstAllowedSequence(), firstIntactSequence));
+    pool.setExtended(
+        targets
+            .entrySet()
+            .removeIf(
+                target -> {
+                  int groupId = target.getKey();
+                  long peerIndex = peerIndexes.getOrDefault(groupId, Long.MAX_VALUE);
+                  return peerIndex < target.getValue() && index.continuesFrom(groupId, peerIndex);
+                }));
+    forcedTargets.forEach(targets::putIfAbsent);
+    return targets;
+  }
+
+  /** Sets the size up to which the log grows for replicas that lag. Thread-safe. */
+  public void setMaxRetentionBytes(long maxRetentionBytes) {
+    pool.setMaxRetentionBytes(maxRetentionBytes);
+  }
+
+  /** Returns the size of all segments. Thread-safe. */
+  public long getSizeBytes() {
+    return pool.sumBytesAfter(0);
+  }
+
+  int countSpans() {
+    return index.countSpans();
   }
 
   /** Waits for a running sync. Discards the writes for which no sync has started. */

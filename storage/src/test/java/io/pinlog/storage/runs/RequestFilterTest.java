@@ -1,19 +1,20 @@
 package io.pinlog.storage.runs;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.protobuf.ByteString;
-import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.params.provider.CsvSource;
+import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.core.history.HistoryStore;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.HistoryView;
-import org.junit.jupiter.params.ParameterizedTest;
-import io.pinlog.storage.wal.PowerLossDirectory;
+import io.pinlog.core.history.StreamKey;
 import io.pinlog.storage.runs.file.RequestFilter;
 import io.pinlog.storage.runs.file.RunFile;
-import io.pinlog.core.history.StreamKey;
-import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.storage.wal.PowerLossDirectory;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Deduplication with filters that fit their budget wholly, partly or not at all. */
 class RequestFilterTest {

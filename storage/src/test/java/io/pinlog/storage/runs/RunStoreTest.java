@@ -1,7 +1,5 @@
 package io.pinlog.storage.runs;
 
-import io.pinlog.storage.runs.file.RequestFilter;
-
 import static io.pinlog.storage.runs.StoreFixture.applyNextEntry;
 import static io.pinlog.storage.runs.StoreFixture.assertConsistent;
 import static io.pinlog.storage.runs.StoreFixture.startTransfer;
@@ -20,6 +18,7 @@ import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.history.Table;
 import io.pinlog.core.replica.StateExport;
 import io.pinlog.core.replica.StateImport;
+import io.pinlog.storage.runs.file.RequestFilter;
 import io.pinlog.storage.runs.file.RequestIds;
 import io.pinlog.storage.runs.file.RunFile;
 import io.pinlog.storage.runs.file.RunKeys;
@@ -280,14 +279,17 @@ class RunStoreTest {
         Long.MAX_VALUE);
     RunFile run = writer.finishRun(Slots.ALL, 0, 0).getFirst();
     for (int layerCount = 0; layerCount <= RequestFilter.LAYER_COUNT; layerCount++) {
- if (layerCount > 0) { run.requestFilter.loadLayers(layerCount); }
- for (int index = 0; index < itemCount; index++) {
-      long expected = index;
-      assertThat(run.requestFilter.mayContain(pairs[2 * index])).isTrue();
-      assertThat(RequestIds.findPosition(run, pairs[2 * index], position -> position == expected))
-          .isEqualTo(expected);
+      if (layerCount > 0) {
+        run.requestFilter.loadLayers(layerCount);
+      }
+      for (int index = 0; index < itemCount; index++) {
+        long expected = index;
+        assertThat(run.requestFilter.mayContain(pairs[2 * index])).isTrue();
+        assertThat(RequestIds.findPosition(run, pairs[2 * index], position -> position == expected))
+            .isEqualTo(expected);
+      }
     }
-  }}
+  }
 
   @Test
   void concurrentViewsStayConsistentOnRealFilesAndThreads(@TempDir Path path) throws Exception {

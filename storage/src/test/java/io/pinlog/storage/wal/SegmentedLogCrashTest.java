@@ -34,7 +34,7 @@ final class SegmentedLogCrashTest {
   void recoveryYieldsAPrefixWithEverySyncedWriteAndReportsNoCorruption() {
     int partialRecoveryCount = 0;
     for (int seed = 0; seed < 300; seed++) {
-      Scenario scenario = new Scenario(seed);
+      Scenario scenario = new Scenario(seed, OPTIONS);
       for (int crashCount = 0; crashCount < 30; crashCount++) {
         scenario.runUntilCrash();
       }
@@ -43,7 +43,20 @@ final class SegmentedLogCrashTest {
     assertThat(partialRecoveryCount).as("recoveries that kept part of a batch").isGreaterThan(100);
   }
 
+  /** Nearly every recovery starts from a snapshot of the index. */
+  @Test
+  void recoveryFromASnapshotYieldsTheSameStates() {
+    for (int seed = 0; seed < 100; seed++) {
+      Scenario scenario = new Scenario(seed, new LogOptions(512, 512, 512, true));
+      for (int crashCount = 0; crashCount < 30; crashCount++) {
+        scenario.runUntilCrash();
+      }
+      assertThat(scenario.directory.listFiles()).contains("index");
+    }
+  }
+
   private static final class Scenario {
+    private final LogOptions options;
     private final int seed;
     private final SplittableRandom random;
     private final PowerLossDirectory directory = new PowerLossDirectory();
@@ -56,7 +69,8 @@ final class SegmentedLogCrashTest {
     private long term;
     private int partialRecoveryCount;
 
-    Scenario(int seed) {
+    Scenario(int seed, LogOptions options) {
+      this.options = options;
       this.seed = seed;
       this.random = new SplittableRandom(seed);
     }
@@ -64,7 +78,7 @@ final class SegmentedLogCrashTest {
     void runUntilCrash() {
       directory.operationsUntilFailure = random.nextInt(150);
       try {
-        log = SegmentedLog.open(directory, OPTIONS, tasks::add, random);
+        log = SegmentedLog.open(directory, options, tasks::add, random);
         checkRecoveredState();
         while (directory.operationsUntilFailure >= 0) {
           for (int count = random.nextInt(1, 5); count > 0; count--) {

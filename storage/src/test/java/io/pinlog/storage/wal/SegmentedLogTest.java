@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletionException;
 import java.util.stream.LongStream;
@@ -74,7 +75,7 @@ final class SegmentedLogTest {
       log.appendEntries(GROUP_ID, createEntries(401, 402));
       log.syncWrites().join();
       assertThat(log.getPurger().advancePurge()).isFalse();
-      assertThat(log.getCompactionTargets()).containsEntry(GROUP_ID, 400L);
+      assertThat(log.getCompactionTargets(Map.of())).containsEntry(GROUP_ID, 400L);
       log.compactLog(GROUP_ID, createCheckpoint(400));
       log.syncWrites().join();
 
@@ -215,7 +216,7 @@ final class SegmentedLogTest {
       log.resetLog(2, createCheckpoint(0));
       for (int index = 1; index <= 300; index++) {
         log.appendEntries(2, createEntries(index, index));
-        log.getCompactionTargets()
+        log.getCompactionTargets(Map.of())
             .forEach((groupId, target) -> log.compactLog(groupId, createCheckpoint(target)));
         log.syncWrites().join();
       }
@@ -356,9 +357,104 @@ final class SegmentedLogTest {
     assertThat(path.resolve(FIRST_SEGMENT)).hasBinaryContent(content.array());
   }
 
+  @Test
+  void logGrowsForALaggingPeerUpToItsLimit() throws IOException {
+    SegmentedLog log = openLog(new PowerLossDirectory());
+    log.setMaxRetentionBytes(64 << 10);
+    log.resetLog(GROUP_ID, createCheckpoint(0));
+
+    appendWithCompaction(log, 1, 300, /* peerIndex= */ 20);
+    assertThat(log.readEntries(GROUP_ID, 21, 300, Integer.MAX_VALUE).join())
+        .isEqualTo(createEntries(21, 300));
+    appendWithCompaction(log, 301, 310, /* peerIndex= */ 300);
+    assertThat(log.getSizeBytes()).as("after the peer has caught up").isLessThan(12 << 10);
+
+    for (long index = 311; index < 1_000; index++) {
+      appendWithCompaction(log, index, index, /* peerIndex= */ 300);
+      assertThat(log.getSizeBytes()).isLessThan(68 << 10);
+    }
+    assertThat(log.getSizeBytes()).as("once the log cannot serve the peer").isLessThan(12 << 10);
+  }
+
+  @Test
+  void purgeErasesTheEntriesThatAPeerLacks() throws IOException {
+    SegmentedLog log = openLog(DiskDirectory.open(path));
+    log.setMaxRetentionBytes(1 << 20);
+    log.resetLog(GROUP_ID, createCheckpoint(0));
+    appendWithCompaction(log, 1, 200, /* peerIndex= */ 0);
+    byte[] secret = createEntries(1, 1).getFirst().data();
+    assertThat(findFileExtensions(secret)).containsExactly("wal");
+
+    log.getPurger().startPurge();
+    appendWithCompaction(log, 201, 202, /* peerIndex= */ 0);
+
+    assertThat(log.getPurger().advancePurge()).isTrue();
+    assertThat(findFileExtensions(secret)).isEmpty();
+    log.close();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restartReadsOnlyTheEndOfALongLogUnlessItsIndexIsDamaged(boolean indexDamaged)
+      throws IOException {
+    PowerLossDirectory directory = new PowerLossDirectory();
+    SegmentedLog log = openLog(directory);
+    log.setMaxRetentionBytes(1 << 20);
+    log.resetLog(GROUP_ID, createCheckpoint(0));
+    appendWithCompaction(log, 1, 500, /* peerIndex= */ 0);
+    log.close();
+    List<String> names = listSegments(directory);
+    if (indexDamaged) {
+      flipBit(directory, "index", 50);
+    } else {
+      names.subList(0, names.size() - 10).forEach(name -> directory.setUnreadableOffset(name, 512));
+    }
+
+    SegmentedLog reopened = openLog(directory);
+
+    names.forEach(name -> directory.setUnreadableOffset(name, -1));
+    assertThat(reopened.isCorruptionDetected()).isFalse();
+    assertThat(reopened.getRecoveredGroups().get(GROUP_ID).log().getLastIndex()).isEqualTo(500);
+    assertThat(reopened.readEntries(GROUP_ID, 1, 500, Integer.MAX_VALUE).join())
+        .isEqualTo(createEntries(1, 500));
+  }
+
+  @Test
+  void oldSegmentsTakeFewSpans() throws IOException {
+    SegmentedLog log =
+        SegmentedLog.open(
+            DiskDirectory.open(path),
+            LogOptions.createForRetention(2 << 20, true),
+            Runnable::run,
+            random);
+    log.resetLog(GROUP_ID, createCheckpoint(0));
+    int entryCount = 300_000;
+    for (int index = 0; index < entryCount; index += 2_000) {
+      log.appendEntries(GROUP_ID, createEntries(index + 1, index + 2_000));
+      log.syncWrites().join();
+    }
+
+    assertThat(log.countSpans()).isLessThan((int) (log.getSizeBytes() >> 17));
+    for (int index = 1; index < entryCount - 10; index += 7_777) {
+      assertThat(log.readEntries(GROUP_ID, index, index + 10, Integer.MAX_VALUE).join())
+          .isEqualTo(createEntries(index, index + 10));
+    }
+    log.close();
+  }
+
+  private static void appendWithCompaction(
+      SegmentedLog log, long firstIndex, long lastIndex, long peerIndex) {
+    for (Entry entry : createEntries(firstIndex, lastIndex)) {
+      log.appendEntries(GROUP_ID, List.of(entry));
+      log.getCompactionTargets(Map.of(GROUP_ID, peerIndex))
+          .forEach((groupId, target) -> log.compactLog(groupId, createCheckpoint(target)));
+      log.syncWrites().join();
+    }
+  }
+
   private void assertRestartKeepsEveryEntry(LogDirectory directory, SegmentedLog log)
       throws IOException {
-    log.getCompactionTargets()
+    log.getCompactionTargets(Map.of())
         .forEach((groupId, target) -> log.compactLog(groupId, createCheckpoint(target)));
     log.appendEntries(GROUP_ID, createEntries(ENTRY_COUNT + 1, ENTRY_COUNT + 1));
     log.syncWrites().join();

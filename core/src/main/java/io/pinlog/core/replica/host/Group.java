@@ -10,6 +10,7 @@ import io.pinlog.core.replica.WriteAheadLog;
 import io.pinlog.raft.Checkpoint;
 import io.pinlog.raft.Entry;
 import io.pinlog.raft.HardState;
+import io.pinlog.raft.Leader;
 import io.pinlog.raft.Message;
 import io.pinlog.raft.RaftEnvironment;
 import io.pinlog.raft.RaftLog;
@@ -47,6 +48,9 @@ final class Group implements RaftEnvironment {
   /** How long the state machine has been applying its current batch. */
   long applyMs;
 
+  /** The last known result of {@link #getPeerIndex} on a leader. */
+  long peerIndex;
+
   volatile long preferredSuccessorId;
 
   /** Ends the group's state transfers. */
@@ -82,6 +86,16 @@ final class Group implements RaftEnvironment {
             dispatchedIndex);
     log = node.getLog();
     splitter = new Splitter(this);
+    peerIndex = log.getCheckpoint().index();
+  }
+
+  /** Returns the lowest index at which the log of another member may end, or the maximum. */
+  long getPeerIndex() {
+    Leader leader = node.getLeader();
+    if (leader != null) {
+      peerIndex = leader.findLowestFollowerIndex(peerIndex);
+    }
+    return peerIndex;
   }
 
   boolean isClosed() {

@@ -31,6 +31,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -260,6 +261,29 @@ public final class ReplicaHost {
     context.moveRateLimiter.setRate(bytesPerSecond);
   }
 
+  /** Returns, for each led group, the lowest index from which a member may need the log. */
+  public Map<Integer, Long> getPeerIndexes() {
+    return replicas.values().stream()
+        .map(replica -> replica.group)
+        .filter(group -> group.node.getLeader() != null)
+        .collect(Collectors.toMap(group -> group.groupId, Group::getPeerIndex));
+  }
+
+  /**
+   * Takes the {@link #getPeerIndexes} of node {@code leaderId}, or null if its build has none. The
+   * followers then keep the same entries, in case one of them becomes the leader.
+   */
+  public void adoptPeerIndexes(long leaderId, @Nullable Map<Integer, Long> indexes) {
+    replicas.forEach(
+        (groupId, replica) -> {
+          Group group = replica.group;
+          if (group.node.getLeaderId() == leaderId) {
+            group.peerIndex =
+                indexes == null ? Long.MAX_VALUE : indexes.getOrDefault(groupId, group.peerIndex);
+          }
+        });
+  }
+
   /** Must precede the opening of a replica that can split. */
   public void setSplitHandler(SplitHandler handler) {
     context.splitHandler = handler;
@@ -368,7 +392,10 @@ public final class ReplicaHost {
     if (!stopped && context.timeMs - compactionMs >= options.compactionIntervalMs()) {
       compactionMs = context.timeMs;
       replicas.values().forEach(HostedReplica::flushOldEntries);
-      new TreeMap<>(log.getCompactionTargets())
+      Map<Integer, Long> peerIndexes = new HashMap<>();
+      replicas.forEach(
+          (groupId, replica) -> peerIndexes.put(groupId, replica.group.getPeerIndex()));
+      new TreeMap<>(log.getCompactionTargets(peerIndexes))
           .forEach(
               (groupId, index) -> {
                 HostedReplica<?> replica = replicas.get(groupId);

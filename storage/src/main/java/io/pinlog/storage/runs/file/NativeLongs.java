@@ -2,10 +2,9 @@ package io.pinlog.storage.runs.file;
 
 import java.lang.foreign.Arena;
 import java.nio.ByteBuffer;
-import org.jspecify.annotations.Nullable;
-
 import java.nio.ByteOrder;
 import java.nio.LongBuffer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An array of longs off the heap, unless it is small. An access after {@link #freeMemory} throws

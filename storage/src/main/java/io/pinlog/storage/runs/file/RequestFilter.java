@@ -1,13 +1,13 @@
 package io.pinlog.storage.runs.file;
 
-import java.util.ArrayList;
+import static java.util.Objects.requireNonNull;
+
 import io.pinlog.core.replica.CorruptDataException;
+import java.nio.LongBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
-
-import java.nio.LongBuffer;
 
 /**
  * The part of the filters of a requests run that is in memory, off the heap.
@@ -95,7 +95,9 @@ public final class RequestFilter {
     return current == null ? 0 : current.layers.size();
   }
 
-  /** Reads the missing ones of the first {@code layerCount} layers, and verifies their checksums. */
+  /**
+   * Reads the missing ones of the first {@code layerCount} layers, and verifies their checksums.
+   */
   public void loadLayers(int layerCount) {
     Content previous = content;
     Sizes totals = getSizes();

@@ -1,7 +1,6 @@
 package io.pinlog.storage.runs.file;
 
 import com.google.common.primitives.Longs;
-
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.replica.CorruptDataException;

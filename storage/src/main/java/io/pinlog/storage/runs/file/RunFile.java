@@ -83,9 +83,9 @@ public final class RunFile {
   public final ReferenceCount references;
 
   /** Only a requests run uses it. */
-public final RequestFilter requestFilter = new RequestFilter(this);
+  public final RequestFilter requestFilter = new RequestFilter(this);
 
-private final LogFile file;
+  private final LogFile file;
   private final String path;
   private final BlockCache cache;
   private final AtomicReferenceArray<@Nullable Summary> cachedSummary =
@@ -266,7 +266,7 @@ private final LogFile file;
 
   private long[] loadFilter(Summary summary, int section) {
     long[] filter = readFilter(summary.block, section);
-return cache.cacheValue(this, summary.filters, section, filter, filter.length * Long.BYTES);
+    return cache.cacheValue(this, summary.filters, section, filter, filter.length * Long.BYTES);
   }
 
   Frames.Content readFrame(long offset, int frameBytes) {

@@ -139,15 +139,20 @@ public final class RunFileTarget implements FuzzTarget {
   private static void lookUpKey(RunFile run, byte[] key) {
     long hash = Bytes.getWord(key, 0, key.length);
     run.mayContain(key, hash);
-    
+
     new RunCursor(run, key, key).advanceEntry();
     if (run.info.kind() == RunKind.REQUESTS) {
       run.requestFilter.mayContain(hash);
-assertThat(RequestIds.findPosition(run, hash, _ -> false)).isEqualTo(-1);
-if (run.requestFilter.getLayerCount() == 0) {
-  run.requestFilter.loadLayers(2);
-  try { lookUpKey(run, key); } finally { run.requestFilter.freeLastLayer(); run.requestFilter.freeLastLayer(); }
-}
+      assertThat(RequestIds.findPosition(run, hash, _ -> false)).isEqualTo(-1);
+      if (run.requestFilter.getLayerCount() == 0) {
+        run.requestFilter.loadLayers(2);
+        try {
+          lookUpKey(run, key);
+        } finally {
+          run.requestFilter.freeLastLayer();
+          run.requestFilter.freeLastLayer();
+        }
+      }
     }
   }
 }
