@@ -258,13 +258,50 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
   @Override
   public final StateExport exportState() {
     finishBatch();
-    return store.exportState();
+    StateExport export = store.exportState();
+    boolean ordered = areRecordsOrdered();
+    return new StateExport() {
+      @Override
+      public void resumeFrom(byte[] resumePoint) {
+        export.resumeFrom(ordered ? resumePoint : new byte[0]);
+      }
+
+      @Override
+      public byte @Nullable [] readChunk() {
+        return export.readChunk();
+      }
+
+      @Override
+      public void close() {
+        export.close();
+      }
+    };
   }
 
   @Override
   public final StateImport importState(long index, byte[] newDescriptor) {
-    StateImport stateImport = store.importState(index, ByteString.copyFrom(newDescriptor));
+    return reloadAfter(store.importState(index, ByteString.copyFrom(newDescriptor)));
+  }
+
+  @Override
+  public final StateImport resumeImport(long index, byte[] newDescriptor, boolean stateIntact) {
+    return reloadAfter(
+        store.resumeImport(
+            index, ByteString.copyFrom(newDescriptor), stateIntact && areRecordsOrdered()));
+  }
+
+  /** Returns whether each later record will have a higher log index than all stored ones. */
+  protected boolean areRecordsOrdered() {
+    return true;
+  }
+
+  private StateImport reloadAfter(StateImport stateImport) {
     return new StateImport() {
+      @Override
+      public byte @Nullable [] getResumePoint() {
+        return stateImport.getResumePoint();
+      }
+
       @Override
       public void writeChunk(byte[] chunk) {
         stateImport.writeChunk(chunk);

@@ -68,6 +68,9 @@ public record Message(long term, long nonce, Health health, long round, Body bod
   public record StateOffer(long transferId, long recipientNonce, Checkpoint checkpoint)
       implements Body {}
 
+  /** Acknowledges an offer, and asks only for what follows {@code resumePoint}. From level 4. */
+  public record StateResume(long transferId, byte[] resumePoint) implements Body {}
+
   /** Carries a chunk. Sequences start at 1, and the last chunk has no data. */
   public record StateChunk(long transferId, long sequence, boolean last, byte[] data)
       implements Body {}

@@ -40,6 +40,16 @@ public interface HistoryStore extends AutoCloseable {
   StateImport importState(long appliedIndex, ByteString descriptor);
 
   /**
+   * Like {@link #importState}, but with a resume point if the store can continue aborted imports.
+   *
+   * @param keepsRecords whether the store's records are correct, and all that it lacks have higher
+   *     log indexes. If a sender cannot promise the latter, it passes an empty resume point.
+   */
+  default StateImport resumeImport(long appliedIndex, ByteString descriptor, boolean keepsRecords) {
+    return importState(appliedIndex, descriptor);
+  }
+
+  /**
    * Atomically and durably replaces the state with the part of the last commit of {@code source}
    * that is in {@code slots}. Subscription cursors of {@code source} stay valid for those slots.
    *

@@ -209,6 +209,12 @@ public final class PartitionStateMachine extends HistoryStateMachine {
     }
   }
 
+  /** A restore loads records with their original log indexes, in any order. */
+  @Override
+  protected boolean areRecordsOrdered() {
+    return appliedCatalog != null && !appliedCatalog.getStored().getRestoring();
+  }
+
   @Override
   protected void onCommit() {
     if (appliedCatalog != null) {

@@ -10,6 +10,7 @@ import io.pinlog.raft.Message.AppendResponse;
 import io.pinlog.raft.Message.StateAck;
 import io.pinlog.raft.Message.StateChunk;
 import io.pinlog.raft.Message.StateOffer;
+import io.pinlog.raft.Message.StateResume;
 import io.pinlog.raft.Message.TimeoutNow;
 import io.pinlog.raft.Message.TokenClaim;
 import io.pinlog.raft.Message.TokenConfirmation;
@@ -50,6 +51,7 @@ public final class FrameCodec {
   private static final byte TOKEN_GRANT = 21;
   private static final byte TOKEN_CLAIM = 22;
   private static final byte TOKEN_CONFIRMATION = 23;
+  private static final byte STATE_RESUME = 9;
 
   private FrameCodec() {}
 
@@ -127,6 +129,7 @@ public final class FrameCodec {
               2 * Long.BYTES + Integer.BYTES + offer.checkpoint().toBytes().length;
           case StateChunk chunk -> 2 * Long.BYTES + 1 + Integer.BYTES + chunk.data().length;
           case StateAck _ -> 2 * Long.BYTES;
+          case StateResume resume -> Long.BYTES + Integer.BYTES + resume.resumePoint().length;
         };
   }
 
@@ -165,6 +168,8 @@ public final class FrameCodec {
         output.put(toByte(chunk.last()));
         writeBytes(chunk.data(), output);
       }
+      case StateResume resume ->
+          writeBytes(resume.resumePoint(), output.put(STATE_RESUME).putLong(resume.transferId()));
       case StateAck ack -> output.put(STATE_ACK).putLong(ack.transferId()).putLong(ack.sequence());
     }
   }
@@ -192,6 +197,7 @@ public final class FrameCodec {
           new StateOffer(input.getLong(), input.getLong(), Checkpoint.fromBytes(readBytes(input)));
       case STATE_CHUNK ->
           new StateChunk(input.getLong(), input.getLong(), readBoolean(input), readBytes(input));
+      case STATE_RESUME -> new StateResume(input.getLong(), readBytes(input));
       case STATE_ACK -> new StateAck(input.getLong(), input.getLong());
       default -> throw new IllegalArgumentException("Unknown replication message type " + type);
     };

@@ -1,7 +1,15 @@
 package io.pinlog.core.replica;
 
+import org.jspecify.annotations.Nullable;
+
 /** Receives every chunk of one {@link StateExport} once and in order. */
 public interface StateImport {
+  /** Describes what the receiver already has, or returns null if it needs the whole export. */
+  default byte @Nullable [] getResumePoint() {
+    return null;
+  }
+
+  /** After a {@link TransferRefusedException}, from here or from the commit, the caller aborts. */
   void writeChunk(byte[] chunk);
 
   /**
@@ -9,6 +17,8 @@ public interface StateImport {
    */
   void commitImport();
 
-  /** Discards the chunks. The state is then either the previous one or empty. */
+  /**
+   * Ends the import. A later one may resume it. The state is then either the previous one or empty.
+   */
   void abortImport();
 }

@@ -70,6 +70,15 @@ public interface StateMachine<R> {
    */
   StateImport importState(long index, byte[] descriptor);
 
+  /**
+   * Like {@link #importState}, but it may continue an aborted import, from whichever peer.
+   *
+   * @param stateIntact whether the import may also keep parts of the current state
+   */
+  default StateImport resumeImport(long index, byte[] descriptor, boolean stateIntact) {
+    return importState(index, descriptor);
+  }
+
   /** Durably deletes the state. After a crash, the state is either the previous one or empty. */
   void deleteState();
 }

@@ -41,6 +41,7 @@ class FrameCodecTest {
                   -12,
                   new Checkpoint(13, 14, new Configuration(List.of(-1L, 2L), List.of(3L)))),
               new Message.StateChunk(15, 16, false, new byte[] {3}),
+              new Message.StateResume(22, new byte[] {23}),
               new Message.StateAck(17, Message.StateAck.CLOSED))
           .map(body -> new GroupMessage(18, new Message(19, -20, Health.RECOVERING, 21, body)))
           .toList();

@@ -461,6 +461,9 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     host.setHeldGroups(membership.getHeldGroupIds());
     host.setHealthExtended(
         FeatureLevels.getActiveLevel(membership.getMap()) >= FeatureLevels.FOURTH_LEVEL);
+    if (FeatureLevels.getActiveLevel(membership.getMap()) >= FeatureLevels.FOURTH_LEVEL) {
+      host.enableResumableTransfers();
+    }
     leadership.applyPolicy(getClockMs());
     host.setMoveRate(
         (long) ClusterMaps.resolveSettings(membership.getMap()).getMoveMibPerSecond() << 20);

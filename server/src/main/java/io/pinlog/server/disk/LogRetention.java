@@ -2,6 +2,7 @@ package io.pinlog.server.disk;
 
 import io.pinlog.api.v1.DiskStatus;
 import io.pinlog.api.v1.PeerHeartbeat;
+import io.pinlog.api.v1.PeerIndexes;
 import io.pinlog.core.replica.host.ReplicaHost;
 import io.pinlog.storage.wal.SegmentedLog;
 import java.time.Duration;

@@ -8,9 +8,7 @@ import io.pinlog.storage.runs.file.Bytes;
 import io.pinlog.storage.runs.file.ChunkReader;
 import io.pinlog.storage.runs.file.Cursor;
 import io.pinlog.storage.runs.file.RecordRange;
-import io.pinlog.storage.runs.file.RunFile;
 import io.pinlog.storage.runs.file.RunKeys;
-import io.pinlog.storage.runs.memtable.Memtable;
 import java.util.Arrays;
 import java.util.function.BiPredicate;
 import java.util.function.Predicate;
@@ -95,19 +93,8 @@ final class ChangeScan {
             start.getHighIndex());
   }
 
-  /** A window includes the runs that overlap it, as those of a restored backup do. */
   private long selectHighIndex(long lowIndex) {
-    long highIndex = lowIndex;
-    for (RunFile run : view.layout.runs.records) {
-      if (highIndex == lowIndex || run.info.minLogIndex() < highIndex) {
-        highIndex = Math.max(highIndex, run.info.maxLogIndex());
-      }
-    }
-    for (Memtable.Snapshot content : view.getSnapshots()) {
-      if (highIndex == lowIndex && content.maxLogIndex() > lowIndex) {
-        highIndex = content.findLogIndex(lowIndex, TAIL_WINDOW_RECORD_COUNT);
-      }
-    }
+    long highIndex = view.findWindowEnd(lowIndex, TAIL_WINDOW_RECORD_COUNT);
     return highIndex == lowIndex ? lastLogIndex : Math.min(highIndex, lastLogIndex);
   }
 

@@ -1,11 +1,6 @@
 package io.pinlog.storage.runs;
 
 import com.google.common.primitives.Longs;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.WireFormat;
-import io.pinlog.api.v1.StreamRecord;
-import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.storage.runs.file.Bytes;
 import io.pinlog.storage.runs.file.ChunkReader;
 import io.pinlog.storage.runs.file.Cursor;
@@ -21,9 +16,6 @@ import java.util.List;
  * name its stream, so the filter also writes a cancellation for each request ID that it omits.
  */
 final class LiveChunkFilter {
-  private static final int REQUEST_ID_TAG =
-      (StreamRecord.REQUEST_ID_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
-
   /** The size of a run of cancellations, which is sorted in memory. */
   private static final int BUFFER_BLOCK_COUNT = 1024;
 
@@ -82,7 +74,7 @@ final class LiveChunkFilter {
     int maxPairCount =
         BUFFER_BLOCK_COUNT * store.files.environment.options.blockBytes() / RequestIds.ITEM_BYTES;
     for (ChunkReader records = new ChunkReader(chunk); records.advanceRecord(); ) {
-      long requestHash = RunKeys.hashRequestId(readRequestId(records.wrapRecord()), streamHash);
+      long requestHash = RunKeys.hashRequestId(records.readRequestId(), streamHash);
       if (requestHash != 0) {
         pairs = Longs.ensureCapacity(pairs, 2 * pairCount + 2, pairs.length);
         pairs[2 * pairCount] = requestHash;
@@ -91,21 +83,6 @@ final class LiveChunkFilter {
           saveCancellations();
         }
       }
-    }
-  }
-
-  private static ByteString readRequestId(ByteString record) {
-    CodedInputStream fields = record.newCodedInput();
-    try {
-      for (int tag = fields.readTag(); tag != 0; tag = fields.readTag()) {
-        if (tag == REQUEST_ID_TAG) {
-          return fields.readBytes();
-        }
-        fields.skipField(tag);
-      }
-      return ByteString.EMPTY;
-    } catch (IOException e) {
-      throw new CorruptDataException("A record of " + record.size() + " bytes is malformed", e);
     }
   }
 }

@@ -52,6 +52,7 @@ public final class RunEnvironment {
   final AtomicLong flushedBytes = new AtomicLong();
   final AtomicLong mergedBytes = new AtomicLong();
   final AtomicLong transferEventCount = new AtomicLong();
+  final AtomicLong promisedImportBytes = new AtomicLong();
   final ReadQueue purgeScans = new ReadQueue(this, /* pauseFactor= */ 3, RunStore::runPurgeScan);
   final FilterLoader filterLoader = new FilterLoader(this);
   final List<RunStore> stores = new CopyOnWriteArrayList<>();

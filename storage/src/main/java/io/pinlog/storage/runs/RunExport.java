@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a state as its run files, which are verified but not decoded. The runs of the frozen
- * memtables come last, so their flushes have usually ended by then.
+ * memtables come last, so their flushes have usually ended by then. From feature level 4, receivers
+ * ask for an {@link IncrementalExport} instead.
  */
 final class RunExport implements StateExport {
   static final byte FORMAT_VERSION = 1;
@@ -34,6 +35,7 @@ final class RunExport implements StateExport {
   private ByteBuffer unsent = ByteBuffer.allocate(0);
   private long sentBytes;
   private int sentRunCount;
+  private @Nullable IncrementalExport incremental;
   private boolean finished;
   private boolean closed;
 
@@ -47,8 +49,16 @@ final class RunExport implements StateExport {
   }
 
   @Override
+  public void resumeFrom(byte[] resumePoint) {
+    // The view shares the reference of this export.
+    incremental = new IncrementalExport(new RunView(store, commit), resumePoint, getChunkBytes());
+  }
+
+  @Override
   public byte @Nullable [] readChunk() {
-    if (finished) {
+    if (incremental != null) {
+      return incremental.readChunk();
+    } else if (finished) {
       return null;
     }
     while (runs.isEmpty() && !frozen.isEmpty()) {
@@ -73,6 +83,10 @@ final class RunExport implements StateExport {
     }
   }
 
+  private int getChunkBytes() {
+    return CHUNK_BLOCK_COUNT * store.files.environment.options.blockBytes();
+  }
+
   private List<RunFile> awaitRuns(Memtable memtable) {
     while (true) {
       List<RunFile> flushed = memtable.flushedRuns;
@@ -87,7 +101,7 @@ final class RunExport implements StateExport {
   }
 
   private byte[] readRunChunk(RunFile run) {
-    int maxBytes = CHUNK_BLOCK_COUNT * store.files.environment.options.blockBytes();
+    int maxBytes = getChunkBytes();
     if (!unsent.hasRemaining()) {
       unsent = run.readVerifiedFrames(sentBytes, maxBytes);
     }

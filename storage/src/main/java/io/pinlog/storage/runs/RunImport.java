@@ -38,12 +38,15 @@ final class RunImport implements StateImport {
   private ByteString partialFrame = ByteString.EMPTY;
 
   private int requiredBytes;
+  private final ImportSpace space;
+  private boolean admitted;
   private boolean ended;
 
   RunImport(RunStore store, long appliedIndex, ByteString descriptor) {
     this.store = store;
     this.appliedIndex = appliedIndex;
     this.descriptor = descriptor;
+    space = new ImportSpace(store.files);
     store.addOpenTransfers(1);
     manifest =
         new Manifest(
@@ -57,6 +60,13 @@ final class RunImport implements StateImport {
   @Override
   public void writeChunk(byte[] chunk) {
     ByteBuffer source = ByteBuffer.wrap(chunk);
+    if (!admitted) {
+      // The size is unknown, so the current one only decides whether to wait for other imports.
+      admitted = true;
+      space.reserveBytes(
+          RunFile.sumSizes(store.files.getManifest().runs().all), space.hasOtherImports());
+    }
+    space.takeBytes(chunk.length);
     manifest = null;
     try {
       int version = source.get();
@@ -88,9 +98,10 @@ final class RunImport implements StateImport {
     }
     ended = true;
     try {
-      store.replaceState(manifest);
+      store.replaceState(manifest, /* keepsRecords= */ false);
     } finally {
       RunFile.releaseRuns(runs);
+      space.releaseBytes();
       store.addOpenTransfers(-1);
     }
   }
@@ -110,6 +121,7 @@ final class RunImport implements StateImport {
       throw store.files.createFailure(e);
     } finally {
       RunFile.releaseRuns(runs);
+      space.releaseBytes();
       store.addOpenTransfers(-1);
     }
   }

@@ -169,15 +169,7 @@ abstract class RunReader implements HistoryReader {
 
   /** Visits the state entries in a key range that are neither deleted nor in other slots. */
   final boolean scanEntries(byte[] startKey, byte[] endKey, Predicate<Cursor> visitor) {
-    checkOpen();
-    List<Cursor> cursors = new ArrayList<>();
-    for (RunFile run : layout.runs.state) {
-      cursors.add(new RunCursor(run, startKey, endKey));
-    }
-    for (Memtable.Snapshot content : getSnapshots()) {
-      content.memtable().values.openCursors(startKey, endKey, content.valueLimit(), cursors);
-    }
-    Cursor entries = MergingCursor.mergeCursors(cursors);
+    Cursor entries = openEntries(startKey, endKey);
     SlotRange slots = getSlots();
     boolean allSlots = Slots.countSlots(slots) == Slots.COUNT;
     while (entries.advanceEntry() && entries.compareKey(endKey) < 0) {
@@ -188,6 +180,19 @@ abstract class RunReader implements HistoryReader {
       }
     }
     return true;
+  }
+
+  /** Opens the newest entry of each state key from {@code startKey}. It may pass {@code endKey}. */
+  final Cursor openEntries(byte[] startKey, byte[] endKey) {
+    checkOpen();
+    List<Cursor> cursors = new ArrayList<>();
+    for (RunFile run : layout.runs.state) {
+      cursors.add(new RunCursor(run, startKey, endKey));
+    }
+    for (Memtable.Snapshot content : getSnapshots()) {
+      content.memtable().values.openCursors(startKey, endKey, content.valueLimit(), cursors);
+    }
+    return MergingCursor.mergeCursors(cursors);
   }
 
   /** Returns whether the stream with the state key {@code key} has a tombstone. */

@@ -13,6 +13,7 @@ import io.pinlog.storage.runs.PurgeProgress.Phase;
 import io.pinlog.storage.runs.file.Manifest;
 import io.pinlog.storage.runs.file.RunFile;
 import io.pinlog.storage.runs.file.RunKeys;
+import io.pinlog.storage.runs.file.RunKind;
 import io.pinlog.storage.runs.file.RunSet;
 import io.pinlog.storage.runs.memtable.Memtable;
 import java.io.IOException;
@@ -44,7 +45,7 @@ final class RunStore implements HistoryStore {
   private final AtomicInteger openTransferCount = new AtomicInteger();
   private final HeadCache headCache;
   private @Nullable RunTransaction transaction;
-  private @Nullable RunImport lastImport;
+  private @Nullable StateImport lastImport;
   private boolean closed;
 
   /** What a flush or a merge has found in the current state. */
@@ -118,6 +119,25 @@ final class RunStore implements HistoryStore {
   }
 
   @Override
+  public StateImport resumeImport(long appliedIndex, ByteString descriptor, boolean keepsRecords) {
+    if (keepsRecords) {
+      flushState();
+    }
+    state.checkReplaceable();
+    try {
+      lastImport =
+          new IncrementalImport(
+              this,
+              appliedIndex,
+              descriptor,
+              keepsRecords && state.isUsable() && !files.isRejected());
+      return lastImport;
+    } catch (IOException e) {
+      throw files.createFailure(e);
+    }
+  }
+
+  @Override
   public void copyState(
       HistoryStore source, SlotRange slots, long appliedIndex, ByteString descriptor) {
     RunStore parent = (RunStore) source;
@@ -142,7 +162,8 @@ final class RunStore implements HistoryStore {
               descriptor,
               parent.files.getManifest().hashSeed(),
               slots,
-              new RunSet(linked)));
+              new RunSet(linked)),
+          /* keepsRecords= */ false);
     } catch (IOException e) {
       throw files.createFailure(e);
     } finally {
@@ -191,6 +212,7 @@ final class RunStore implements HistoryStore {
     if (lastImport != null) {
       lastImport.abortImport();
     }
+    files.releaseStagedRuns();
     try {
       if (empty) {
         files.deleteIfEmpty();
@@ -203,24 +225,37 @@ final class RunStore implements HistoryStore {
   /** Drops the transaction, which references its log entries, and applies backpressure. */
   void onCommit(long writtenBytes) {
     transaction = null;
+    discardStagedRuns(); // The replica has continued from the log.
     files.environment.regulateWrites(this, writtenBytes);
   }
 
-  /** Makes {@code manifest}, whose runs are all new, the state. */
-  void replaceState(Manifest manifest) {
+  /**
+   * Makes {@code next}, whose runs are all new, the state.
+   *
+   * @param keepsRecords whether the current runs of records and of request IDs precede those runs
+   */
+  void replaceState(Manifest next, boolean keepsRecords) {
     abortTransaction();
     synchronized (flusher) {
+      if (keepsRecords) {
+        state.checkUsable();
+      }
       // This stops the merges, so that none reports damage in a replaced run afterwards.
       state.setFailure(new CorruptDataException("The state is being replaced"));
       files.environment.cancelMerges(this);
       synchronized (files) {
         state.checkReplaceable();
+        Manifest manifest = keepsRecords ? addCurrentRecords(next) : next;
         try {
+          if (keepsRecords && files.isRejected()) {
+            throw new CorruptDataException("The state was rejected during its transfer");
+          }
           files.replaceManifest(manifest);
         } catch (IOException | UncheckedIOException e) {
           throw recordFailure(e);
         }
         state.replaceState(manifest);
+        discardStagedRuns();
         backgroundCorruption = null;
       }
     }
@@ -390,6 +425,22 @@ final class RunStore implements HistoryStore {
         cause instanceof IOException error ? files.createFailure(error) : (RuntimeException) cause;
     state.setFailure(failure);
     return failure;
+  }
+
+  private Manifest addCurrentRecords(Manifest next) {
+    List<RunFile> kept =
+        files.getManifest().runs().all.stream()
+            .filter(run -> run.info.kind() != RunKind.STATE)
+            .toList();
+    return next.replaceRuns(new RunSet(kept).addRuns(next.runs().all));
+  }
+
+  private void discardStagedRuns() {
+    try {
+      files.setStagedRuns(null);
+    } catch (IOException e) {
+      throw recordFailure(e);
+    }
   }
 
   private void flushState() {

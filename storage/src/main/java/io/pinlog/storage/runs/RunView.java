@@ -69,6 +69,26 @@ final class RunView extends RunReader implements HistoryView {
     releaseLayout();
   }
 
+  /**
+   * Returns the last log index of the oldest run with a record above {@code lowIndex}, or of {@code
+   * recordCount} records of a memtable, or {@code lowIndex} if there is none. A window includes the
+   * runs that overlap it, as those of a restored backup do.
+   */
+  long findWindowEnd(long lowIndex, int recordCount) {
+    long highIndex = lowIndex;
+    for (RunFile run : layout.runs.records) {
+      if (highIndex == lowIndex || run.info.minLogIndex() < highIndex) {
+        highIndex = Math.max(highIndex, run.info.maxLogIndex());
+      }
+    }
+    for (Memtable.Snapshot content : getSnapshots()) {
+      if (highIndex == lowIndex && content.maxLogIndex() > lowIndex) {
+        highIndex = content.findLogIndex(lowIndex, recordCount);
+      }
+    }
+    return highIndex;
+  }
+
   /** Opens the chunks with a record in {@code range}. They may hold other records too. */
   Cursor openChunks(RecordRange range, byte[] endKey) {
     checkOpen();

@@ -72,7 +72,12 @@ final class RunWriter {
     return readBytes;
   }
 
-  private void addEntry(Cursor entry) throws IOException {
+  /** Returns the size of the finished blocks. */
+  long getSizeBytes() {
+    return output == null ? 0 : output.getSizeBytes();
+  }
+
+  void addEntry(Cursor entry) throws IOException {
     if (!block.isEmpty()
         && block.getSizeBytes() + entry.keyLength + entry.valueLength > dataBlockBytes) {
       finishBlock();

@@ -17,6 +17,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.NoSuchFileException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -50,6 +51,9 @@ final class StoreFiles {
   private Map<RunFile, Long> garbageBytes = Map.of();
   private @Nullable StorePurge purge;
 
+  /** Only the store's writer uses it. */
+  private @Nullable StagedRuns staged;
+
   StoreFiles(RunEnvironment environment, RunDirectory directory, boolean repairable) {
     this.repairable = repairable;
     this.environment = environment;
@@ -80,6 +84,10 @@ final class StoreFiles {
       if (names.contains(MANIFEST_NAME) || !runNames.isEmpty()) {
         setManifest(loadManifest(runNames));
         runNames.removeAll(getNames(manifest.runs().all));
+        staged = StagedRuns.loadRuns(this, runNames);
+        if (staged != null) {
+          runNames.removeAll(getNames(staged.getRuns().all));
+        }
         deleteFiles(runNames);
         return manifest;
       }
@@ -94,6 +102,7 @@ final class StoreFiles {
           quarantineFiles(runNames),
           e);
     }
+    StagedRuns.deleteFile(this);
     saveManifest(manifest);
     return manifest;
   }
@@ -146,13 +155,21 @@ final class StoreFiles {
     setManifest(next);
   }
 
-  /** Saves a manifest that shares no run with the current one, and removes the previous runs. */
+  /**
+   * Saves the manifest of another state, and removes the current and the staged runs that it lacks.
+   */
   synchronized void replaceManifest(Manifest next) throws IOException {
-    List<String> previousNames = getNames(manifest.runs().all);
-    if (directory.listFiles().contains(REJECTED_NAME)) {
+    List<String> previousNames = new ArrayList<>(getNames(manifest.runs().all));
+    previousNames.removeAll(getNames(next.runs().all));
+    if (isRejected()) {
       quarantineFiles(previousNames);
     }
     purge = null;
+    if (staged != null && Collections.disjoint(next.runs().all, staged.getRuns().all)) {
+      // Otherwise a crash could leave them beside a state that they do not continue.
+      setStagedRuns(null);
+      directory.syncDirectory();
+    }
     saveManifest(next);
     deleteFiles(previousNames);
     if (next.appliedIndex() > 0) {
@@ -161,6 +178,29 @@ final class StoreFiles {
       // Once the log has forgotten a deleted replica, nothing would delete runs that return.
       directory.syncDirectory();
     }
+  }
+
+  @Nullable StagedRuns findStagedRuns() {
+    return staged;
+  }
+
+  /** Deletes the previous staged runs, except those that the manifest lists. */
+  void setStagedRuns(@Nullable StagedRuns next) throws IOException {
+    StagedRuns previous = staged;
+    staged = next;
+    if (previous != null) {
+      previous.discardRuns(manifest.runs().all);
+    }
+  }
+
+  void releaseStagedRuns() {
+    if (staged != null) {
+      staged.releaseRuns();
+    }
+  }
+
+  boolean isRejected() throws IOException {
+    return directory.listFiles().contains(REJECTED_NAME);
   }
 
   synchronized void markRejected() throws IOException {
@@ -248,6 +288,11 @@ final class StoreFiles {
     if (content == null) {
       throw new CorruptDataException(manifestFile + " is missing");
     }
+    return openManifest(content, runNames);
+  }
+
+  /** Throws {@link CorruptDataException} unless {@code runNames} has each of its runs. */
+  Manifest openManifest(byte[] content, List<String> runNames) throws IOException {
     List<RunFile> opened = new ArrayList<>();
     try {
       return Manifest.decodeManifest(

@@ -10,6 +10,7 @@ import io.pinlog.benchmarks.faults.IsolationScenario;
 import io.pinlog.benchmarks.faults.RestartScenario;
 import io.pinlog.benchmarks.floor.FloorScenario;
 import io.pinlog.benchmarks.history.HistoryScenario;
+import io.pinlog.benchmarks.history.LargeNodeScenario;
 import io.pinlog.benchmarks.imports.ImportCrashesScenario;
 import io.pinlog.benchmarks.imports.ImportScenario;
 import io.pinlog.benchmarks.interfaces.InterfacesScenario;
@@ -51,6 +52,7 @@ import picocli.CommandLine.ScopeType;
       ImportScenario.class,
       InterfacesScenario.class,
       IsolationScenario.class,
+      LargeNodeScenario.class,
       LatencyScenario.class,
       OverloadScenario.class,
       ReplayScenario.class,

@@ -38,6 +38,7 @@ final class HostContext {
   boolean healthExtended;
   boolean leadershipAvoided;
   boolean successionAvoided;
+  boolean transfersResumable;
   long slowDiskAvoidanceUntilMs;
   long slowDiskTransferUntilMs;
   int exportCount;

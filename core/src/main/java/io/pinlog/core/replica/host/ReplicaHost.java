@@ -284,6 +284,11 @@ public final class ReplicaHost {
         });
   }
 
+  /** Makes imports incremental and resumable. Every peer must understand {@code StateResume}. */
+  public void enableResumableTransfers() {
+    context.transfersResumable = true;
+  }
+
   /** Must precede the opening of a replica that can split. */
   public void setSplitHandler(SplitHandler handler) {
     context.splitHandler = handler;

@@ -3,10 +3,13 @@ package io.pinlog.core.replica.host;
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.ReplicaEvent.Kind;
 import io.pinlog.core.replica.StateImport;
+import io.pinlog.core.replica.TransferRefusedException;
 import io.pinlog.raft.Checkpoint;
+import io.pinlog.raft.Message;
 import io.pinlog.raft.Message.StateAck;
 import io.pinlog.raft.Message.StateChunk;
 import io.pinlog.raft.Message.StateOffer;
+import io.pinlog.raft.Message.StateResume;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +20,14 @@ final class StateReceiver {
   private final StateOffer offer;
   private final long term;
   private final long nonce;
+
+  /** Whether the import may keep parts of the current state, which must then stay intact. */
+  private final boolean incremental;
+
+  /** The answer to the offer, once the import is open. */
+  private Message.@Nullable Body acceptance;
+
+  private String refusal = "";
   private long receivedSequence;
   private long writtenSequence;
   private long progressMs;
@@ -36,9 +47,25 @@ final class StateReceiver {
     progressMs = group.host.timeMs;
     group.importing = true;
     Checkpoint checkpoint = offer.checkpoint();
+    boolean resumable = group.host.transfersResumable;
+    incremental = resumable && !group.node.isStateRequired();
     group.runOnExecutor(
-        () ->
-            stateImport = group.stateMachine.importState(checkpoint.index(), checkpoint.toBytes()));
+        () -> {
+          stateImport =
+              resumable
+                  ? group.stateMachine.resumeImport(
+                      checkpoint.index(), checkpoint.toBytes(), incremental)
+                  : group.stateMachine.importState(checkpoint.index(), checkpoint.toBytes());
+          byte[] resumePoint = stateImport.getResumePoint();
+          group.runOnLoop(
+              () -> {
+                acceptance =
+                    resumePoint == null
+                        ? new StateAck(offer.transferId(), 0)
+                        : new StateResume(offer.transferId(), resumePoint);
+                sendAck();
+              });
+        });
   }
 
   /** Compares a transfer of the current term with this one. A positive result means newer. */
@@ -47,8 +74,10 @@ final class StateReceiver {
   }
 
   void sendAck() {
-    if (!ending && group.node.getTerm() == term) {
-      group.node.sendMessage(senderId, new StateAck(offer.transferId(), writtenSequence));
+    if (!ending && group.node.getTerm() == term && acceptance != null) {
+      group.node.sendMessage(
+          senderId,
+          writtenSequence == 0 ? acceptance : new StateAck(offer.transferId(), writtenSequence));
     }
   }
 
@@ -77,6 +106,7 @@ final class StateReceiver {
   void abortIfStale() {
     if (group.node.getTerm() != term
         || group.node.getNonce() != nonce
+        || (incremental && group.node.isStateRequired())
         || group.host.timeMs - progressMs > group.host.options.stateTransferTimeoutMs()) {
       endImport(/* commit= */ false);
     }
@@ -107,6 +137,14 @@ final class StateReceiver {
               stateImport = null;
               target.abortImport();
               throw e;
+            } catch (TransferRefusedException e) {
+              stateImport = null;
+              target.abortImport();
+              group.runOnLoop(
+                  () -> {
+                    refusal = ": " + e.getMessage();
+                    endImport(/* commit= */ false);
+                  });
             }
           }
         });
@@ -116,7 +154,12 @@ final class StateReceiver {
     group.importing = false;
     if (committed) {
       group.dispatchedIndex = offer.checkpoint().index();
+      boolean keepsCorruption = incremental && group.node.isStateRequired();
       group.node.onStateImported(offer.checkpoint());
+      if (keepsCorruption) {
+        group.onStateCorrupt(
+            new CorruptDataException("The records that the import kept are corrupt"));
+      }
     } else if (appliedIndex != group.dispatchedIndex) {
       group.node.requireState();
     }
@@ -125,6 +168,6 @@ final class StateReceiver {
     }
     group.publishEvent(
         committed ? Kind.IMPORT_COMPLETED : Kind.IMPORT_ABORTED,
-        "index " + offer.checkpoint().index() + " from node " + senderId);
+        "index " + offer.checkpoint().index() + " from node " + senderId + refusal);
   }
 }

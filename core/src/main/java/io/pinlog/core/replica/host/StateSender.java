@@ -6,6 +6,7 @@ import io.pinlog.raft.Message;
 import io.pinlog.raft.Message.StateAck;
 import io.pinlog.raft.Message.StateChunk;
 import io.pinlog.raft.Message.StateOffer;
+import io.pinlog.raft.Message.StateResume;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,23 @@ final class StateSender {
         || group.node.getTerm() != term
         || group.node.getPeerNonce(peerId) != offer.recipientNonce()
         || group.host.timeMs - progressMs > group.host.options.stateTransferTimeoutMs();
+  }
+
+  /** Returns whether the receiver has accepted the offer, but not all chunks. */
+  boolean isRefused() {
+    return closedByReceiver && acknowledgedSequence >= 0 && !exhausted;
+  }
+
+  void onResume(StateResume resume) {
+    if (resume.transferId() == offer.transferId() && acknowledgedSequence < 0) {
+      group.runOnExecutor(
+          () -> {
+            if (export != null) {
+              export.resumeFrom(resume.resumePoint());
+            }
+          });
+      onAck(new StateAck(offer.transferId(), 0));
+    }
   }
 
   void onAck(StateAck ack) {

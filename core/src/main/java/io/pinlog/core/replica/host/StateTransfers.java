@@ -5,6 +5,7 @@ import io.pinlog.raft.Message;
 import io.pinlog.raft.Message.StateAck;
 import io.pinlog.raft.Message.StateChunk;
 import io.pinlog.raft.Message.StateOffer;
+import io.pinlog.raft.Message.StateResume;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -13,11 +14,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The state transfers of one group: at most one export per peer, and at most one import. */
 final class StateTransfers {
+  /** A receiver that ends a transfer early usually lacks disk space. */
+  private static final long RETRY_DELAY_MS = 2_000;
+
   private final Group group;
   private final HostContext host;
   private final Map<Long, StateSender> senders = new LinkedHashMap<>();
   private @Nullable StateReceiver lastReceiver;
   private long lastTransferId;
+  private long refusingPeerId;
+  private long retryMs;
 
   /** After an export, the log is retained from its index for a while, so the peer can catch up. */
   private long retainedIndex;
@@ -45,6 +51,12 @@ final class StateTransfers {
         StateSender sender = senders.get(senderId);
         if (sender != null) {
           sender.onAck(ack);
+        }
+      }
+      case StateResume resume -> {
+        StateSender sender = senders.get(senderId);
+        if (sender != null) {
+          sender.onResume(resume);
         }
       }
       default -> {}
@@ -102,7 +114,6 @@ final class StateTransfers {
         && offer.checkpoint().index() >= group.dispatchedIndex
         && group.node.isStateUseful(offer.checkpoint().index())) {
       lastReceiver = new StateReceiver(group, senderId, offer);
-      lastReceiver.sendAck();
     } else {
       group.node.sendMessage(senderId, new StateAck(offer.transferId(), StateAck.CLOSED));
     }
@@ -112,6 +123,7 @@ final class StateTransfers {
     if (group.node.getLeader() != null
         && group.node.getPeerNonce(peerId) == peerNonce
         && !senders.containsKey(peerId)
+        && (peerId != refusingPeerId || host.timeMs >= retryMs)
         && group.splitter.isExportAllowed()
         && host.exportCount < host.options.maxStateTransfers()) {
       host.exportCount++;
@@ -131,6 +143,10 @@ final class StateTransfers {
         // The peer sent this request before it finished the import.
         group.stateRequests.remove(sender.getPeerId());
         host.exportCount--;
+        if (sender.isRefused()) {
+          refusingPeerId = sender.getPeerId();
+          retryMs = host.timeMs + RETRY_DELAY_MS;
+        }
         retainedIndex = sender.getIndex();
         retainUntilMs =
             host.timeMs + Math.max(sender.getElapsedMs(), host.options.stateTransferTimeoutMs());

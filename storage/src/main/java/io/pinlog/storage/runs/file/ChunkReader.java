@@ -1,9 +1,12 @@
 package io.pinlog.storage.runs.file;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.UnsafeByteOperations;
+import com.google.protobuf.WireFormat;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.core.replica.CorruptDataException;
+import java.io.IOException;
 import java.util.Arrays;
 
 /**
@@ -17,6 +20,9 @@ public final class ChunkReader {
   private static final byte POSITION_TAG = StreamRecord.POSITION_FIELD_NUMBER << 3;
   private static final byte EPOCH_TAG = StreamRecord.EPOCH_FIELD_NUMBER << 3;
   private static final byte LOG_INDEX_TAG = StreamRecord.LOG_INDEX_FIELD_NUMBER << 3;
+
+  private static final int REQUEST_ID_TAG =
+      (StreamRecord.REQUEST_ID_FIELD_NUMBER << 3) | WireFormat.WIRETYPE_LENGTH_DELIMITED;
 
   public long position;
   public long logIndex;
@@ -48,6 +54,11 @@ public final class ChunkReader {
       throw new CorruptDataException("Expected a chunk key, found " + chunk.keyLength + " bytes");
     }
     return chunk.keyLength - Long.BYTES;
+  }
+
+  public static int getSlot(Cursor chunk) {
+    getStreamKeyLength(chunk);
+    return Bytes.getUnsignedShort(chunk.keyBytes, chunk.keyOffset + 1);
   }
 
   public static byte[] copyStreamKey(Cursor chunk) {
@@ -84,6 +95,28 @@ public final class ChunkReader {
 
   public ByteString wrapRecord() {
     return UnsafeByteOperations.unsafeWrap(bytes, recordStart, recordEnd - recordStart);
+  }
+
+  /** Returns the offset in the chunk's array at which the current record ends. */
+  public int getEndOffset() {
+    return recordEnd;
+  }
+
+  public ByteString readRequestId() {
+    CodedInputStream fields =
+        CodedInputStream.newInstance(bytes, fieldOffset, recordEnd - fieldOffset);
+    try {
+      for (int tag = fields.readTag(); tag != 0; tag = fields.readTag()) {
+        if (tag == REQUEST_ID_TAG) {
+          return fields.readBytes();
+        }
+        fields.skipField(tag);
+      }
+      return ByteString.EMPTY;
+    } catch (IOException e) {
+      throw new CorruptDataException(
+          "A record of " + (recordEnd - recordStart) + " bytes is malformed", e);
+    }
   }
 
   private long decodeField(byte tag) {

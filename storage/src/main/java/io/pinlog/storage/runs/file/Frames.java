@@ -1,6 +1,8 @@
 package io.pinlog.storage.runs.file;
 
 import io.pinlog.core.replica.CorruptDataException;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
@@ -63,6 +65,24 @@ public final class Frames {
           "Checksum mismatch in %s at byte %d".formatted(source, fileOffset));
     }
     return frameBytes;
+  }
+
+  /** Returns a frame that belongs to no file, compressed if that makes it smaller. */
+  public static byte[] encodeFrame(byte[] content, int length) {
+    byte[] frame = new byte[HEADER_BYTES + LZ4.fastCompressor().maxCompressedLength(length)];
+    int storedLength = LZ4.fastCompressor().compress(content, 0, length, frame, HEADER_BYTES);
+    if (storedLength >= length) {
+      System.arraycopy(content, 0, frame, HEADER_BYTES, length);
+    }
+    int frameBytes = HEADER_BYTES + Math.min(storedLength, length);
+    writeHeader(frame, frameBytes, storedLength < length ? length : 0, 0, 0);
+    return Arrays.copyOf(frame, frameBytes);
+  }
+
+  /** Returns the verified content of a frame from {@link #encodeFrame}. */
+  public static ByteBuffer decodeFrame(byte[] bytes, int start, Object source) {
+    Content content = decodeFrame(bytes, start, 0, 0, source);
+    return ByteBuffer.wrap(content.bytes, content.offset, content.length);
   }
 
   static Content decodeFrame(byte[] bytes, int start, int salt, long fileOffset, Object source) {

@@ -42,12 +42,12 @@ public final class Memtable {
 
     /** Returns the log index of the record {@code recordCount} records after {@code lowIndex}. */
     public long findLogIndex(long lowIndex, int recordCount) {
-      int row =
+      long row =
           inLogOrder
               ? memtable.records.findRowAfter(lowIndex, rowLimit)
-                  + recordCount * MemtableRecords.ROW_BYTES
+                  + (long) recordCount * MemtableRecords.ROW_BYTES
               : rowLimit;
-      return row < rowLimit ? memtable.records.getLogIndex(row) : maxLogIndex;
+      return row < rowLimit ? memtable.records.getLogIndex((int) row) : maxLogIndex;
     }
 
     private List<int[]> findStreams(RecordRange range) {

@@ -194,9 +194,9 @@ public final class HistoryScenario extends Scenario {
     List<ProcessHandle> processes = new ArrayList<>(run.listStoreProcesses());
     processes.add(ProcessHandle.current());
     DataFiles.evictPages(run.directory());
-    long initialReadBytes = sumReadBytes(processes);
+    long initialReadBytes = ProcessUsage.sumReadBytes(processes);
     run.putResult("incrementalBackupSeconds", runBackup(run, backups) / 1e9);
-    long readBytes = sumReadBytes(processes) - initialReadBytes;
+    long readBytes = ProcessUsage.sumReadBytes(processes) - initialReadBytes;
     long writtenBytes = DataFiles.sumFileSizes(backups) - initialBytes;
     run.putResult("incrementalBackupReadBytes", readBytes);
     run.putResult("incrementalBackupWrittenBytes", writtenBytes);
@@ -277,13 +277,5 @@ public final class HistoryScenario extends Scenario {
     range.startNumber = load.getSentCount();
     load.preloadStreams(streamIndex -> (count + streamIndex) / streamCount);
     range.endNumber = load.getSentCount();
-  }
-
-  private static long sumReadBytes(List<ProcessHandle> processes) {
-    return processes.stream()
-        .mapToLong(
-            process ->
-                Long.parseLong(ProcessUsage.findField(process, "io", "read_bytes").orElseThrow()))
-        .sum();
   }
 }

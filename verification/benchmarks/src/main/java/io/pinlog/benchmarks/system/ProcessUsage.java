@@ -58,6 +58,13 @@ public record ProcessUsage(long cpuMicros, long writtenBytes, long rssBytes) {
     return new ProcessUsage(cpuTicks * MICROS_PER_TICK, writtenBytes, rssKib << 10);
   }
 
+  /** Returns what the processes and their exited children have read from storage. */
+  public static long sumReadBytes(List<ProcessHandle> processes) {
+    return processes.stream()
+        .mapToLong(process -> Long.parseLong(findField(process, "io", "read_bytes").orElseThrow()))
+        .sum();
+  }
+
   /** Forces a full collection in the JVM {@code process}. */
   public static long measureLiveHeapBytes(ProcessHandle process) {
     String histogram = Commands.runJcmd(process, "GC.class_histogram");

@@ -25,6 +25,7 @@ public final class RaftFrameTarget implements FuzzTarget {
             new Message.TimeoutNow(),
             new Message.StateOffer(1, 2, CheckpointTarget.SAMPLE),
             new Message.StateChunk(1, 0, true, new byte[5]),
+            new Message.StateResume(1, new byte[16]),
             new Message.StateAck(1, 0))
         .map(body -> new FrameCodec.GroupMessage(1, new Message(3, 7, Health.HEALTHY, 5, body)))
         .map(message -> FrameCodec.encodeFrame(List.of(message, message)))

@@ -94,6 +94,10 @@ final class NodeProcess implements Transport, SplitHandler {
     host.setRestartTokens(node.disk.restartTokens());
     host.addEventListener(node.restartChecker::checkEvent);
     host.setSplitHandler(this);
+    // The other nodes import as they would at feature level 3.
+    if (node.nodeId % 4 != 0) {
+      host.enableResumableTransfers();
+    }
     host.addEventListener(splitChecker::checkEvent);
     host.addEventListener(stores::checkEvent);
     Stream.concat(

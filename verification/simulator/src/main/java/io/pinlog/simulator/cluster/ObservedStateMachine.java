@@ -126,6 +126,11 @@ final class ObservedStateMachine implements StateMachine<List<Response>> {
     Deque<byte[]> fragments = new ArrayDeque<>();
     return new StateExport() {
       @Override
+      public void resumeFrom(byte[] resumePoint) {
+        export.resumeFrom(resumePoint);
+      }
+
+      @Override
       public byte @Nullable [] readChunk() {
         checkIntact();
         byte[] chunk = fragments.isEmpty() ? export.readChunk() : null;
@@ -148,9 +153,22 @@ final class ObservedStateMachine implements StateMachine<List<Response>> {
 
   @Override
   public StateImport importState(long index, byte[] descriptor) {
-    StateImport stateImport = delegate.importState(index, descriptor);
+    return joinFragments(delegate.importState(index, descriptor), /* keepsState= */ false);
+  }
+
+  @Override
+  public StateImport resumeImport(long index, byte[] descriptor, boolean stateIntact) {
+    return joinFragments(delegate.resumeImport(index, descriptor, stateIntact), stateIntact);
+  }
+
+  private StateImport joinFragments(StateImport stateImport, boolean keepsState) {
     ByteArrayOutputStream chunk = new ByteArrayOutputStream();
     return new StateImport() {
+      @Override
+      public byte @Nullable [] getResumePoint() {
+        return stateImport.getResumePoint();
+      }
+
       @Override
       public void writeChunk(byte[] fragment) {
         chunk.writeBytes(fragment);
@@ -163,7 +181,7 @@ final class ObservedStateMachine implements StateMachine<List<Response>> {
       @Override
       public void commitImport() {
         stateImport.commitImport();
-        corrupt = false;
+        corrupt &= keepsState;
       }
 
       @Override
