@@ -47,11 +47,11 @@ public final class FrameCodec {
   private static final byte STATE_OFFER = 6;
   private static final byte STATE_CHUNK = 7;
   private static final byte STATE_ACK = 8;
+  private static final byte STATE_RESUME = 9;
   private static final byte TOKEN_REQUEST = 20;
   private static final byte TOKEN_GRANT = 21;
   private static final byte TOKEN_CLAIM = 22;
   private static final byte TOKEN_CONFIRMATION = 23;
-  private static final byte STATE_RESUME = 9;
 
   private FrameCodec() {}
 

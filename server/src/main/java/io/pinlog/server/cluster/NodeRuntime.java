@@ -459,9 +459,10 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     host.setLostNodes(membership.getLostPeerIds());
     host.setStartedGroups(membership.getStartedGroupIds());
     host.setHeldGroups(membership.getHeldGroupIds());
-    host.setHealthExtended(
-        FeatureLevels.getActiveLevel(membership.getMap()) >= FeatureLevels.FOURTH_LEVEL);
-    if (FeatureLevels.getActiveLevel(membership.getMap()) >= FeatureLevels.FOURTH_LEVEL) {
+    boolean atFourthLevel =
+        FeatureLevels.getActiveLevel(membership.getMap()) >= FeatureLevels.FOURTH_LEVEL;
+    host.setHealthExtended(atFourthLevel);
+    if (atFourthLevel) {
       host.enableResumableTransfers();
     }
     leadership.applyPolicy(getClockMs());

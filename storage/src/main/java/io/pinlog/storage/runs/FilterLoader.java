@@ -1,14 +1,17 @@
 package io.pinlog.storage.runs;
 
+import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.storage.runs.file.RequestFilter;
 import io.pinlog.storage.runs.file.RunFile;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.WeakHashMap;
 
 /**
  * Divides a node's budget between the {@link RequestFilter}s of all its requests runs, in the
@@ -35,7 +38,8 @@ final class FilterLoader {
 
   private final RunEnvironment environment;
 
-  // Only the running step uses these two.
+  // Only the running step uses these three.
+  private final Set<RunFile> damagedRuns = Collections.newSetFromMap(new WeakHashMap<>());
   private final Set<RunFile> loadedRuns = new LinkedHashSet<>();
   private final List<Commit> retainedCommits = new ArrayList<>();
 
@@ -91,7 +95,9 @@ final class FilterLoader {
       retainedCommits.add(commit);
       for (RunFile run : commit.layout().runs.requests) {
         obsoleteRuns.remove(run);
-        if (store.tryReadRun(run, () -> run.requestFilter.getLayerBytes(0))) {
+        if (!tryRead(store, run, () -> run.requestFilter.getLayerBytes(0))) {
+          freeLayers(run, 0);
+        } else {
           for (int index = 0; index < RequestFilter.LAYER_COUNT; index++) {
             layers.add(new Layer(store, run, index));
           }
@@ -132,11 +138,26 @@ final class FilterLoader {
       freeLayers(layer.run, layer.index);
     }
     Layer last = missing.getLast();
-    if (last.store.tryReadRun(last.run, () -> last.run.requestFilter.loadLayers(last.index + 1))) {
+    if (tryRead(last.store, last.run, () -> last.run.requestFilter.loadLayers(last.index + 1))) {
       loadedRuns.add(last.run);
       addUsedBytes(missingBytes);
     }
     return true;
+  }
+
+  /** A damaged run is read once. Its lookups then read the file, and only some meet the damage. */
+  private boolean tryRead(RunStore store, RunFile run, Runnable read) {
+    if (damagedRuns.contains(run)) {
+      return false;
+    }
+    try {
+      read.run();
+      return true;
+    } catch (CorruptDataException e) {
+      damagedRuns.add(run);
+      store.reportCorruptRun(run, e);
+      return false;
+    }
   }
 
   private void freeLayers(RunFile run, int keptCount) {

@@ -62,8 +62,10 @@ final class IncrementalImport implements StateImport {
     long baseIndex =
         keepsRecords && base.runs().records.length > 0 ? base.appliedIndex() : StagedRuns.NO_BASE;
     StagedRuns previous = files.findStagedRuns();
+    // Waiting for a later state could deadlock: the sender may need this replica to commit.
     staged =
         previous != null
+                && previous.minAppliedIndex <= appliedIndex
                 && (previous.baseIndex == baseIndex || previous.baseIndex == StagedRuns.NO_BASE)
             ? previous
             : startStaging(baseIndex);
@@ -189,10 +191,6 @@ final class IncrementalImport implements StateImport {
     long expectedBytes = source.getLong();
     if (source.hasRemaining() && !source.equals(ByteBuffer.wrap(resumePoint))) {
       throw new TransferRefusedException("the sender continues an earlier import");
-    } else if (appliedIndex < staged.minAppliedIndex) {
-      throw new TransferRefusedException(
-          "expected a state at index %d or later, found %d"
-              .formatted(staged.minAppliedIndex, appliedIndex));
     }
     space.reserveBytes(expectedBytes, /* required= */ true);
     if (!source.hasRemaining()) {

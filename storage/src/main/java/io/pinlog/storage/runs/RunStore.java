@@ -404,22 +404,6 @@ final class RunStore implements HistoryStore {
     }
   }
 
-  /** Runs a background read of {@code run}, and returns whether it succeeded. */
-  boolean tryReadRun(RunFile run, Runnable read) {
-    try {
-      read.run();
-      return true;
-    } catch (CorruptDataException | UncheckedIOException e) {
-      synchronized (files) {
-        // Damage in a run that has been replaced no longer matters.
-        if (state.isUsable() && files.getManifest().runs().all.contains(run)) {
-          reportFailure(e);
-        }
-      }
-      return false;
-    }
-  }
-
   private RuntimeException recordFailure(Exception cause) {
     RuntimeException failure =
         cause instanceof IOException error ? files.createFailure(error) : (RuntimeException) cause;

@@ -241,12 +241,7 @@ class IncrementalTransferTest {
 
   private boolean tryTransfer(HistoryStore source, int maxChunkCount) {
     StateImport stateImport = openImport(source, random.nextInt(8) > 0);
-    try {
-      return finishImport(stateImport, copyChunks(source, stateImport, maxChunkCount));
-    } catch (TransferRefusedException e) {
-      assertThat(e).hasMessageContaining("expected a state at index");
-      return finishImport(stateImport, false);
-    }
+    return finishImport(stateImport, copyChunks(source, stateImport, maxChunkCount));
   }
 
   /** Returns false if it aborted the import after {@code maxChunkCount} chunks. */
