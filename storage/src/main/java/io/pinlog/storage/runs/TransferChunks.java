@@ -95,9 +95,9 @@ final class TransferChunks {
         if (keyLength < 1 || valueLength < 0 || keyLength > source.remaining() - valueLength) {
           throw new CorruptDataException("An entry exceeds the bounds of its transferred chunk");
         }
-        keyOffset = source.position();
+        keyOffset = source.arrayOffset() + source.position();
         valueOffset = keyOffset + keyLength;
-        source.position(valueOffset + valueLength);
+        source.position(source.position() + keyLength + valueLength);
         return true;
       }
     };

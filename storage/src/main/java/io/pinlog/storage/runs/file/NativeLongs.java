@@ -17,7 +17,8 @@ final class NativeLongs {
   final LongBuffer values;
   private final @Nullable Arena arena;
 
-  NativeLongs(int length) {
+  @SuppressWarnings("MustBeClosedChecker") // The owner calls freeMemory.
+NativeLongs(int length) {
     arena = length > MAX_HEAP_LENGTH ? Arena.ofShared() : null;
     ByteBuffer bytes =
         arena == null
