@@ -65,7 +65,7 @@
               <finalName>freight</finalName>
               <classifier>v1</classifier>
               <includes><include>**/freight/**/*.class</include></includes>
-              <excludes><exclude>**/*LogicV2*</exclude></excludes>
+              <excludes><exclude>**/*LogicV2*</exclude><exclude>**/transport/*</exclude></excludes>
             </configuration>
           </execution>
           <execution>
@@ -77,7 +77,7 @@
               <finalName>freight</finalName>
               <classifier>v2</classifier>
               <includes><include>**/freight/**/*.class</include></includes>
-              <excludes><exclude>**/ClaimLogicV1*</exclude><exclude>**/ShipmentLogicV2*</exclude></excludes>
+              <excludes><exclude>**/ClaimLogicV1*</exclude><exclude>**/ShipmentLogicV2*</exclude><exclude>**/transport/*</exclude></excludes>
             </configuration>
           </execution>
           <execution>
@@ -88,6 +88,18 @@
               <attach>false</attach>
               <finalName>freight</finalName>
               <classifier>v3</classifier>
+              <includes><include>**/freight/**/*.class</include></includes>
+              <excludes><exclude>**/*LogicV1*</exclude><exclude>**/transport/*</exclude></excludes>
+            </configuration>
+          </execution>
+          <execution>
+            <id>freight-v4</id>
+            <goals><goal>jar</goal></goals>
+            <configuration>
+              <outputDirectory>${project.build.directory}/releases</outputDirectory>
+              <attach>false</attach>
+              <finalName>freight</finalName>
+              <classifier>v4</classifier>
               <includes><include>**/freight/**/*.class</include></includes>
               <excludes><exclude>**/*LogicV1*</exclude></excludes>
             </configuration>

@@ -136,6 +136,14 @@ public final class Deliveries {
         .build();
   }
 
+  /** Refuses to end a task without which a parent would wait forever. */
+  public static PinlogException createOutcomeRequiredException(String childId) {
+    return new PinlogException(
+        ErrorCode.INVALID_ARGUMENT,
+        "Stream %s: its parent must get its outcome. To stop the parent's wait, cancel the parent's task child:POSITION:INDEX"
+            .formatted(childId));
+  }
+
   /** Returns {@code POSITION:INDEX}, which identifies a delivery within its sender. */
   public static String formatId(DeliveryId id) {
     return id.getPosition() + ":" + id.getDecisionIndex();

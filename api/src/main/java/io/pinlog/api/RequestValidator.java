@@ -1,6 +1,7 @@
 package io.pinlog.api;
 
 import io.pinlog.api.v1.AppendRequest;
+import io.pinlog.api.v1.AwaitRequest;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Delivery;
@@ -60,6 +61,10 @@ public final class RequestValidator {
       }
     } else if (request.hasStoreQuery()) {
       validateQuery(request.getStoreQuery());
+    } else if (request.hasAwait()) {
+      String streamId = request.getAwait().getStreamId();
+      validateAwait(request.getAwait());
+      validateTargetSlot(request, streamId, Slots.computeSlot(streamId));
     } else if (request.hasFanOut()) {
       FanOuts.validateFanOut(request.getFanOut());
     }
@@ -175,6 +180,7 @@ public final class RequestValidator {
           checker.checkSlots(cursor.getSlots());
         }
       }
+      case FIND_REPLY -> validateAwait(query.getFindReply());
       case LIST_TASKS -> StreamIds.validateStreamId(query.getListTasks().getStreamId());
       case GET_DELIVERY -> validateDelivery(query.getGetDelivery());
       case LIST_DELIVERIES -> Deliveries.validateListing(query.getListDeliveries());
@@ -186,6 +192,11 @@ public final class RequestValidator {
       case LIST_DUE_TASKS, LIST_UNUSED_SNAPSHOTS, GET_PARTITION_STATE -> {}
       case OPERATION_NOT_SET -> throw checker.createException("a known operation", "none");
     }
+  }
+
+  private static void validateAwait(AwaitRequest request) {
+    validateStream(request.getStreamId())
+        .checkNotNegative("signal_position", request.getSignalPosition());
   }
 
   private static FieldChecker validateStream(String streamId) {
@@ -280,7 +291,9 @@ public final class RequestValidator {
       }
     }
     boolean finishesTask =
-        TaskKind.findByOutcome(kind) != null || kind == RecordKind.TASK_CANCELLED;
+        kind == RecordKind.CHILD_FINISHED
+            ? !record.getTaskId().isEmpty()
+            : TaskKind.findByOutcome(kind) != null || kind == RecordKind.TASK_CANCELLED;
     if (finishesTask) {
       checker.checkText("task_id", record.getTaskId(), Protocol.MAX_KEY_LENGTH);
     } else if (!record.getTaskId().isEmpty()) {

@@ -66,7 +66,7 @@ public final class ResetActions {
       if (selector.length() > Protocol.MAX_KEY_LENGTH
           || !SELECTOR_PATTERN.matcher(selector).matches()) {
         throw checker.createException(
-            "a task of the dry run in run and skip, such as timer:NAME, effect:HANDLER, signal:RECEIVER_TYPE or effect:POSITION:INDEX",
+            "a task of the dry run in run and skip, such as timer:NAME, effect:HANDLER, signal:RECEIVER_TYPE, child:TYPE or effect:POSITION:INDEX",
             '"' + selector + '"');
       }
     }

@@ -61,6 +61,8 @@ public final class Retries {
   }
 
   private static boolean isSameOperation(StreamRecord input, RecordKind kind, String payloadType) {
-    return input.getKind() == kind && input.getPayload().getType().equals(payloadType);
+    // A handler creates the payload of an input that has a notice.
+    return input.getKind() == kind
+        && (input.hasNotice() || input.getPayload().getType().equals(payloadType));
   }
 }

@@ -38,7 +38,27 @@ public enum TaskKind {
       OnReset.CANCEL_AT_RECEIVER,
       OnMigration.CONTINUE,
       OnDeletion.DELAYS_RECEIVER_TOO,
-      OnRestore.MATCH_RECEIVER);
+      OnRestore.MATCH_RECEIVER),
+  /** A parent's link to a child. It ends with the child's outcome, or after the parent's close. */
+  CHILD(
+      "child",
+      RecordKind.CHILD_FINISHED,
+      Order.NONE,
+      OnClose.START,
+      OnReset.CLOSE_CHILD,
+      OnMigration.NEEDS_CHILD_HANDLER,
+      OnDeletion.DELAYS_OWN_STREAM,
+      OnRestore.CONTINUE),
+  /** A child's link to its parent. It ends with the decision that sends the child's outcome. */
+  PARENT(
+      "parent",
+      RecordKind.LINK_CLOSED,
+      Order.NONE,
+      OnClose.START,
+      OnReset.KEEP,
+      OnMigration.CONTINUE,
+      OnDeletion.DELAYS_OWN_STREAM,
+      OnRestore.CONTINUE);
 
   /** The order in which one stream's tasks of a kind run. */
   public enum Order {
@@ -53,7 +73,9 @@ public enum TaskKind {
   public enum OnClose {
     DELETE,
     /** It still runs, and its outcome is appended without reaching the logic. */
-    CONTINUE
+    CONTINUE,
+    /** It is due only while the workflow is closed. Such a task is a link. */
+    START
   }
 
   /** What a {@code RESET} record does with the pending tasks of a kind. */
@@ -64,6 +86,10 @@ public enum TaskKind {
     CANCEL,
     /** Like {@link #CANCEL}, after each receiver has stored a refusal. */
     CANCEL_AT_RECEIVER,
+    /** Like {@link #CANCEL}, and applies the child's close policy if the operator says so. */
+    CLOSE_CHILD,
+    /** It belongs to no state, and stays as it is. */
+    KEEP,
     /** No reset may cross such a task. A new kind starts here, until its resets are modelled. */
     REFUSE
   }
@@ -74,6 +100,8 @@ public enum TaskKind {
     NEEDS_READABLE_EVENT,
     /** Its release has a handler that reads the request, and whose results its logic reads. */
     NEEDS_HANDLER,
+    /** Its logic receives the outcomes of children, if the source's does. */
+    NEEDS_CHILD_HANDLER,
     CONTINUE
   }
 
@@ -134,8 +162,12 @@ public enum TaskKind {
     return switch (decision) {
       case START_TIMER -> TIMER;
       case SCHEDULE_EFFECT -> EFFECT;
-      case SEND_SIGNAL -> SIGNAL;
+      case SEND_SIGNAL, START_CHILD, NOTIFY_PARENT, TERMINATE_CHILD, REQUEST_CANCEL -> SIGNAL;
+      case AWAIT_CHILD -> CHILD;
+      case AWAIT_PARENT -> PARENT;
       case EMIT_EVENT,
+          SEND_REPLY,
+          DEFER_REPLY,
           CANCEL_TIMER,
           COMPLETE_WORKFLOW,
           CANCEL_TASK,

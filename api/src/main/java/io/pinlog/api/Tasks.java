@@ -24,6 +24,9 @@ public final class Tasks {
   public static final String TIMER_ID_PREFIX = TaskKind.TIMER.getIdPrefix();
   public static final String SIGNAL_ID_PREFIX = TaskKind.SIGNAL.getIdPrefix();
 
+  /** The due time of a link while its workflow is open: the end of the year 9999. */
+  public static final long NEVER_DUE_TIME_MS = 253_402_300_799_999L;
+
   private static final int MAX_DESCRIBED_RESULT_BYTES = 1024;
 
   /** Receives the changes to one stream's pending tasks, in the order in which they apply. */
@@ -58,6 +61,9 @@ public final class Tasks {
       deleteTasks(listener, kind -> kind.getOnReset() == TaskKind.OnReset.RESTART);
     } else if (!record.getTaskId().isEmpty()) {
       listener.deleteTask(record.getTaskId());
+      if (isRefusedStart(record)) {
+        listener.deleteTask(getChildLinkId(record.getTaskId()));
+      }
     }
     for (int index = 0; index < record.getDecisionsCount(); index++) {
       Decision decision = record.getDecisions(index);
@@ -72,6 +78,25 @@ public final class Tasks {
     if (deriveStatus(StreamStatus.STREAM_OPEN, record) != StreamStatus.STREAM_OPEN) {
       deleteTasks(listener, kind -> kind.getOnClose() == TaskKind.OnClose.DELETE);
     }
+  }
+
+  /** Returns whether {@code record} ends a {@code START_CHILD}, and with it the child's link. */
+  public static boolean isRefusedStart(StreamRecordOrBuilder record) {
+    return record.getKind() == RecordKind.CHILD_FINISHED
+        && record.getTaskId().startsWith(SIGNAL_ID_PREFIX);
+  }
+
+  /** Returns the ID of the link whose decision precedes the given {@code START_CHILD} task's. */
+  public static String getChildLinkId(String startTaskId) {
+    return TaskKind.CHILD.getIdPrefix()
+        + startTaskId.substring(SIGNAL_ID_PREFIX.length(), startTaskId.lastIndexOf(':') + 1)
+        + (parseDecisionIndex(startTaskId) - 1);
+  }
+
+  /** Returns whether no reset cancels {@code task}. A parent gets a child's first outcome. */
+  public static boolean survivesReset(Task task) {
+    return TaskKind.getKind(task).getOnReset() == TaskKind.OnReset.KEEP
+        || task.getDecision().getKind() == DecisionKind.NOTIFY_PARENT;
   }
 
   private static void deleteTasks(Listener listener, Predicate<TaskKind> isDeleted) {
@@ -116,7 +141,7 @@ public final class Tasks {
   public static boolean isAllowedAfterClose(RecordKind kind) {
     TaskKind finished = TaskKind.findByOutcome(kind);
     return kind == RecordKind.TASK_CANCELLED
-        || (finished != null && finished.getOnClose() == TaskKind.OnClose.CONTINUE);
+        || (finished != null && finished.getOnClose() != TaskKind.OnClose.DELETE);
   }
 
   /** Returns whether a record of this kind starts a segment, with a pin and the whole state. */

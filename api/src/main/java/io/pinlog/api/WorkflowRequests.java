@@ -13,7 +13,7 @@ public final class WorkflowRequests {
   /** Replaces a stored {@link #NOTHING_TO_UNDO} once a record matches. */
   public static final String REFUSED_EARLIER = "REFUSED_EARLIER";
 
-  static final int MAX_REASON_LENGTH = 4096;
+  public static final int MAX_REASON_LENGTH = 4096;
 
   private WorkflowRequests() {}
 
@@ -26,6 +26,7 @@ public final class WorkflowRequests {
           case SIGNAL -> request.getSignal().getStreamId();
           case GET -> request.getGet().getStreamId();
           case CANCEL -> request.getCancel().getStreamId();
+          case REQUEST_CANCEL -> request.getRequestCancel().getStreamId();
           case UNPARK -> request.getUnpark().getStreamId();
           case RESET, RESET_WITH_ACTIONS -> getReset(request).getStreamId();
           case RETRY_TASK -> request.getRetryTask().getStreamId();
@@ -44,10 +45,13 @@ public final class WorkflowRequests {
       checker.checkLimit("bytes in one event", payload.getData().size(), Protocol.MAX_EVENT_BYTES);
       if (request.getSignal().hasDeliveryId()) {
         validateDelivery(request.getSignal());
+      } else if (request.getSignal().getDecisionKindValue() != 0) {
+        throw checker.createException("decision_kind only with delivery_id", "it without");
       }
-    } else if (request.hasCancel()) {
-      checkRequestId(checker, request.getCancel().getRequestId());
-      checkReason(checker, request.getCancel().getReason());
+    } else if (request.hasCancel() || request.hasRequestCancel()) {
+      var cancel = request.hasCancel() ? request.getCancel() : request.getRequestCancel();
+      checkRequestId(checker, cancel.getRequestId());
+      checkReason(checker, cancel.getReason());
     } else if (request.hasReset() || request.hasResetWithActions()) {
       validateReset(checker, getReset(request));
     } else if (request.hasRetryTask()) {

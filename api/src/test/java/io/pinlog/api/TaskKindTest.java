@@ -7,7 +7,6 @@ import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
-import java.util.Arrays;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -18,14 +17,16 @@ class TaskKindTest {
   @ParameterizedTest
   @EnumSource
   void derivedTasksFollowTheDeclaration(TaskKind kind) {
-    List<DecisionKind> decisionKinds =
-        Arrays.stream(DecisionKind.values())
-            .filter(decision -> TaskKind.findKind(decision) == kind)
-            .toList();
-    assertThat(decisionKinds).hasSize(1);
+    assertThat(DecisionKind.values())
+        .filteredOn(decision -> TaskKind.findKind(decision) == kind)
+        .isNotEmpty()
+        .allSatisfy(decision -> checkDeclaration(kind, decision));
+  }
+
+  private static void checkDeclaration(TaskKind kind, DecisionKind decision) {
     StreamRecord creation =
         StreamRecord.newBuilder()
-            .addDecisions(Decision.newBuilder().setKind(decisionKinds.get(0)).setName("name"))
+            .addDecisions(Decision.newBuilder().setKind(decision).setName("name"))
             .build();
     String taskId = listTasksAfter(creation, StreamRecord.newBuilder()).get(0).getTaskId();
 

@@ -31,7 +31,7 @@ final class SignalDependencies {
   synchronized void addChange(int groupId, StreamChange change) {
     StreamRecord record = change.getRecord();
     Location location = new Location(groupId, record.getLogIndex());
-    if (record.getKind() == RecordKind.SIGNAL) {
+    if (record.getKind() == RecordKind.SIGNAL || record.hasDeliveryId()) {
       deliveries.put(record.getRequestId(), location);
     } else if (isMatchedWithReceiver(TaskKind.findByOutcome(record.getKind()))) {
       confirmations.put(

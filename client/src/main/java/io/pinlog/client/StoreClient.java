@@ -8,6 +8,8 @@ import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.AppendResponse;
+import io.pinlog.api.v1.AwaitRequest;
+import io.pinlog.api.v1.AwaitResponse;
 import io.pinlog.api.v1.DeclareStreamTypeRequest;
 import io.pinlog.api.v1.DeleteSnapshotsRequest;
 import io.pinlog.api.v1.Delivery;
@@ -172,6 +174,14 @@ public final class StoreClient {
         targetStream(delivery.getReceiverId()),
         StoreQuery.newBuilder().setGetDelivery(delivery),
         StoreResponse::getDelivery);
+  }
+
+  /** Returns the workflow's head and the reply that {@code request} names, without waiting. */
+  public CompletableFuture<AwaitResponse> findReply(AwaitRequest request) {
+    return executeQuery(
+        targetStream(request.getStreamId()),
+        StoreQuery.newBuilder().setFindReply(request),
+        StoreResponse::getFindReply);
   }
 
   public CompletableFuture<ListDeliveriesResponse> listDeliveries(ListDeliveriesRequest request) {

@@ -1,26 +1,39 @@
 package io.pinlog.client;
 
+import com.google.common.primitives.Ints;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Replies;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.RetentionPolicies;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StateParts;
+import io.pinlog.api.v1.AwaitRequest;
+import io.pinlog.api.v1.AwaitResponse;
 import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GetWorkflowRequest;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.ReadStreamRequest;
+import io.pinlog.api.v1.ReplyStatus;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.ResetWorkflowResponse;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.RetentionRequest;
 import io.pinlog.api.v1.RetryTaskRequest;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.UnparkWorkflowRequest;
 import io.pinlog.api.v1.WorkflowRequest;
 import io.pinlog.api.v1.WorkflowResponse;
+import io.pinlog.client.internal.LongPoll;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 
 /** Signals, queries and repairs workflows. It is thread-safe and does not block. */
 public final class WorkflowClient {
@@ -44,8 +57,110 @@ public final class WorkflowClient {
             .build());
   }
 
+  /** Like {@link #sendSignal(String, String, Payload)}, and waits for a deferred reply. */
+  public CompletableFuture<SignalResponse> sendSignal(
+      String streamId, String requestId, Payload payload, Duration wait) {
+    return sendSignal(
+        SignalRequest.newBuilder()
+            .setStreamId(streamId)
+            .setRequestId(requestId)
+            .setPayload(payload)
+            .setWaitMs(Ints.saturatedCast(TimeUnit.MILLISECONDS.convert(wait)))
+            .build());
+  }
+
+  /**
+   * The response has the signal's reply, or {@code REPLY_PENDING} if there is none after {@code
+   * wait_ms}. Once the signal is applied, a failure of the wait also gives that status.
+   */
   public CompletableFuture<SignalResponse> sendSignal(SignalRequest signal) {
-    return execute(signal.getStreamId(), WorkflowRequest.newBuilder().setSignal(signal))
+    CompletableFuture<WorkflowResponse> step =
+        execute(signal.getStreamId(), WorkflowRequest.newBuilder().setSignal(signal));
+    return step.thenCompose(response -> addReply(signal, response.getSignal()));
+  }
+
+  private CompletableFuture<SignalResponse> addReply(SignalRequest signal, SignalResponse step) {
+    if (step.getReplyStatus() != ReplyStatus.REPLY_PENDING || signal.hasDeliveryId()) {
+      return CompletableFuture.completedFuture(
+          signal.getWaitMs() > 0 && !step.hasReplyStatus()
+              ? step.toBuilder().setReplyStatus(ReplyStatus.REPLY_NONE).build()
+              : step);
+    }
+    return awaitReply(
+            signal.getStreamId(), step.getPosition(), Duration.ofMillis(signal.getWaitMs()))
+        .handle((reply, error) -> error == null ? Replies.addReply(step, reply) : step);
+  }
+
+  /** Returns the reply to the signal at {@code position}, or its status after {@code wait}. */
+  public CompletableFuture<AwaitResponse> awaitReply(
+      String streamId, long position, Duration wait) {
+    return new LongPoll(executor, wait)
+        .awaitDecision(AwaitRequest.newBuilder().setStreamId(streamId).setSignalPosition(position));
+  }
+
+  /**
+   * Returns the head and the last query result of a closed workflow, also of an archived one. If it
+   * is still open after {@code wait}, the response has no state.
+   */
+  public CompletableFuture<GetWorkflowResponse> awaitResult(String streamId, Duration wait) {
+    return awaitResult(streamId, new LongPoll(executor, wait))
+        .exceptionallyCompose(
+            error ->
+                PinlogException.from(error)
+                        .getFailure()
+                        .getReason()
+                        .equals(RetentionPolicies.ARCHIVED)
+                    ? queryArchive(streamId)
+                    : CompletableFuture.failedFuture(error));
+  }
+
+  private CompletableFuture<GetWorkflowResponse> awaitResult(String streamId, LongPoll poll) {
+    return poll.awaitDecision(AwaitRequest.newBuilder().setStreamId(streamId))
+        .thenCompose(
+            decision ->
+                isOpen(decision.getHead())
+                    ? CompletableFuture.completedFuture(
+                        GetWorkflowResponse.newBuilder().setHead(decision.getHead()).build())
+                    : queryResult(streamId, poll));
+  }
+
+  /** Waits again if a reset has reopened the workflow since its close. */
+  private CompletableFuture<GetWorkflowResponse> queryResult(String streamId, LongPoll poll) {
+    return getWorkflow(streamId)
+        .thenCompose(
+            workflow ->
+                isOpen(workflow.getHead())
+                    ? awaitResult(streamId, poll)
+                    : CompletableFuture.completedFuture(workflow));
+  }
+
+  private static boolean isOpen(StreamHead head) {
+    return head.getStatus() == StreamStatus.STREAM_OPEN;
+  }
+
+  private CompletableFuture<GetWorkflowResponse> queryArchive(String streamId) {
+    var request = ReadStreamRequest.newBuilder().setStreamId(streamId);
+    return executor
+        .execute(
+            Request.newBuilder()
+                .setSlot(Slots.computeSlot(streamId))
+                .setRetention(RetentionRequest.newBuilder().setQueryArchive(request))
+                .build())
+        .thenApply(response -> response.getRetention().getWorkflow());
+  }
+
+  /**
+   * Asks the workflow's {@code CancellationHandler} to cancel. It fails with {@code REJECTED} if
+   * the logic has none, or declines.
+   */
+  public CompletableFuture<SignalResponse> requestCancellation(
+      String streamId, String requestId, String reason) {
+    var request =
+        CancelWorkflowRequest.newBuilder()
+            .setStreamId(streamId)
+            .setRequestId(requestId)
+            .setReason(reason);
+    return execute(streamId, WorkflowRequest.newBuilder().setRequestCancel(request))
         .thenApply(WorkflowResponse::getSignal);
   }
 

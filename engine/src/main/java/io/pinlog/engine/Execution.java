@@ -21,6 +21,7 @@ import io.pinlog.api.v1.Task;
 import io.pinlog.engine.json.Codec;
 import io.pinlog.engine.json.JsonException;
 import io.pinlog.engine.json.PayloadCodec;
+import io.pinlog.engine.task.Links;
 import io.pinlog.engine.task.TaskSet;
 import io.pinlog.sdk.ImportLogic;
 import io.pinlog.sdk.Logic;
@@ -83,14 +84,26 @@ final class Execution implements Tasks.Listener {
     }
     RecordKind kind = input.getKind();
     checkAdmissible(kind);
+    if (input.hasNotice()) {
+      return executeInput(
+          NoticeEvents.resolveInput(
+              input,
+              status == StreamStatus.STREAM_OPEN ? requireDefinition(definition, pin) : null,
+              tasks));
+    } else if (position > 0 && Links.startsChild(input)) {
+      throw StepContext.createRejection(
+          "ALREADY_EXISTS", "expected an unused ID for a child, found an existing workflow");
+    }
     boolean isExpected =
         switch (kind) {
-          case SIGNAL -> !importing;
+          case SIGNAL, CANCEL_REQUESTED -> !importing;
           case IMPORT_COMPLETED -> importing;
           case IMPORTED -> importing || position == 0;
           case TIMER_FIRED, EFFECT_FINISHED, SIGNAL_SENT ->
               tasks.findTask(input.getTaskId()) != null;
-          case CANCELLED -> true;
+          case LINK_CLOSED ->
+              status != StreamStatus.STREAM_OPEN && tasks.findTask(input.getTaskId()) != null;
+          case CANCELLED, CHILD_FINISHED -> true;
           case EVENT, MIGRATED, RESET, TASK_CANCELLED, DELETED, UNRECOGNIZED -> false;
         };
     if (!isExpected) {
@@ -103,9 +116,6 @@ final class Execution implements Tasks.Listener {
                   input.getTaskId()));
     }
     StreamRecord.Builder record = input.toBuilder().clearDecisions();
-    if (input.hasDeliveryId() && input.getDeliveryId().equals(Inputs.UNSTORED_DELIVERY_ID)) {
-      record.clearDeliveryId();
-    }
     for (Decision decision : runLogic(input, true)) {
       record.addDecisions(decision);
     }
@@ -128,7 +138,8 @@ final class Execution implements Tasks.Listener {
       WorkflowDefinition target, Pin targetPin, String requestId, long timeMs)
       throws ReflectiveOperationException {
     checkAdmissible(RecordKind.MIGRATED);
-    tasks.listTasks().forEach(target::checkTaskSupported);
+    WorkflowDefinition source = requireDefinition(definition, pin);
+    tasks.listTasks().forEach(task -> target.checkTaskSupported(source, task));
     ByteString oldState = encodeState();
     StreamRecord.Builder record =
         StreamRecord.newBuilder()
@@ -261,6 +272,12 @@ final class Execution implements Tasks.Listener {
   private void advancePast(StreamRecord record, ByteString recordDigest) {
     Tasks.deriveChanges(streamId, record, this);
     status = Tasks.deriveStatus(status, record);
+    if (record.getKind() == RecordKind.RESET) {
+      tasks = tasks.withCancellationPosition(record.getReset().getCancellationPosition());
+    } else if (record.getKind() == RecordKind.CANCEL_REQUESTED
+        && tasks.getCancellationPosition() == 0) {
+      tasks = tasks.withCancellationPosition(position);
+    }
     importing =
         record.getKind() == RecordKind.IMPORTED
             || (importing && record.getKind() != RecordKind.IMPORT_COMPLETED);
@@ -273,14 +290,14 @@ final class Execution implements Tasks.Listener {
       throws ReflectiveOperationException {
     return switch (record.getKind()) {
       case SIGNAL -> applyEvents(record, isLive);
-      case TIMER_FIRED -> applyEvents(record, false);
-      case EFFECT_FINISHED ->
+      case TIMER_FIRED, CANCEL_REQUESTED -> applyEvents(record, false);
+      case EFFECT_FINISHED, CHILD_FINISHED ->
           record.hasPayload() && status == StreamStatus.STREAM_OPEN
               ? applyEvents(record, false)
               : List.of();
       case IMPORTED, IMPORT_COMPLETED -> applyImport(record);
       case SIGNAL_SENT, MIGRATED, CANCELLED, TASK_CANCELLED -> List.of();
-      case RESET -> record.getDecisionsList();
+      case RESET, LINK_CLOSED -> record.getDecisionsList();
       case EVENT, DELETED, UNRECOGNIZED ->
           throw new PinlogException(
               ErrorCode.UNKNOWN_VERSION,
@@ -293,7 +310,7 @@ final class Execution implements Tasks.Listener {
     WorkflowDefinition workflow = requireDefinition(definition, pin);
     List<Object> events = readEvents(workflow, record, isNewSignal);
     Logic<Object, Object> logic = workflow.createLogic();
-    StepContext context = new StepContext(workflow, streamId, position, record.getTimeMs());
+    StepContext context = new StepContext(workflow, streamId, position, record);
     for (int index = 0; index < events.size() && !context.isCompleted(); index++) {
       setState(
           workflow, logic.applyEvent(acquireState(workflow, logic), events.get(index), context));
@@ -344,7 +361,7 @@ final class Execution implements Tasks.Listener {
               setState(workflow, logic.applyRowChange(acquireState(workflow, logic), change)));
       return List.of();
     }
-    StepContext context = new StepContext(workflow, streamId, position, record.getTimeMs());
+    StepContext context = new StepContext(workflow, streamId, position, record);
     setState(workflow, logic.completeImport(acquireState(workflow, logic), context));
     return finishStep(context);
   }

@@ -2,36 +2,22 @@ package io.pinlog.engine;
 
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.CancelTaskRequest;
-import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.engine.json.JsonValueCodec;
+import io.pinlog.engine.task.Links;
 import io.pinlog.sdk.JsonValue;
 import io.pinlog.sdk.RowChange;
 import java.util.Map;
-import java.util.regex.Pattern;
 
 /** Creates the inputs of {@link WorkflowInstance#executeInput}: records without decisions. */
 public final class Inputs {
   public static final String IMPORT_COMPLETED_REQUEST_ID =
       Tasks.RESERVED_REQUEST_ID_PREFIX + "import-completed";
 
-  /** Marks an input as a signal from a workflow. Its record gets no delivery ID. */
-  public static final DeliveryId UNSTORED_DELIVERY_ID = DeliveryId.getDefaultInstance();
-
-  private static final Pattern IDEMPOTENCY_KEY_PATTERN = Pattern.compile("[0-9a-f]{32}");
-
   private Inputs() {}
-
-  /** Recognizes a signal from a workflow by its request ID, for senders that add no delivery ID. */
-  public static StreamRecord inferDelivery(StreamRecord signal) {
-    return !signal.hasDeliveryId()
-            && IDEMPOTENCY_KEY_PATTERN.matcher(signal.getRequestId()).matches()
-        ? signal.toBuilder().setDeliveryId(UNSTORED_DELIVERY_ID).build()
-        : signal;
-  }
 
   public static StreamRecord createSignal(String requestId, Payload payload, long timeMs) {
     return createInput(RecordKind.SIGNAL, requestId, timeMs).setPayload(payload).build();
@@ -39,9 +25,39 @@ public final class Inputs {
 
   public static StreamRecord createSignal(SignalRequest signal, long timeMs) {
     StreamRecord input = createSignal(signal.getRequestId(), signal.getPayload(), timeMs);
-    return signal.hasDeliveryId()
-        ? input.toBuilder().setDeliveryId(signal.getDeliveryId()).build()
-        : input;
+    if (!signal.hasDeliveryId()) {
+      return input;
+    }
+    StreamRecord.Builder delivery = input.toBuilder().setDeliveryId(signal.getDeliveryId());
+    switch (signal.getDecisionKind()) {
+      case START_CHILD -> delivery.addDecisions(Links.createParentLink(signal.getDeliveryId()));
+      case NOTIFY_PARENT ->
+          delivery.setKind(RecordKind.CHILD_FINISHED).clearPayload().setNotice(signal.getPayload());
+      case REQUEST_CANCEL ->
+          delivery
+              .setKind(RecordKind.CANCEL_REQUESTED)
+              .clearPayload()
+              .setNotice(signal.getPayload());
+      case TERMINATE_CHILD ->
+          delivery
+              .setKind(RecordKind.CANCELLED)
+              .setPayload(
+                  createCancellation("", Links.getReason(signal.getPayload()), 0).getPayload());
+      default -> {}
+    }
+    return delivery.build();
+  }
+
+  public static StreamRecord createCancellationRequest(
+      String requestId, String reason, long timeMs) {
+    return createInput(RecordKind.CANCEL_REQUESTED, requestId, timeMs)
+        .setNotice(Links.createCancellationRequest(reason))
+        .build();
+  }
+
+  /** Returns whether the logic may refuse an input of {@code kind}, because it has a caller. */
+  public static boolean isRequest(RecordKind kind) {
+    return kind == RecordKind.SIGNAL || kind == RecordKind.CANCEL_REQUESTED;
   }
 
   public static StreamRecord createImportCompleted(long timeMs) {
@@ -77,7 +93,8 @@ public final class Inputs {
   /** Returns whether the record's payload is an application's event, not one of Pinlog's own. */
   public static boolean hasEvent(StreamRecord record) {
     return switch (record.getKind()) {
-      case EVENT, SIGNAL, TIMER_FIRED, EFFECT_FINISHED -> record.hasPayload();
+      case EVENT, SIGNAL, TIMER_FIRED, EFFECT_FINISHED, CHILD_FINISHED, CANCEL_REQUESTED ->
+          record.hasPayload();
       default -> false;
     };
   }

@@ -38,6 +38,7 @@ final class Snapshots {
             .setStatus(progress.status())
             .setImporting(progress.importing())
             .addAllTasks(progress.tasks().listTasks())
+            .setCancellationPosition(progress.tasks().getCancellationPosition())
             .setStateJson(json)
             .build()
             .toByteString();
@@ -70,7 +71,7 @@ final class Snapshots {
       WorkflowDefinition definition =
           release.getWorkflow(StreamIds.getType(streamId), content.getPin().getLogicVersion());
       definition.checkPin(streamId, content.getPin());
-      TaskSet tasks = TaskSet.EMPTY;
+      TaskSet tasks = TaskSet.EMPTY.withCancellationPosition(content.getCancellationPosition());
       for (PendingTask task : content.getTasksList()) {
         if (tasks.findTask(task.getTaskId()) != null) {
           throw new PinlogException(

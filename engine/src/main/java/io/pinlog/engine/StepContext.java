@@ -5,12 +5,18 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.StreamIds;
+import io.pinlog.api.WorkflowRequests;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.engine.task.Links;
 import io.pinlog.sdk.Context;
+import io.pinlog.sdk.ParentClosePolicy;
+import io.pinlog.sdk.ReplyId;
 import io.pinlog.sdk.SeededRandom;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -27,18 +33,25 @@ final class StepContext implements Context {
   private final String streamId;
   private final long position;
   private final long timeMs;
+  private final RecordKind inputKind;
   private final List<Decision> decisions = new ArrayList<>();
   private List<LogMessage> logMessages = List.of();
   private long decisionBytes;
   private boolean completed;
+  private boolean hasReplied;
+  private boolean hasDeferredReply;
   private @Nullable StepRandom idGenerator;
   private @Nullable StepRandom random;
 
-  StepContext(WorkflowDefinition definition, String streamId, long position, long timeMs) {
+  StepContext(WorkflowDefinition definition, String streamId, long position, StreamRecord input) {
     this.definition = definition;
     this.streamId = streamId;
     this.position = position;
-    this.timeMs = timeMs;
+    timeMs = input.getTimeMs();
+    inputKind = input.getKind();
+    if (position == 0 && Links.startsChild(input)) {
+      decisions.add(input.getDecisions(0));
+    }
   }
 
   @Override
@@ -153,6 +166,74 @@ final class StepContext implements Context {
   }
 
   @Override
+  public void sendReply(Object reply) {
+    checkSignal("sendReply");
+    if (!hasReplied) {
+      addDecision(DecisionKind.SEND_REPLY, "", reply, 0);
+      hasReplied = true;
+    }
+  }
+
+  @Override
+  public ReplyId deferReply() {
+    checkSignal("deferReply");
+    hasDeferredReply = true;
+    return new ReplyId(streamId, position);
+  }
+
+  @Override
+  public void sendReply(ReplyId id, Object reply) {
+    if (!id.streamId().equals(streamId) || id.position() < 0 || id.position() > position) {
+      throw new IllegalArgumentException(
+          "Expected a ReplyId from deferReply in %s, found %.1200s".formatted(streamId, id));
+    }
+    if (id.position() == position) {
+      sendReply(reply);
+    } else {
+      addDecision(DecisionKind.SEND_REPLY, Long.toString(id.position()), reply, 0);
+    }
+  }
+
+  private void checkSignal(String methodName) {
+    if (inputKind != RecordKind.SIGNAL) {
+      throw new IllegalStateException(
+          "%s: expected the step of a signal, found %s. To answer an earlier signal, call deferReply in its step, and pass the ReplyId to sendReply"
+              .formatted(methodName, inputKind));
+    }
+  }
+
+  @Override
+  public void startChild(String childId, Object startEvent, ParentClosePolicy policy) {
+    checkArgument(() -> StreamIds.validateStreamId(childId));
+    Decision start = createDecision(DecisionKind.START_CHILD, childId, startEvent, timeMs).build();
+    // A logic that catches the exception must not leave a link without its start.
+    Decision link = Links.createChildLink(start, policy);
+    checkSize(
+        "decisions",
+        decisionBytes + link.getSerializedSize() + start.getSerializedSize(),
+        Protocol.MAX_APPEND_BYTES);
+    addDecision(link);
+    addDecision(start);
+  }
+
+  @Override
+  public void requestCancellation(String targetStreamId, String reason) {
+    checkArgument(() -> StreamIds.validateStreamId(targetStreamId));
+    if (reason.length() > WorkflowRequests.MAX_REASON_LENGTH) {
+      throw new IllegalArgumentException(
+          "Expected a reason of at most %d characters, found %d"
+              .formatted(WorkflowRequests.MAX_REASON_LENGTH, reason.length()));
+    }
+    addDecision(
+        Decision.newBuilder()
+            .setKind(DecisionKind.REQUEST_CANCEL)
+            .setName(targetStreamId)
+            .setPayload(Links.createCancellationRequest(reason))
+            .setDueTimeMs(timeMs)
+            .build());
+  }
+
+  @Override
   public <S> S completeWorkflow(S finalState) {
     completed = true;
     return finalState;
@@ -170,6 +251,9 @@ final class StepContext implements Context {
 
   /** Returns the decisions in call order, except that completion is always last. */
   List<Decision> finishDecisions() {
+    if (hasDeferredReply && !hasReplied) {
+      addDecision(Decision.newBuilder().setKind(DecisionKind.DEFER_REPLY).build());
+    }
     if (completed) {
       addDecision(Decision.newBuilder().setKind(DecisionKind.COMPLETE_WORKFLOW).build());
     }

@@ -24,6 +24,7 @@ import io.pinlog.engine.schema.Converter;
 import io.pinlog.engine.schema.Downcasters;
 import io.pinlog.engine.schema.Manifests;
 import io.pinlog.engine.schema.PayloadReader;
+import io.pinlog.sdk.ChildHandler;
 import io.pinlog.sdk.Internal;
 import io.pinlog.sdk.Logic;
 import io.pinlog.sdk.Migration;
@@ -289,7 +290,7 @@ public final class WorkflowDefinition {
   }
 
   /** Refuses a migration to this version that would park the stream when {@code task} finishes. */
-  void checkTaskSupported(PendingTask task) {
+  void checkTaskSupported(WorkflowDefinition source, PendingTask task) {
     Payload payload =
         Payload.newBuilder()
             .setType(task.getPayloadType())
@@ -306,6 +307,7 @@ public final class WorkflowDefinition {
                           effect.canReadRequest(payload)
                               && effect.hasResultsReadableBy(eventReader))
                   .isPresent();
+          case NEEDS_CHILD_HANDLER -> handlesChildren() || !source.handlesChildren();
           case CONTINUE -> true;
         };
     if (!isSupported) {
@@ -319,6 +321,10 @@ public final class WorkflowDefinition {
                   payload.getType(),
                   payload.getSchemaVersion()));
     }
+  }
+
+  private boolean handlesChildren() {
+    return ChildHandler.class.isAssignableFrom(constructor.getDeclaringClass());
   }
 
   /** Returns the payload of a {@code MIGRATED} record. */

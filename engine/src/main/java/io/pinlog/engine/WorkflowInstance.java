@@ -2,6 +2,7 @@ package io.pinlog.engine;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.TaskKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.PendingTask;
@@ -154,6 +155,25 @@ public final class WorkflowInstance {
       position = record.hasStateSample() ? record.getPosition() : position;
     }
     return position;
+  }
+
+  /** Like {@link #isTaskPending}, but returns false for a link of an open workflow. */
+  public boolean isTaskRunnable(Task task) {
+    return isTaskPending(task)
+        && (getStatus() != StreamStatus.STREAM_OPEN
+            || TaskKind.getKind(task).getOnClose() != TaskKind.OnClose.START);
+  }
+
+  /** Returns whether the workflow is closed, and has a link to its parent or to a child. */
+  public boolean hasDueLinks() {
+    return getStatus() != StreamStatus.STREAM_OPEN
+        && (progress.tasks().hasTasks(TaskKind.CHILD)
+            || progress.tasks().hasTasks(TaskKind.PARENT));
+  }
+
+  /** Returns the position of the first cancellation request that the state includes, or 0. */
+  public long getCancellationPosition() {
+    return progress.tasks().getCancellationPosition();
   }
 
   /** Returns false if the task has finished, or its timer was cancelled or restarted. */

@@ -67,6 +67,47 @@ public interface Context {
   void sendSignal(String streamId, Object event);
 
   /**
+   * Answers the signal of this step. A retry of the signal gets the same reply. Like an event, its
+   * class has a {@link Schema}. Only a signal's first reply counts.
+   *
+   * @throws IllegalStateException if the step's input is not a signal
+   */
+  default void sendReply(Object reply) {
+    throw new UnsupportedOperationException("This Context does not support replies");
+  }
+
+  /**
+   * Lets the sender of this step's signal wait for {@link #sendReply(ReplyId, Object)}. A close or
+   * a reset of the workflow abandons the reply.
+   *
+   * @throws IllegalStateException if the step's input is not a signal
+   */
+  default ReplyId deferReply() {
+    throw new UnsupportedOperationException("This Context does not support replies");
+  }
+
+  /** Sends a reply that this workflow has deferred, unless it is already sent or abandoned. */
+  default void sendReply(ReplyId id, Object reply) {
+    throw new UnsupportedOperationException("This Context does not support replies");
+  }
+
+  /**
+   * Starts the workflow {@code childId} with one of its start signals. Later signals to it follow
+   * that start. A {@link ChildHandler} receives the child's outcome, also if it cannot start.
+   */
+  default void startChild(String childId, Object startEvent, ParentClosePolicy policy) {
+    throw new UnsupportedOperationException("This Context does not support children");
+  }
+
+  /**
+   * Asks the {@link CancellationHandler} of another workflow, such as a child, to cancel. The
+   * request is delivered in order with this workflow's signals. A refusal is only recorded.
+   */
+  default void requestCancellation(String streamId, String reason) {
+    throw new UnsupportedOperationException("This Context does not support cancellation requests");
+  }
+
+  /**
    * Closes the workflow after this step and returns {@code finalState}. Timers are cancelled;
    * scheduled effects and signals still run.
    */

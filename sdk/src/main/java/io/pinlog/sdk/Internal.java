@@ -6,7 +6,9 @@ import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.lang.annotation.Target;
 
-/** Marks an event that only a timer or an effect may deliver. As a signal it is refused. */
+/**
+ * Marks an event that only a timer, an effect or a handler may deliver. As a signal it is refused.
+ */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)
 @Target(ElementType.TYPE)

@@ -4,22 +4,28 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.TaskKind;
+import io.pinlog.api.TaskTable;
 import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.HandlerResponse;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
 import io.pinlog.api.v1.TaskAttempts;
 import io.pinlog.engine.Inputs;
+import io.pinlog.engine.StateChanges;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.engine.task.AttemptResult;
 import io.pinlog.engine.task.EffectDefinition;
+import io.pinlog.engine.task.Links;
 import io.pinlog.engine.task.TaskHost;
 import io.pinlog.engine.task.TaskMachine;
 import io.pinlog.engine.task.TaskRecords;
@@ -52,6 +58,8 @@ final class MemoryTasks {
   interface Streams {
     WorkflowInstance getInstance(String streamId);
 
+    List<StreamRecord> getHistory(String streamId);
+
     StepResult.Accepted executeInput(String streamId, StreamRecord input);
 
     void commitStep(StepResult.Accepted step);
@@ -69,6 +77,7 @@ final class MemoryTasks {
   private final Set<Task> pendingSignals = new LinkedHashSet<>();
 
   private final Map<DeliveryId, Failure> refusals = new HashMap<>();
+  private final Map<String, List<Task>> linksByStream = new HashMap<>();
 
   /** By stream, the attempt that parked it and those that became due since. */
   private final Map<String, List<TaskQueue.Entry>> parkedEntries = new LinkedHashMap<>();
@@ -104,6 +113,24 @@ final class MemoryTasks {
   void addRecord(String streamId, StreamRecord record) {
     unparkStream(streamId);
     queue.addTasks(streamId, record);
+    List<Task> links = linksByStream.computeIfAbsent(streamId, unused -> new ArrayList<>());
+    for (Task task : TaskTable.listCreatedTasks(streamId, List.of(record))) {
+      if (TaskKind.getKind(task).getOnClose() == TaskKind.OnClose.START) {
+        links.add(task);
+      }
+    }
+    if (Tasks.deriveStatus(StreamStatus.STREAM_OPEN, record) != StreamStatus.STREAM_OPEN) {
+      links.removeIf(link -> !isPending(link));
+      links.forEach(link -> queue.scheduleTask(link, timeMs));
+    }
+    if (record.getKind() == RecordKind.CANCEL_REQUESTED) {
+      queue.advanceTasks(
+          task ->
+              task.getStreamId().equals(streamId)
+                  && TaskKind.getKind(task) == TaskKind.EFFECT
+                  && isCancellationRequested(task),
+          timeMs);
+    }
   }
 
   void unparkAllStreams() {
@@ -118,14 +145,13 @@ final class MemoryTasks {
   }
 
   /** Executes a signal without committing it. A parked stream refuses it. */
-  StepResult.Accepted executeSignal(String streamId, String requestId, Payload payload) {
-    if (parkedEntries.containsKey(streamId)) {
+  StepResult.Accepted executeSignal(String streamId, StreamRecord input) {
+    if (parkedEntries.containsKey(streamId) && !Tasks.isAllowedWhileParked(input.getKind())) {
       throw new PinlogException(
           ErrorCode.STREAM_PARKED,
           "Stream " + streamId + " is parked, because the step of a task failed");
     }
-    return streams.executeInput(
-        streamId, Inputs.inferDelivery(Inputs.createSignal(requestId, payload, timeMs)));
+    return streams.executeInput(streamId, input);
   }
 
   void advanceTime(long durationMs) {
@@ -173,6 +199,9 @@ final class MemoryTasks {
                     new IllegalArgumentException(
                         "Stream %s has no pending delivery %s"
                             .formatted(id.getSenderId(), Deliveries.formatId(id))));
+    if (task.getDecision().getKind() == DecisionKind.NOTIFY_PARENT) {
+      throw Deliveries.createOutcomeRequiredException(id.getSenderId());
+    }
     refusals.put(id, Deliveries.createOperatorRefusal(reason));
     runOrPark(new TaskQueue.Entry(task, timeMs, /* sequence= */ 0));
   }
@@ -231,6 +260,10 @@ final class MemoryTasks {
     return streams.getInstance(task.getStreamId()).isTaskPending(task);
   }
 
+  private boolean isCancellationRequested(Task task) {
+    return task.getPosition() < streams.getInstance(task.getStreamId()).getCancellationPosition();
+  }
+
   private TaskAttempts getAttempts(Task task) {
     return attemptsByTask.getOrDefault(task, TaskAttempts.getDefaultInstance());
   }
@@ -266,9 +299,27 @@ final class MemoryTasks {
     /** A signal that an operator has refused need not wait for its predecessors. */
     @Override
     public boolean prepareTask() {
-      return isPending(task)
+      return streams.getInstance(task.getStreamId()).isTaskRunnable(task)
           && (!streams.getInstance(task.getStreamId()).hasEarlierSignal(task)
               || refusals.containsKey(getDeliveryId(task)));
+    }
+
+    @Override
+    public boolean isCancellationRequested() {
+      return MemoryTasks.this.isCancellationRequested(task);
+    }
+
+    @Override
+    public void reportResult(ResultReporter reporter) {
+      WorkflowInstance child = streams.getInstance(task.getStreamId());
+      ByteString state;
+      try {
+        state = child.getStateJson();
+      } catch (PinlogException e) {
+        // A cluster would retry, and list the child as failing.
+        throw new IllegalStateException("Expected a query result for the parent: " + e, e);
+      }
+      appendOutcome(recordTimeMs -> reporter.createInput(child.getStatus(), state, recordTimeMs));
     }
 
     @Override
@@ -350,8 +401,13 @@ final class MemoryTasks {
       }
       StepResult.Accepted step;
       try {
-        step = executeSignal(signal.getStreamId(), signal.getRequestId(), signal.getPayload());
+        step = executeSignal(signal.getStreamId(), createInput(signal));
       } catch (PinlogException e) {
+        if (signal.getDecisionKind() == DecisionKind.NOTIFY_PARENT
+            && e.getCode() != ErrorCode.STREAM_PARKED) {
+          // A cluster would park the parent.
+          throw e;
+        }
         if (Deliveries.isFinalRefusal(e.getFailure())) {
           refusals.put(signal.getDeliveryId(), e.getFailure());
         }
@@ -359,6 +415,21 @@ final class MemoryTasks {
       }
       streams.commitStep(step);
       return Optional.empty();
+    }
+
+    private StreamRecord createInput(SignalRequest signal) {
+      List<StreamRecord> history = streams.getHistory(signal.getStreamId());
+      if (Links.closesChild(signal)) {
+        Links.checkParent(
+            signal, history.isEmpty() ? StreamRecord.getDefaultInstance() : history.get(0));
+      }
+      StreamRecord input = Inputs.createSignal(signal, timeMs);
+      return input.getKind() == RecordKind.CANCELLED
+          ? input.toBuilder()
+              .setPreviousState(
+                  StateChanges.encodePreviousState(streams.getInstance(signal.getStreamId())))
+              .build()
+          : input;
     }
 
     /** No reset of the tester is interrupted. */

@@ -6,6 +6,8 @@ import io.pinlog.api.v1.Task;
 import java.util.Comparator;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +29,17 @@ final class TaskQueue {
 
   void scheduleTask(Task task, long dueTimeMs) {
     entries.add(new Entry(task, dueTimeMs, nextSequence++));
+  }
+
+  /** Makes the matching tasks due at {@code timeMs}, if they are due later. */
+  void advanceTasks(Predicate<Task> filter, long timeMs) {
+    List<Entry> delayed =
+        entries.stream()
+            .filter(entry -> entry.dueTimeMs() > timeMs && filter.test(entry.task()))
+            .sorted(Comparator.comparingLong(Entry::sequence))
+            .toList();
+    entries.removeAll(Set.copyOf(delayed));
+    delayed.forEach(entry -> scheduleTask(entry.task(), timeMs));
   }
 
   @Nullable Entry pollDue(long maxDueTimeMs) {

@@ -6,9 +6,11 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.FieldChanges;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Replies;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.WorkflowRequests;
+import io.pinlog.api.v1.AwaitResponse;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Delivery;
@@ -18,6 +20,7 @@ import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Pin;
+import io.pinlog.api.v1.ReplyStatus;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
@@ -128,7 +131,52 @@ public final class WorkflowTester implements AutoCloseable {
   /** Sends an event object or a {@link Payload}, and returns the stored record. */
   public StreamRecord sendSignal(String streamId, Object event) {
     Payload payload = event instanceof Payload encoded ? encoded : codecs.encodeEvent(event);
-    return commitStep(tasks.executeSignal(streamId, createRequestId(), payload));
+    return commitStep(
+        tasks.executeSignal(
+            streamId, Inputs.createSignal(createRequestId(), payload, tasks.getTimeMs())));
+  }
+
+  /** Returns whether {@code signal}, a result of {@link #sendSignal}, has been answered. */
+  public ReplyStatus getReplyStatus(String streamId, StreamRecord signal) {
+    return findReply(streamId, signal).getReplyStatus();
+  }
+
+  /** Returns the reply to {@code signal}, a result of {@link #sendSignal}, which must be sent. */
+  public <T> T getReply(String streamId, StreamRecord signal, Class<T> type) {
+    AwaitResponse reply = findReply(streamId, signal);
+    if (!reply.hasReply() || !codecs.getEventCodec(type).matchesPayload(reply.getReply())) {
+      throw new IllegalStateException(
+          "Stream %s: expected a reply %s to the signal at position %d, found %s"
+              .formatted(
+                  streamId,
+                  type.getSimpleName(),
+                  signal.getPosition(),
+                  reply.hasReply() ? reply.getReply().getType() : reply.getReplyStatus()));
+    }
+    return decodeEvent(reply.getReply(), type);
+  }
+
+  private AwaitResponse findReply(String streamId, StreamRecord signal) {
+    AwaitResponse own = Replies.describeOwnReply(signal);
+    if (own.getReplyStatus() != ReplyStatus.REPLY_PENDING) {
+      return own;
+    }
+    List<StreamRecord> history = getHistory(streamId);
+    for (StreamRecord record : history.subList((int) signal.getPosition(), history.size())) {
+      Decision reply = Replies.findDeferredReply(record, signal.getPosition());
+      if (reply != null || Replies.abandonsReplies(record)) {
+        return Replies.describeEnd(reply);
+      }
+    }
+    return own;
+  }
+
+  /** Asks the workflow's {@code CancellationHandler} to cancel, and returns the stored record. */
+  public StreamRecord requestCancellation(String streamId, String reason) {
+    return commitStep(
+        tasks.executeSignal(
+            streamId,
+            Inputs.createCancellationRequest(createRequestId(), reason, tasks.getTimeMs())));
   }
 
   public StreamRecord sendSignal(String streamId, String type, int schemaVersion, String json) {
@@ -470,6 +518,11 @@ public final class WorkflowTester implements AutoCloseable {
     @Override
     public WorkflowInstance getInstance(String streamId) {
       return WorkflowTester.this.getInstance(streamId);
+    }
+
+    @Override
+    public List<StreamRecord> getHistory(String streamId) {
+      return histories.getOrDefault(streamId, List.of());
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.pinlog.api.Deliveries;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
+import io.pinlog.api.TaskKind;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Delivery;
@@ -198,8 +199,10 @@ final class DeliveryExtension implements WorkerExtension {
     StreamRecord record = Futures.await(store.readRecord(id.getSenderId(), id.getPosition()));
     int index = id.getDecisionIndex();
     if (index >= record.getDecisionsCount()
-        || record.getDecisions(index).getKind() != DecisionKind.SEND_SIGNAL) {
+        || TaskKind.findKind(record.getDecisions(index).getKind()) != TaskKind.SIGNAL) {
       throw createException(ErrorCode.NOT_FOUND, id, "expected a SEND_SIGNAL decision, found none");
+    } else if (record.getDecisions(index).getKind() == DecisionKind.NOTIFY_PARENT) {
+      throw Deliveries.createOutcomeRequiredException(id.getSenderId());
     }
     return Tasks.createTask(id.getSenderId(), id.getPosition(), index, record.getDecisions(index));
   }

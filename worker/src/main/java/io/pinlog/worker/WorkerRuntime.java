@@ -35,6 +35,7 @@ import io.pinlog.worker.outcome.OutcomeSweeper;
 import io.pinlog.worker.ownership.OwnedApplication;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.replay.BackgroundReplay;
+import io.pinlog.worker.reply.Waiters;
 import io.pinlog.worker.standby.FailoverPreparation;
 import io.pinlog.worker.standby.StandbyService;
 import io.pinlog.worker.standby.StandbyStates;
@@ -82,6 +83,7 @@ public final class WorkerRuntime implements AutoCloseable {
   private final List<WorkerExtension> extensions = new CopyOnWriteArrayList<>();
   private final Semaphore extensionPermits = new Semaphore(MAX_EXTENSION_REQUESTS);
   private final StoreLink link;
+  private final Waiters waiters;
   private final ReplayThrottle throttle;
   private Consumer<LedGroup> routeUpdater = _ -> {};
   private boolean closed;
@@ -113,6 +115,7 @@ public final class WorkerRuntime implements AutoCloseable {
             cluster.linkSender(), cluster.executor(), watchdog.getStepExecutor(), new LinkEvents());
     StoreClient store = new StoreClient(cluster.executor());
     StoreClient linkedStore = new StoreClient(link::executeRequest);
+    waiters = new Waiters(linkedStore);
     int maxPageCount = Math.clamp(config.memoryBytes() / HEAP_BYTES_PER_REPLAY_PAGE, 2, 64);
     int coreCount = Runtime.getRuntime().availableProcessors();
     int backgroundCoreCount =
@@ -291,6 +294,11 @@ public final class WorkerRuntime implements AutoCloseable {
   }
 
   private CompletableFuture<Response> handleExtensionRequest(Request request) {
+    if (request.hasAwait()) {
+      return waiters
+          .awaitDecision(request.getAwait())
+          .thenApply(response -> Response.newBuilder().setAwait(response).build());
+    }
     WorkerExtension extension =
         extensions.stream()
             .filter(candidate -> candidate.getOperationCase() == request.getOperationCase())
@@ -378,6 +386,11 @@ public final class WorkerRuntime implements AutoCloseable {
       partitions
           .findEntry(groupId)
           .ifPresent(entry -> entry.scanner().offerNewTasks(streamId, records));
+    }
+
+    @Override
+    public void onAppend(String streamId, List<StreamRecord> records) {
+      waiters.wakeWaiters(streamId, records);
     }
 
     @Override

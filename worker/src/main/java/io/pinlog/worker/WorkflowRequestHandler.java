@@ -4,6 +4,7 @@ import io.pinlog.api.Outcomes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StateParts;
 import io.pinlog.api.WorkflowRequests;
+import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.GetWorkflowRequest;
 import io.pinlog.api.v1.GetWorkflowResponse;
@@ -146,9 +147,20 @@ final class WorkflowRequestHandler {
   private CompletableFuture<Response> executeRequest(
       OwnedPartition partition, WorkflowRequest workflow) {
     return switch (workflow.getOperationCase()) {
-      case SIGNAL ->
-          deliveries
-              .receiveSignal(partition, workflow.getSignal())
+      case SIGNAL -> {
+        SignalRequest signal = workflow.getSignal();
+        CompletableFuture<SignalResponse> step = deliveries.receiveSignal(partition, signal);
+        yield (signal.getDecisionKind() == DecisionKind.REQUEST_CANCEL
+                ? tasks.interruptBackoffs(partition, signal.getStreamId(), step)
+                : step)
+            .thenApply(WorkflowRequestHandler::wrapSignal);
+      }
+      case REQUEST_CANCEL ->
+          tasks
+              .interruptBackoffs(
+                  partition,
+                  workflow.getRequestCancel().getStreamId(),
+                  streams.requestCancellation(partition, workflow.getRequestCancel()))
               .thenApply(WorkflowRequestHandler::wrapSignal);
       case CANCEL ->
           streams

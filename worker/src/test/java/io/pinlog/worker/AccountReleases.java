@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
 /** Variants of the account workflow, each compiled once. */
 final class AccountReleases {
   private static final Map<ByteString, byte[]> JARS = new ConcurrentHashMap<>();
-  static final String SOURCE = readSource();
+  static final String SOURCE = readSource("Account");
 
   static final ByteString ORIGINAL = compileRelease(SOURCE);
 
@@ -130,9 +130,9 @@ final class AccountReleases {
     return release;
   }
 
-  private static String readSource() {
+  static String readSource(String name) {
     try (InputStream input =
-        AccountReleases.class.getResourceAsStream("/releases/Account.java.txt")) {
+        AccountReleases.class.getResourceAsStream("/releases/" + name + ".java.txt")) {
       return new String(input.readAllBytes(), UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

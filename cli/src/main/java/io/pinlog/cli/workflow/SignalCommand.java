@@ -5,6 +5,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.ReplyStatus;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.cli.ClientCommand;
 import io.pinlog.client.PinlogClient;
@@ -47,6 +48,12 @@ final class SignalCommand extends ClientCommand {
           "Repeating the command with the same ID applies the signal once. Default: random.")
   private String requestId = UUID.randomUUID().toString();
 
+  @Option(
+      names = "--wait",
+      paramLabel = "SECONDS",
+      description = "Wait this long for a deferred reply, and fail unless there is a reply.")
+  private int waitSeconds;
+
   @Override
   protected void runCommand(PinlogClient client) throws IOException {
     ByteString json =
@@ -67,9 +74,34 @@ final class SignalCommand extends ClientCommand {
             .build();
     SignalResponse response =
         WorkflowOutput.awaitStep(
-            new WorkflowClient(client).sendSignal(streamId, requestId, payload), requestId);
+            new WorkflowClient(client)
+                .sendSignal(streamId, requestId, payload, WorkflowOutput.parseWait(waitSeconds)),
+            requestId);
     printResult(
         ApiJson.formatSignal(response),
-        WorkflowOutput.formatStep("Applied " + signalType + " to " + streamId, response));
+        WorkflowOutput.formatStep("Applied " + signalType + " to " + streamId, response)
+            + describeReply(response));
+    if (waitSeconds > 0 && !response.hasReply()) {
+      throw new PinlogException(
+          response.getReplyStatus() == ReplyStatus.REPLY_PENDING
+              ? ErrorCode.UNAVAILABLE
+              : ErrorCode.NOT_FOUND,
+          "Stream %s: the signal is applied; expected a reply, found %s"
+              .formatted(streamId, response.getReplyStatus()));
+    }
+  }
+
+  private String describeReply(SignalResponse response) {
+    Payload reply = response.getReply();
+    return switch (response.getReplyStatus()) {
+      case REPLY_NONE, UNRECOGNIZED -> "";
+      case REPLY_SENT ->
+          "\nReply: %s (schema version %d) %s"
+              .formatted(reply.getType(), reply.getSchemaVersion(), reply.getData().toStringUtf8());
+      case REPLY_PENDING ->
+          "\nThe reply is pending. To get it, repeat the command with --wait and --request-id "
+              + requestId;
+      case REPLY_ABANDONED -> "\nThe workflow closed or was reset before it replied";
+    };
   }
 }

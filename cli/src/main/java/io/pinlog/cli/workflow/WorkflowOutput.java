@@ -14,6 +14,7 @@ import io.pinlog.api.v1.TaskPage;
 import io.pinlog.cli.TextTable;
 import io.pinlog.client.Futures;
 import io.pinlog.server.http.ApiJson;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.EnumSet;
 import java.util.Set;
@@ -47,6 +48,14 @@ final class WorkflowOutput {
                       .formatted(e.getMessage(), requestId))
               .build());
     }
+  }
+
+  static Duration parseWait(int seconds) {
+    if (seconds < 0) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT, "--wait: expected 0 or more seconds, found " + seconds);
+    }
+    return Duration.ofSeconds(seconds);
   }
 
   static String formatStep(String action, SignalResponse response) {
@@ -91,7 +100,9 @@ final class WorkflowOutput {
           task.getTaskId(),
           task.getDecision().getName(),
           task.getDecision().getPayload().getType(),
-          Instant.ofEpochMilli(task.getDueTimeMs()),
+          task.getDueTimeMs() == Tasks.NEVER_DUE_TIME_MS
+              ? "on close"
+              : Instant.ofEpochMilli(task.getDueTimeMs()),
           attempts.getFailedCount(),
           task.hasAttempts() ? Instant.ofEpochMilli(Tasks.computeNextAttemptTimeMs(attempts)) : "",
           CharMatcher.javaIsoControl()

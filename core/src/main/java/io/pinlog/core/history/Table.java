@@ -81,6 +81,8 @@ public enum Table {
   RETENTION(52, Split.SHARED, Backup.FULL_ONLY, Deletion.NONE, StoredRetention.parser()),
   FEATURE_LEVEL(63, Split.SHARED, Backup.DROPPED, Deletion.NONE),
 
+  /** The deferred replies of a stream, and the records that abandon them. */
+  REPLIES(64, Split.SLOT_FIRST, Backup.DERIVED, Deletion.STREAM_PREFIX),
   /** A row has a fragment for each slot range, and a read scans them together. */
   PROJECTION_ROWS(80, Split.SLOT_LAST, Backup.CUSTOM, Deletion.NONE),
   PROJECTION_CHECKPOINTS(81, Split.SHARED, Backup.CUSTOM, Deletion.NONE),

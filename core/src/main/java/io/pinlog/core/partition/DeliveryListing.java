@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
-import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.TaskKind;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.ListDeliveriesRequest;
 import io.pinlog.api.v1.ListDeliveriesResponse;
@@ -77,7 +77,7 @@ final class DeliveryListing {
     return request.getRefused()
         ? Optional.of(StoredMessages.parseMessage(Delivery.parser(), value))
         : Optional.of(StoredMessages.parseMessage(Task.parser(), value))
-            .filter(task -> task.getDecision().getKind() == DecisionKind.SEND_SIGNAL)
+            .filter(task -> TaskKind.findKind(task.getDecision().getKind()) == TaskKind.SIGNAL)
             .map(Deliveries::fromTask);
   }
 

@@ -370,6 +370,11 @@ public final class PartitionStateMachine extends HistoryStateMachine {
               new StreamQueries(
                       view, resolveStream(slots, request, query.getFindRequests().getStreamId()))
                   .findRequests(loadCatalog(view), query.getFindRequests().getRequestIdsList()));
+      case FIND_REPLY ->
+          response.setFindReply(
+              new StreamQueries(
+                      view, resolveStream(slots, request, query.getFindReply().getStreamId()))
+                  .findReply(query.getFindReply()));
       case READ_HISTORIES ->
           response.setReadHistories(
               StreamQueries.readHistories(view, slots, query.getReadHistories()));

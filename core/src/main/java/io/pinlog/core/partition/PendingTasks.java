@@ -17,6 +17,8 @@ import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.history.Table;
 import io.pinlog.core.replica.CorruptDataException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
@@ -167,6 +169,24 @@ final class PendingTasks implements Tasks.Listener {
   /** Adds every task to the due index, or removes every task from it. */
   void setScheduled(boolean scheduled) {
     visitTasks("", scheduled ? this::scheduleTask : this::unscheduleTask);
+  }
+
+  /** Moves each link of a stream that is not parked to {@code dueTimeMs}. */
+  void setLinkDueTime(long dueTimeMs) {
+    List<Task> links = new ArrayList<>();
+    for (TaskKind kind : TaskKind.ALL) {
+      if (kind.getOnClose() == TaskKind.OnClose.START) {
+        visitTasks(kind.getIdPrefix(), links::add);
+      }
+    }
+    for (Task link : links) {
+      if (link.getDueTimeMs() != dueTimeMs) {
+        Task moved = link.toBuilder().setDueTimeMs(dueTimeMs).build();
+        unscheduleTask(link);
+        transaction.putValue(Table.TASKS, createTaskKey(link.getTaskId()), moved.toByteString());
+        scheduleTask(moved);
+      }
+    }
   }
 
   private void checkTaskCount(long count) {

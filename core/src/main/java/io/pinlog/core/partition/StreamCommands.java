@@ -185,6 +185,7 @@ final class StreamCommands {
     StreamStatus status = writer.getHead().getStatus();
     if (status != StreamStatus.STREAM_OPEN
         && kind != RecordKind.RESET
+        && kind != RecordKind.LINK_CLOSED
         && !(Tasks.isAllowedAfterClose(kind) && record.header().getDecisionsCount() == 0)) {
       throw createRefusal(
           ErrorCode.CONFLICT, "Stream %s: expected status STREAM_OPEN, found %s", stream, status);

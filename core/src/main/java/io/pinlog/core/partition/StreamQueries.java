@@ -3,8 +3,11 @@ package io.pinlog.core.partition;
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Replies;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.AwaitRequest;
+import io.pinlog.api.v1.AwaitResponse;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FindRecordResponse;
 import io.pinlog.api.v1.FindRequestsResponse;
@@ -165,6 +168,7 @@ final class StreamQueries {
                 .setRequestId(requestId)
                 .setKind(record.getKind())
                 .setPayloadType(record.getPayload().getType())
+                .setHasReply(Replies.findOwnDecision(record) != null)
                 .setPosition(record.getPosition())
                 .setEpoch(record.getEpoch())
                 .setLogicVersion(
@@ -180,6 +184,28 @@ final class StreamQueries {
       }
     }
     return response.build();
+  }
+
+  AwaitResponse findReply(AwaitRequest request) {
+    if (head.getNextPosition() == 0) {
+      throw createRefusal(ErrorCode.NOT_FOUND, "Workflow %s does not exist", stream);
+    } else if (request.getSignalPosition() >= head.getNextPosition()) {
+      throw createRefusal(
+          ErrorCode.NOT_FOUND,
+          "Stream %s: expected a signal position below %d, found %d",
+          stream,
+          head.getNextPosition(),
+          request.getSignalPosition());
+    }
+    AwaitResponse reply =
+        request.hasSignalPosition()
+            ? DeferredReplies.findReply(
+                view,
+                stream,
+                request.getSignalPosition(),
+                position -> parseRecord(readPage(position, 1).getFirst()))
+            : AwaitResponse.getDefaultInstance();
+    return reply.toBuilder().setHead(head).build();
   }
 
   private @Nullable Snapshot findSnapshot(ByteString release) {

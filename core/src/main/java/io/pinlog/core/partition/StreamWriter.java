@@ -3,8 +3,10 @@ package io.pinlog.core.partition;
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.HeadSnapshots;
 import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Ownership;
 import io.pinlog.api.v1.Parking;
@@ -158,16 +160,47 @@ final class StreamWriter {
       DeliveryOutcomes.markApplied(context.transaction, stream, record.getDeliveryId());
     }
     Tasks.deriveChanges(stream.getStreamId(), position, record, tasks);
+    indexDecisions(record, position);
+    StreamStatus previousStatus = state.getStatus();
     state
         .setNextPosition(position + 1)
         .setDigest(record.getDigest())
         .setStatus(Tasks.deriveStatus(state.getStatus(), record))
         .setLastKind(kind);
+    if (kind == RecordKind.RESET || state.getStatus() != previousStatus) {
+      applyStatusChange(encoded, position);
+    }
     if (kind == RecordKind.RESET) {
       ClosedStreams.removeFromIndex(context.transaction, stream, state);
     }
     if (state.getStatus() != StreamStatus.STREAM_OPEN) {
       indexClosedStream(encoded);
+    }
+  }
+
+  private void indexDecisions(StreamRecordOrBuilder record, long position) {
+    for (int index = 0; index < record.getDecisionsCount(); index++) {
+      Decision decision = record.getDecisions(index);
+      switch (decision.getKind()) {
+        case SEND_REPLY ->
+            DeferredReplies.addReply(context.transaction, stream, position, decision);
+        case DEFER_REPLY -> state.setHasDeferredReplies(true);
+        case AWAIT_CHILD, AWAIT_PARENT -> state.setHasLinks(true);
+        default -> {}
+      }
+    }
+  }
+
+  /** Follows a record that has closed or reset the workflow. */
+  private void applyStatusChange(EncodedRecord record, long position) {
+    if (state.getHasDeferredReplies()) {
+      DeferredReplies.addEnd(context.transaction, stream, position);
+    }
+    if (state.getHasLinks()) {
+      tasks.setLinkDueTime(
+          state.getStatus() == StreamStatus.STREAM_OPEN
+              ? Tasks.NEVER_DUE_TIME_MS
+              : StoredMessages.parseMessage(StreamRecord.parser(), record.body()).getTimeMs());
     }
   }
 
@@ -208,7 +241,13 @@ final class StreamWriter {
 
   /** Returns whether {@link DeliveryOutcomes} governs {@code record}. */
   boolean isDelivery(StreamRecordOrBuilder record) {
-    return record.hasDeliveryId() && record.getKind() == RecordKind.SIGNAL;
+    return record.hasDeliveryId()
+        && switch (record.getKind()) {
+          case SIGNAL -> true;
+          case CHILD_FINISHED, CANCEL_REQUESTED, CANCELLED ->
+              context.featureLevel >= FeatureLevels.FOURTH_LEVEL;
+          default -> false;
+        };
   }
 
   private static String describePin(Pin pin) {

@@ -27,7 +27,7 @@ final class LogEntryTest {
         payload { data: "p" } delivered_payload { data: "d" } time_ms: 4 digest: "g"
         decisions { name: "a" } decisions { name: "b" } pin { logic_version: 5 } task_id: "t"
         completion {} delivery_id {} refused_signal {} reset {} tombstone {} state_sample {}
-        previous_state: "s"
+        previous_state: "s" notice {}
         """,
             StreamRecord.class);
     assertThat(record.getAllFields().keySet())
@@ -56,6 +56,7 @@ final class LogEntryTest {
                 .clearTombstone()
                 .clearStateSample()
                 .clearPreviousState()
+                .clearNotice()
                 .clearTimeMs()
                 .clearCompletion()
                 .clearRefusedSignal()

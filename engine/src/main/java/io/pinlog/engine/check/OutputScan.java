@@ -41,6 +41,8 @@ final class OutputScan {
       Map.of(
           "emitEvent", DecisionKind.EMIT_EVENT,
           "sendSignal", DecisionKind.SEND_SIGNAL,
+          "startChild", DecisionKind.SEND_SIGNAL,
+          "sendReply", DecisionKind.SEND_REPLY,
           "scheduleEffect", DecisionKind.SCHEDULE_EFFECT);
 
   /** Stands for an argument in the recipe of a string concatenation. */
@@ -113,7 +115,7 @@ final class OutputScan {
 
   /** Returns how many arguments follow the event, which is the only one of type {@code Object}. */
   private static int getEventDepth(String methodDescriptor) {
-    return methodDescriptor.endsWith("Ljava/lang/Object;Ljava/lang/String;)V") ? 1 : 0;
+    return methodDescriptor.endsWith("Ljava/lang/Object;)V") ? 0 : 1;
   }
 
   private @Nullable DecisionKind findKind(String owner, String methodName) {
@@ -124,7 +126,9 @@ final class OutputScan {
   /** Returns the effect's name or the receiver's stream type, or "" unless it is a constant. */
   private String findTarget(Site call, DecisionKind kind, int depth) {
     List<Site> sources =
-        kind == DecisionKind.EMIT_EVENT ? List.of() : listOperands(call, depth).toList();
+        kind == DecisionKind.EMIT_EVENT || kind == DecisionKind.SEND_REPLY
+            ? List.of()
+            : listOperands(call, depth).toList();
     AbstractInsnNode source = sources.size() == 1 ? sources.get(0).instruction() : null;
     String text = "";
     if (source instanceof LdcInsnNode constant) {

@@ -70,6 +70,7 @@ public final class ResetPlanner {
   private final RestoredTasks restoredTasks;
   private WorkflowInstance instance;
   private boolean completed;
+  private StreamStatus storedStatus = StreamStatus.STREAM_OPEN;
   private StreamRecord lastRecord = StreamRecord.getDefaultInstance();
 
   /** {@code instance} is the workflow after the record at the position of {@code target}. */
@@ -95,6 +96,7 @@ public final class ResetPlanner {
     summary =
         ResetSummary.newBuilder()
             .setTargetPosition(target.position())
+            .setCancellationPosition(instance.getCancellationPosition())
             .setOperation(WorkflowRequests.describeReset(request))
             .setReason(request.getReason());
   }
@@ -109,16 +111,23 @@ public final class ResetPlanner {
     } else if (record.getPosition() > target.position()) {
       checkKnownKinds(record);
       RestoredTask task = restoredTasks.findLinkedTask(record.getTaskId());
+      RestoredTask childLink =
+          Tasks.isRefusedStart(record)
+              ? restoredTasks.findLinkedTask(Tasks.getChildLinkId(record.getTaskId()))
+              : null;
       restoredTasks.unlinkEndedTasks(record);
       if (task != null && finished != null) {
-        addOwnOutcome(task, finished, record);
+        if (addOwnOutcome(task, finished, record) && childLink != null) {
+          restoredTasks.finishTask(childLink, record);
+        }
       } else if (!record.getTaskId().isEmpty()) {
         addDiscardedOutcome(record);
-      } else if (record.getKind() == RecordKind.SIGNAL && isReapplied(record)) {
+      } else if (Inputs.isRequest(record.getKind()) && isReapplied(record)) {
         reapplyRecord(record);
       }
       restoredTasks.linkCreatedTasks(record);
     }
+    storedStatus = Tasks.deriveStatus(storedStatus, record);
   }
 
   /**
@@ -127,6 +136,7 @@ public final class ResetPlanner {
   public List<Task> listDiscardedTasks() {
     return storedTasks.listTasks().stream()
         .filter(task -> TaskKind.getKind(task).getOnReset() != TaskKind.OnReset.RESTART)
+        .filter(task -> !Tasks.survivesReset(task))
         .filter(task -> restoredTasks.findLinkedTask(task.getTaskId()) == null)
         .toList();
   }
@@ -151,7 +161,7 @@ public final class ResetPlanner {
     for (Task task : discardedTasks) {
       record.addDecisionsBuilder().setKind(DecisionKind.CANCEL_TASK).setName(task.getTaskId());
     }
-    addRestoredTasks(record);
+    addRestoredTasks(record, discardedTasks);
     if (completed) {
       record.addDecisionsBuilder().setKind(DecisionKind.COMPLETE_WORKFLOW);
     }
@@ -173,10 +183,15 @@ public final class ResetPlanner {
     return record.setDigest(Digests.computeDigest(lastRecord.getDigest(), record)).build();
   }
 
-  private void addRestoredTasks(StreamRecord.Builder record) {
+  private void addRestoredTasks(StreamRecord.Builder record, List<Task> discardedTasks) {
     TaskChanges changes = new TaskChanges(request);
+    ResetChildren children = new ResetChildren(restoredTasks, changes, record);
+    discardedTasks.forEach(children::closeIfChild);
     restoredTasks.listDisplacedTimers().forEach(changes::decideTask);
     for (RestoredTask task : restoredTasks.listTasks()) {
+      if (children.restoreIfChild(task)) {
+        continue;
+      }
       boolean isStarted =
           restoredTasks
               .describeChange(task)
@@ -202,17 +217,25 @@ public final class ResetPlanner {
     }
   }
 
-  /** An {@code outcome} that is not reapplied leaves {@code task} to the operator. */
-  private void addOwnOutcome(RestoredTask task, Task stored, StreamRecord outcome) {
+  /** Returns false, and leaves {@code task} to the operator, unless {@code outcome} ends it. */
+  private boolean addOwnOutcome(RestoredTask task, Task stored, StreamRecord outcome) {
+    boolean isChildOutcome = outcome.getKind() == RecordKind.CHILD_FINISHED;
+    // A closed parent has stored no event for its child.
+    if (outcome.getKind() == RecordKind.LINK_CLOSED
+        || (isChildOutcome && storedStatus != StreamStatus.STREAM_OPEN)) {
+      return false;
+    }
     // A sender that was closed has stored SignalFailed without calling its logic.
     boolean isUnhandledRefusal =
-        outcome.getKind() == RecordKind.SIGNAL_SENT && !Deliveries.isDelivered(outcome);
+        outcome.getKind() == RecordKind.SIGNAL_SENT
+            && !Deliveries.isDelivered(outcome)
+            && stored.getDecision().getKind() == DecisionKind.SEND_SIGNAL;
     boolean needsReapplication =
         Inputs.hasEvent(outcome)
             || isUnhandledRefusal
             || outcome.getKind() == RecordKind.TASK_CANCELLED;
     if (needsReapplication && !isReapplied(outcome)) {
-      return;
+      return false;
     }
     restoredTasks.finishTask(task, outcome);
     if (Inputs.hasEvent(outcome)) {
@@ -220,12 +243,14 @@ public final class ResetPlanner {
     } else if (isUnhandledRefusal && !completed) {
       reapplyRefusal(stored, outcome);
     }
+    return true;
   }
 
   private void addDiscardedOutcome(StreamRecord outcome) {
     if (outcome.getKind() == RecordKind.TIMER_FIRED) {
       restoredTasks.addDiscardedFiring(outcome);
-    } else if (outcome.getKind() == RecordKind.TASK_CANCELLED) {
+    } else if (outcome.getKind() == RecordKind.TASK_CANCELLED
+        || outcome.getKind() == RecordKind.LINK_CLOSED) {
       return;
     } else if (summary.getIrreversibleTaskIdsCount() < MAX_LISTED_COUNT) {
       summary.addIrreversibleTaskIds(outcome.getTaskId());
@@ -241,7 +266,7 @@ public final class ResetPlanner {
     // A position discards the requests after it. It also discards a firing that closed the
     // workflow, because no position could reopen an expired workflow otherwise.
     return !request.hasToPosition()
-        || !(record.getKind() == RecordKind.SIGNAL
+        || !(Inputs.isRequest(record.getKind())
             || record.getKind() == RecordKind.TASK_CANCELLED
             || (record.getKind() == RecordKind.TIMER_FIRED && ResetTarget.closesWorkflow(record)));
   }
@@ -261,7 +286,7 @@ public final class ResetPlanner {
   }
 
   private void reapplyRecord(StreamRecord record) {
-    boolean isSignal = record.getKind() == RecordKind.SIGNAL;
+    boolean isSignal = Inputs.isRequest(record.getKind());
     if (!completed) {
       boolean isReadable = instance.getDefinition().canReadInput(record);
       StreamRecord input = isReadable ? record : record.toBuilder().clearDeliveredPayload().build();
@@ -270,6 +295,10 @@ public final class ResetPlanner {
         instance = accepted.instance();
         completed = ResetTarget.closesWorkflow(accepted.record());
         summary.setReappliedCount(summary.getReappliedCount() + 1);
+        if (record.getKind() == RecordKind.CANCEL_REQUESTED
+            && summary.getCancellationPosition() == 0) {
+          summary.setCancellationPosition(record.getPosition());
+        }
         // Consumers have already received the events of the stored step, so none is emitted.
         restoredTasks.addDecisions(record, accepted.record().getDecisionsList());
         return;

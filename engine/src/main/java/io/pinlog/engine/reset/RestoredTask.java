@@ -46,9 +46,9 @@ final class RestoredTask {
   /** Returns the selector that means the same in every workflow. */
   static String getName(TaskKind kind, Decision decision) {
     return kind.getIdPrefix()
-        + switch (kind.getOrder()) {
-          case DUE_TIME, NONE -> decision.getName();
-          case PER_RECEIVER -> StreamIds.getType(decision.getName());
+        + switch (kind) {
+          case TIMER, EFFECT -> decision.getName();
+          case SIGNAL, CHILD, PARENT -> StreamIds.getType(decision.getName());
         };
   }
 

@@ -66,6 +66,9 @@ final class RestoredTasks {
   void addTargetTasks(List<Task> storedTasks) {
     int timerIndex = 0;
     for (Task stored : storedTasks) {
+      if (Tasks.survivesReset(stored)) {
+        continue;
+      }
       TaskKind kind = TaskKind.getKind(stored);
       // A timer's ID lacks its index. A negative one keeps the order, and is no other task's.
       int index =
@@ -78,6 +81,12 @@ final class RestoredTasks {
 
   @Nullable RestoredTask findLinkedTask(String storedTaskId) {
     return tasksByStoredId.get(storedTaskId);
+  }
+
+  /** Returns the pending task whose decision follows that of {@code task} in its step. */
+  @Nullable RestoredTask findNextTask(RestoredTask task) {
+    DeliveryId id = task.decisionId;
+    return tasks.get(RestoredTask.createDecisionId(id.getPosition(), id.getDecisionIndex() + 1));
   }
 
   /** Returns the pending tasks in the order of their decisions. */

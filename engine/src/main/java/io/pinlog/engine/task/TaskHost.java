@@ -7,6 +7,7 @@ import io.pinlog.api.v1.HandlerResponse;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.TaskAttempts;
 import java.util.Optional;
 import java.util.function.Function;
@@ -41,6 +42,21 @@ public interface TaskHost {
    * called before the methods below.
    */
   boolean prepareTask();
+
+  /** Returns whether the workflow has accepted a cancellation request since it decided the task. */
+  boolean isCancellationRequested();
+
+  /** Creates the record that ends a child's link to its parent. */
+  interface ResultReporter {
+    /** {@code state} is the query result; empty if the history cannot be replayed. */
+    StreamRecord createInput(StreamStatus status, ByteString state, long timeMs);
+  }
+
+  /**
+   * Queries the workflow and stores the record of {@code reporter}, with no step in between. Does
+   * nothing if the workflow is open, or the task has finished.
+   */
+  void reportResult(ResultReporter reporter) throws InterruptedException;
 
   /** Returns the latest attempts, which may be newer than the task's own. */
   TaskAttempts loadAttempts();

@@ -6,11 +6,13 @@ import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.TaskKind;
 import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.HandlerResponse;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.SignalRequest;
+import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
 import io.pinlog.api.v1.TaskAttempts;
 import java.util.Optional;
@@ -53,6 +55,8 @@ public final class TaskMachine {
       case TIMER -> host.fireTimer() ? new AttemptResult.Finished() : new AttemptResult.Skipped();
       case EFFECT -> host.prepareTask() ? machine.runEffect() : new AttemptResult.Skipped();
       case SIGNAL -> host.prepareTask() ? machine.deliverSignal() : new AttemptResult.Skipped();
+      case CHILD -> host.prepareTask() ? machine.closeChild() : new AttemptResult.Skipped();
+      case PARENT -> host.prepareTask() ? machine.notifyParent() : new AttemptResult.Skipped();
     };
   }
 
@@ -81,14 +85,19 @@ public final class TaskMachine {
     Optional<Payload> event;
     try {
       handler = host.findHandler();
-      HandlerResponse response = handler.runEffect(attempt).orElse(null);
+      HandlerResponse response =
+          attempt > 1 && host.isCancellationRequested()
+              ? describeEndOfRetries(earlier)
+              : handler.runEffect(attempt).orElse(null);
       if (response == null) {
         return new AttemptResult.Skipped();
       }
       HandlerResponse.Thrown error = response.getThrown();
       if (!response.hasThrown()) {
         event = response.hasEvent() ? Optional.of(response.getEvent()) : Optional.empty();
-      } else if (attempt >= handler.getDefinition().getMaxAttempts() || error.getNonRetryable()) {
+      } else if (error.getNonRetryable()
+          || attempt >= handler.getDefinition().getMaxAttempts()
+          || isCancellationRequestedNow()) {
         event = handler.createFailureEvent(error.getMessage());
       } else {
         return failAttempt(
@@ -112,6 +121,53 @@ public final class TaskMachine {
         });
   }
 
+  /** The request may have arrived during the attempt. */
+  private boolean isCancellationRequestedNow() {
+    return host.isCancellationRequested() || (host.prepareTask() && host.isCancellationRequested());
+  }
+
+  private static HandlerResponse describeEndOfRetries(TaskAttempts earlier) {
+    return HandlerResponse.newBuilder()
+        .setThrown(
+            HandlerResponse.Thrown.newBuilder()
+                .setNonRetryable(true)
+                .setMessage(
+                    "A cancellation request ended the retries after: "
+                        + earlier.getLastFailure().getMessage()))
+        .build();
+  }
+
+  private AttemptResult closeChild() throws InterruptedException {
+    String reason = "The parent " + task.getStreamId() + " has closed";
+    host.appendOutcome(
+        timeMs ->
+            TaskRecords.createLinkClosed(task, Links.closeChild(task, reason, timeMs), timeMs));
+    return new AttemptResult.Finished();
+  }
+
+  /** A completed child's outcome waits for a release that gives its query result. */
+  private AttemptResult notifyParent() throws InterruptedException {
+    try {
+      host.reportResult(
+          (status, state, timeMs) -> {
+            if (state.isEmpty() && status == StreamStatus.STREAM_COMPLETED) {
+              throw new PinlogException(
+                  ErrorCode.LOGIC_FAILED,
+                  "Stream %s: expected a query result for its parent, found that the replay or createView fails"
+                      .formatted(task.getStreamId()));
+            }
+            return TaskRecords.createLinkClosed(
+                task, Optional.of(Links.notifyParent(task, status, state, timeMs)), timeMs);
+          });
+    } catch (PinlogException e) {
+      if (e.getCode() != ErrorCode.LOGIC_FAILED) {
+        throw e;
+      }
+      return failAttempt(e.getFailure(), SIGNAL_BACKOFF.computeDelayMs(attempt - 1));
+    }
+    return new AttemptResult.Finished();
+  }
+
   private AttemptResult finishEffect(
       Optional<Payload> event, Function<Failure, TaskAttempts> keptResultFactory)
       throws InterruptedException {
@@ -122,6 +178,7 @@ public final class TaskMachine {
   }
 
   private AttemptResult deliverSignal() throws InterruptedException {
+    DecisionKind kind = task.getDecision().getKind();
     Failure failure =
         host.sendSignal(
                 SignalRequest.newBuilder()
@@ -129,6 +186,10 @@ public final class TaskMachine {
                     .setRequestId(Tasks.createIdempotencyKey(task))
                     .setPayload(task.getDecision().getPayload())
                     .setDeliveryId(Deliveries.fromTask(task).getId())
+                    .setDecisionKind(
+                        kind == DecisionKind.SEND_SIGNAL
+                            ? DecisionKind.DECISION_KIND_UNSPECIFIED
+                            : kind)
                     .build())
             .orElse(null);
     if (failure != null && Deliveries.isOperatorRefusal(failure) && !host.confirmRefusal()) {

@@ -3,14 +3,18 @@ package io.pinlog.engine.task;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.TaskKind;
 import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.RefusedSignal;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
 import io.pinlog.engine.json.JsonValueCodec;
 import io.pinlog.sdk.JsonValue;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Creates the inputs that finish tasks: outcome records without decisions. */
@@ -29,6 +33,13 @@ public final class TaskRecords {
 
   /** Records that the receiver accepted the signal or, with {@code failure}, refused it. */
   public static StreamRecord createSignalSent(Task task, @Nullable Failure failure, long timeMs) {
+    DecisionKind kind = task.getDecision().getKind();
+    if (failure != null && kind == DecisionKind.START_CHILD) {
+      return createOutcome(task, null, timeMs).toBuilder()
+          .setKind(RecordKind.CHILD_FINISHED)
+          .setNotice(Links.createStartFailure(task, failure))
+          .build();
+    }
     Payload outcome =
         failure == null
             ? JsonValueCodec.createPayload(Deliveries.DELIVERED_TYPE, Map.of())
@@ -40,12 +51,20 @@ public final class TaskRecords {
                     "message",
                     JsonValue.of(failure.getMessage())));
     StreamRecord input = createOutcome(task, outcome, timeMs);
-    return failure == null
+    return failure == null || kind != DecisionKind.SEND_SIGNAL
         ? input
         : input.toBuilder()
             .setRefusedSignal(
                 RefusedSignal.newBuilder().setDecision(task.getDecision()).setFailure(failure))
             .build();
+  }
+
+  /** Ends a link of a closed workflow, with the {@code delivery} that follows from it, if any. */
+  static StreamRecord createLinkClosed(Task link, Optional<Decision> delivery, long timeMs) {
+    StreamRecord.Builder input =
+        createOutcome(link, null, timeMs).toBuilder().setKind(RecordKind.LINK_CLOSED);
+    delivery.ifPresent(input::addDecisions);
+    return input.build();
   }
 
   private static StreamRecord createOutcome(Task task, @Nullable Payload payload, long timeMs) {

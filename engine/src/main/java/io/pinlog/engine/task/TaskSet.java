@@ -33,16 +33,19 @@ public final class TaskSet {
           .thenComparing(PendingTask::getTaskId);
 
   public static final TaskSet EMPTY =
-      new TaskSet(TreePMap.empty(), TreePSet.empty(TIMER_ORDER), TreePSet.empty(SIGNAL_ORDER));
+      new TaskSet(TreePMap.empty(), TreePSet.empty(TIMER_ORDER), TreePSet.empty(SIGNAL_ORDER), 0);
 
   private final TreePMap<String, PendingTask> tasksById;
   private final TreePSet<PendingTask> timers;
   private final TreePSet<PendingTask> signals;
+  private final long cancellationPosition;
 
   private TaskSet(
       TreePMap<String, PendingTask> tasksById,
       TreePSet<PendingTask> timers,
-      TreePSet<PendingTask> signals) {
+      TreePSet<PendingTask> signals,
+      long cancellationPosition) {
+    this.cancellationPosition = cancellationPosition;
     this.tasksById = tasksById;
     this.timers = timers;
     this.signals = signals;
@@ -50,6 +53,22 @@ public final class TaskSet {
 
   public @Nullable PendingTask findTask(String taskId) {
     return tasksById.get(taskId);
+  }
+
+  /** Returns the position of the request that has ended the earlier effects' retries, or 0. */
+  public long getCancellationPosition() {
+    return cancellationPosition;
+  }
+
+  public TaskSet withCancellationPosition(long position) {
+    return position == cancellationPosition
+        ? this
+        : new TaskSet(tasksById, timers, signals, position);
+  }
+
+  public boolean hasTasks(TaskKind kind) {
+    String taskId = tasksById.ceilingKey(kind.getIdPrefix());
+    return taskId != null && taskId.startsWith(kind.getIdPrefix());
   }
 
   public int getTaskCount() {
@@ -67,7 +86,8 @@ public final class TaskSet {
     return new TaskSet(
         others.tasksById.plus(task.getTaskId(), task),
         hasOrder(task, TaskKind.Order.DUE_TIME) ? others.timers.plus(task) : others.timers,
-        hasOrder(task, TaskKind.Order.PER_RECEIVER) ? others.signals.plus(task) : others.signals);
+        hasOrder(task, TaskKind.Order.PER_RECEIVER) ? others.signals.plus(task) : others.signals,
+        cancellationPosition);
   }
 
   public TaskSet removeTask(String taskId) {
@@ -75,12 +95,13 @@ public final class TaskSet {
     if (task == null) {
       return this;
     }
-    return tasksById.size() == 1
+    return tasksById.size() == 1 && cancellationPosition == 0
         ? EMPTY
         : new TaskSet(
             tasksById.minus(taskId),
             hasOrder(task, TaskKind.Order.DUE_TIME) ? timers.minus(task) : timers,
-            hasOrder(task, TaskKind.Order.PER_RECEIVER) ? signals.minus(task) : signals);
+            hasOrder(task, TaskKind.Order.PER_RECEIVER) ? signals.minus(task) : signals,
+            cancellationPosition);
   }
 
   public TaskSet removeTasks(TaskKind kind) {

@@ -145,7 +145,14 @@ public final class Dispatcher {
               dispatch.addToGroup(request, commands);
           case STORE_QUERY, IMPORT_QUERY, METADATA_QUERY, BACKUP_QUERY ->
               dispatch.addToGroup(request, LocalGroup.isScan(request) ? scans : queries);
-          case WORKFLOW, DELIVERY, RETENTION, DEPLOY, PROJECTION, UPCAST_QUERY, CHECK_MAPPING ->
+          case WORKFLOW,
+              DELIVERY,
+              RETENTION,
+              DEPLOY,
+              PROJECTION,
+              UPCAST_QUERY,
+              CHECK_MAPPING,
+              AWAIT ->
               dispatch.addWorkerCall(request, workerCalls);
           case CLUSTER, BLOB, TOKEN, FAN_OUT -> dispatch.executeOnNode(request);
           case OPERATION_NOT_SET ->

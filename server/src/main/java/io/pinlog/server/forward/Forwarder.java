@@ -16,6 +16,7 @@ import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.FailDeliveryRequest;
 import io.pinlog.api.v1.GenerationList;
 import io.pinlog.api.v1.GetProjectionRequest;
+import io.pinlog.api.v1.GetResultRequest;
 import io.pinlog.api.v1.GetWorkflowRequest;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.HandoffRequest;
@@ -63,6 +64,9 @@ public final class Forwarder {
   private static final int MAX_LIST_COUNT = 10_000;
   private static final int MAX_DELIVERY_PAGE_COUNT = 64;
 
+  /** A wait continues after its caller has disconnected. */
+  private static final int MAX_WAIT_MS = 300_000;
+
   private final StoreClient store;
   private final WorkflowClient workflows;
   private final ProjectionClient projections;
@@ -107,7 +111,23 @@ public final class Forwarder {
   }
 
   public SignalResponse sendSignal(SignalRequest request) {
-    return awaitResponse(workflows.sendSignal(request));
+    return awaitResponse(
+        workflows.sendSignal(
+            request.getWaitMs() > MAX_WAIT_MS
+                ? request.toBuilder().setWaitMs(MAX_WAIT_MS).build()
+                : request));
+  }
+
+  public GetWorkflowResponse getResult(GetResultRequest request) {
+    return awaitResponse(
+        workflows.awaitResult(
+            request.getStreamId(), Duration.ofMillis(Math.min(request.getWaitMs(), MAX_WAIT_MS))));
+  }
+
+  public SignalResponse requestCancellation(CancelWorkflowRequest request) {
+    return awaitResponse(
+        workflows.requestCancellation(
+            request.getStreamId(), request.getRequestId(), request.getReason()));
   }
 
   /** Does not block. */

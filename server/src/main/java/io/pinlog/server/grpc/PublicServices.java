@@ -96,6 +96,11 @@ public final class PublicServices {
                 WorkflowServiceGrpc.getCancelWorkflowMethod(),
                 createHandler(Forwarder::cancelWorkflow))
             .addMethod(
+                WorkflowServiceGrpc.getRequestCancellationMethod(),
+                createHandler(Forwarder::requestCancellation))
+            .addMethod(
+                WorkflowServiceGrpc.getGetResultMethod(), createHandler(Forwarder::getResult))
+            .addMethod(
                 WorkflowServiceGrpc.getUnparkWorkflowMethod(),
                 createHandler(
                     (forwarder, request) -> forwarder.unparkWorkflow(request.getStreamId())))

@@ -23,6 +23,7 @@ import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamStatus;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -42,7 +43,17 @@ public final class ApiJson {
   }
 
   public static ObjectNode formatSignal(SignalResponse response) {
-    return formatMessage(response);
+    ObjectNode json = formatMessage(response);
+    return response.hasReplyStatus()
+        ? json.put("replyStatus", response.getReplyStatus().name().replace("REPLY_", ""))
+        : json;
+  }
+
+  /** Only a closed workflow has a {@code state}. */
+  public static ObjectNode formatResult(GetWorkflowResponse result) {
+    return result.getHead().getStatus() == StreamStatus.STREAM_OPEN
+        ? formatHead(result.getHead())
+        : formatWorkflow(result);
   }
 
   public static ObjectNode formatWorkflow(GetWorkflowResponse response) {

@@ -81,6 +81,8 @@ public final class RouteTable {
     String pattern =
         pathTemplate
             .replace(".", "\\.")
+            // The workflow TYPE/result is no request for a result.
+            .replace("{type}/{key}/result", "((?=.+?(?:/|%2[Ff]).*/result).+)/result")
             .replace("{type}/{key}", "(.+)")
             .replace("{key}", "(.+)")
             .replaceAll("\\{\\w+}", "([^/]+)");

@@ -6,6 +6,9 @@ import static io.netty.handler.codec.http.HttpMethod.POST;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.primitives.Ints;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
@@ -13,12 +16,15 @@ import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FailDeliveryRequest;
 import io.pinlog.api.v1.GetProjectionRequest;
+import io.pinlog.api.v1.GetResultRequest;
 import io.pinlog.api.v1.GetWorkflowRequest;
+import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.ListDeliveriesRequest;
 import io.pinlog.api.v1.ListRowsRequest;
 import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.client.Futures;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,7 +43,11 @@ final class WorkflowRoutes {
   private WorkflowRoutes() {}
 
   static void addRoutes(RouteTable routes) {
-    routes.addJsonRoute(POST, "/v1/workflows/{type}/{key}/signals", WorkflowRoutes::sendSignal);
+    routes.addJsonRoute(
+        POST, "/v1/workflows/{type}/{key}/signals", WorkflowRoutes::sendSignal, "waitMs");
+    routes.addRoute(GET, "/v1/workflows/{type}/{key}/result", WorkflowRoutes::getResult, "waitMs");
+    routes.addJsonRoute(
+        POST, "/v1/workflows/{type}/{key}/request-cancel", WorkflowRoutes::requestCancellation);
     routes.addJsonRoute(POST, "/v1/signals/{type}", WorkflowRoutes::sendSignals);
     routes.addJsonRoute(POST, "/v1/workflows/{type}/{key}/cancel", WorkflowRoutes::cancelWorkflow);
     routes.addJsonRoute(POST, "/v1/workflows/{type}/{key}/unpark", WorkflowRoutes::unparkWorkflow);
@@ -76,7 +86,11 @@ final class WorkflowRoutes {
   private static JsonNode sendSignal(HttpCall call) {
     InputFields body = call.parseBody("requestId", "type", "schemaVersion", "data");
     return ApiJson.formatSignal(
-        call.forwarder().sendSignal(parseSignal(call.getPathValue(1), body)));
+        call.forwarder()
+            .sendSignal(
+                parseSignal(call.getPathValue(1), body).toBuilder()
+                    .setWaitMs(getWaitMs(call))
+                    .build()));
   }
 
   /** Parses every signal before it sends any. Each then succeeds or fails by itself. */
@@ -120,16 +134,36 @@ final class WorkflowRoutes {
         .build();
   }
 
+  private static FullHttpResponse getResult(HttpCall call) {
+    var request =
+        GetResultRequest.newBuilder().setStreamId(call.getPathValue(1)).setWaitMs(getWaitMs(call));
+    GetWorkflowResponse result = call.forwarder().getResult(request.build());
+    return HttpResponses.createJsonResponse(ApiJson.formatResult(result))
+        .setStatus(
+            result.getHead().getStatus() == StreamStatus.STREAM_OPEN
+                ? HttpResponseStatus.ACCEPTED
+                : HttpResponseStatus.OK);
+  }
+
+  private static int getWaitMs(HttpCall call) {
+    return Ints.saturatedCast(call.query().getLong("waitMs", 0));
+  }
+
   private static JsonNode cancelWorkflow(HttpCall call) {
+    return ApiJson.formatSignal(call.forwarder().cancelWorkflow(parseCancellation(call)));
+  }
+
+  private static JsonNode requestCancellation(HttpCall call) {
+    return ApiJson.formatSignal(call.forwarder().requestCancellation(parseCancellation(call)));
+  }
+
+  private static CancelWorkflowRequest parseCancellation(HttpCall call) {
     InputFields body = call.parseBody("requestId", "reason");
-    return ApiJson.formatSignal(
-        call.forwarder()
-            .cancelWorkflow(
-                CancelWorkflowRequest.newBuilder()
-                    .setStreamId(call.getPathValue(1))
-                    .setRequestId(body.getString("requestId"))
-                    .setReason(body.getString("reason", ""))
-                    .build()));
+    return CancelWorkflowRequest.newBuilder()
+        .setStreamId(call.getPathValue(1))
+        .setRequestId(body.getString("requestId"))
+        .setReason(body.getString("reason", ""))
+        .build();
   }
 
   private static JsonNode unparkWorkflow(HttpCall call) {

@@ -62,6 +62,7 @@ final class AccessPolicy {
       case IMPORT_QUERY -> forCluster(ROLE_READ);
       case WORKFLOW -> getPermission(request.getWorkflow());
       case DELIVERY -> getPermission(request.getDelivery());
+      case AWAIT -> forStream(ROLE_READ, request.getAwait().getStreamId());
       case DEPLOY -> getPermission(request.getDeploy());
       case RETENTION -> getPermission(request.getRetention());
       case PROJECTION -> getPermission(request.getProjection());
@@ -154,6 +155,7 @@ final class AccessPolicy {
               ? NODE_ONLY
               : forStream(ROLE_WRITE, request.getSignal().getStreamId());
       case CANCEL -> forStream(ROLE_WRITE, request.getCancel().getStreamId());
+      case REQUEST_CANCEL -> forStream(ROLE_WRITE, request.getRequestCancel().getStreamId());
       // Like a migration, a reset changes a state in a way that no signal can.
       case RESET, RESET_WITH_ACTIONS ->
           forStream(ROLE_DEPLOY, WorkflowRequests.getReset(request).getStreamId());
@@ -184,6 +186,7 @@ final class AccessPolicy {
       case DELETE_WORKFLOW -> forStream(ROLE_ADMIN, request.getDeleteWorkflow().getStreamId());
       case DELETE_STREAM -> forStream(ROLE_ADMIN, request.getDeleteStream().getStreamId());
       case READ_ARCHIVE -> forStream(ROLE_READ, request.getReadArchive().getStreamId());
+      case QUERY_ARCHIVE -> forStream(ROLE_READ, request.getQueryArchive().getStreamId());
       case REPLAY_ARCHIVE -> forStream(ROLE_DEPLOY, request.getReplayArchive().getStreamId());
       case GET_STATUS -> forStreamType(ROLE_READ, request.getGetStatus().getStreamType());
       case PREVIEW -> forStreamType(ROLE_READ, request.getPreview().getStreamType());

@@ -19,6 +19,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/type"
         - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/workflowWaitMs"
       requestBody:
         required: true
         content: {application/json: {schema: {$ref: "#/components/schemas/Signal"}}}
@@ -84,6 +85,39 @@ paths:
         "200":
           description: Success.
           content: {application/json: {schema: {$ref: "#/components/schemas/Step"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/workflows/{type}/{key}/request-cancel:
+    post:
+      operationId: requestCancellation
+      summary: Ask a workflow's logic to cancel.
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/key"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/Cancellation"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Step"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/workflows/{type}/{key}/result:
+    get:
+      operationId: getResult
+      summary: Read the last state of a closed workflow, which may be archived.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/workflowWaitMs"
+      responses:
+        "200":
+          description: The workflow has closed.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Workflow"}}}
+        "202":
+          description: The workflow is still open.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Head"}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/workflows/{type}/{key}/unpark:
     post:
@@ -616,6 +650,7 @@ components:
     upcast: {name: upcast, in: query, description: Add events to each record., schema: {type: boolean}}
     archived: {name: archived, in: query, description: Read a stream that a retention policy has archived., schema: {type: boolean}}
     waitMs: {name: waitMs, in: query, description: How long to wait for a change once caught up., schema: {type: integer, maximum: 60000}}
+    workflowWaitMs: {name: waitMs, in: query, description: How long to wait for the reply or the close. Capped at 300000., schema: {type: integer, format: int64}}
     requestId: {name: requestId, in: query, schema: {type: string}}
     takeover: {name: takeover, in: query, description: Take over the deployed versions that the JAR changes., schema: {type: boolean}}
     acceptChanges: {name: acceptChanges, in: query, description: "The query result fields that a takeover may change or remove, separated by commas.", schema: {type: string}}
@@ -710,6 +745,7 @@ components:
         operation: {type: string}
         tasks: {type: array, items: {$ref: "#/components/schemas/ResetTask"}}
         omittedTaskCount: {type: integer, format: int64}
+        cancellationPosition: {type: integer, format: int64}
     ResetTask:
       type: object
       description: A task that the reset creates, re-arms or drops. Only a dry run returns an undecided one.
@@ -787,6 +823,8 @@ components:
         epoch: {type: integer, format: int64}
         logicVersion: {type: integer, format: int32}
         digest: {type: [string, "null"]}
+        replyStatus: {enum: [NONE, SENT, PENDING, ABANDONED], description: "Present with waitMs, or if the step sent or deferred a reply."}
+        reply: {$ref: "#/components/schemas/Payload"}
     Head:
       type: object
       required: [streamId, status, position, logicVersion, schemaVersion, digest]

@@ -15,12 +15,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Every release of both account applications, and those of the tickets and invoices. Immutable. */
+/** Every release of both account applications, and those of the other workflows. Immutable. */
 public final class AccountReleases {
   private final List<String> applications;
   private final String ticketApplication;
   private final String invoiceApplication;
   private final ByteString invoiceJar;
+  private final String familyApplication;
+  private final ByteString familyJar;
 
   /** Both make the same decisions. */
   private final List<ByteString> ticketJars;
@@ -38,6 +40,10 @@ public final class AccountReleases {
     invoiceJar =
         ByteString.copyFrom(
             ReleaseCompiler.compileRelease(readSource("Invoice", invoiceApplication)));
+    familyApplication = "family" + nameSuffix;
+    familyJar =
+        ByteString.copyFrom(
+            ReleaseCompiler.compileRelease(readSource("Family", familyApplication)));
     applications = List.of("bank" + nameSuffix, "shop" + nameSuffix);
     for (String application : applications) {
       for (int version = 1; version <= AccountRelease.MAX_VERSION; version++) {
@@ -56,7 +62,7 @@ public final class AccountReleases {
   public List<ByteString> listJars() {
     return Stream.concat(
             releasesById.values().stream().map(AccountRelease::jar),
-            Stream.concat(ticketJars.stream(), Stream.of(invoiceJar)))
+            Stream.concat(ticketJars.stream(), Stream.of(invoiceJar, familyJar)))
         .toList();
   }
 
@@ -66,6 +72,14 @@ public final class AccountReleases {
 
   ByteString getInvoiceRelease() {
     return Hashes.computeSha256(invoiceJar.toByteArray());
+  }
+
+  String getFamilyApplication() {
+    return familyApplication;
+  }
+
+  ByteString getFamilyRelease() {
+    return Hashes.computeSha256(familyJar.toByteArray());
   }
 
   String getTicketApplication() {

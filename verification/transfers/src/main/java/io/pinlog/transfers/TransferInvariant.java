@@ -25,6 +25,10 @@ public enum TransferInvariant {
    * its decision.
    */
   PAYMENT_ENDS_ONCE,
+  /** P11: each response has a signal's first reply, unless a close or a reset has preceded that. */
+  REPLY_IS_FINAL,
+  /** P11: a parent records each child's first outcome once, and closes only its own children. */
+  CHILD_ENDS_ONCE,
   /**
    * P11: a receiver applies exactly the transfers that the sender records as delivered, in order.
    */

@@ -32,6 +32,7 @@ public final class TransferWorkload implements ClusterWorkload {
   private final TicketClient tickets;
   private final TicketConsumers ticketConsumers;
   private final InvoiceClient invoices;
+  private final FamilyClient families;
   private final List<ApplicationOperator> operators = new ArrayList<>();
   private final List<ProjectionReader> readers = new ArrayList<>();
 
@@ -48,6 +49,7 @@ public final class TransferWorkload implements ClusterWorkload {
     tickets = new TicketClient(context, executor);
     ticketConsumers = new TicketConsumers(context, executor, tickets);
     invoices = new InvoiceClient(context, executor);
+    families = new FamilyClient(context, executor);
     for (String application : releases.listApplications()) {
       operators.add(new ApplicationOperator(context, executor, application));
       for (String suffix : List.of("-balances", "-channels")) {
@@ -93,6 +95,7 @@ public final class TransferWorkload implements ClusterWorkload {
     operators.forEach(ApplicationOperator::deployFirstRelease);
     tickets.deployApplication();
     invoices.deployApplication();
+    families.deployApplication();
   }
 
   @Override
@@ -116,6 +119,7 @@ public final class TransferWorkload implements ClusterWorkload {
     clients.add(new Client("ticket operator", 10_000, _ -> tickets.deployNextRelease()));
     clients.add(new Client("ticket subscriber", 1_500, ticketConsumers::pollSubscription));
     clients.add(new Client("invoice client", 1_000, invoices::runRandomScript));
+    clients.add(new Client("family client", 1_500, families::runRandomScript));
     return clients;
   }
 
@@ -140,6 +144,7 @@ public final class TransferWorkload implements ClusterWorkload {
     subscriber.checkChanges(ledger);
     ticketConsumers.checkConsumers(tickets.finishTickets());
     invoices.finishInvoices();
+    families.finishFamilies();
   }
 
   private Ledger drainCluster() {

@@ -8,6 +8,7 @@ import io.pinlog.api.v1.ArchivePart;
 import io.pinlog.api.v1.ArchiveReference;
 import io.pinlog.api.v1.ArchivedStream;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.ReadStreamResponse;
 import io.pinlog.api.v1.StreamHead;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /** Reads and replays one archived history. Its tombstone's hash covers every byte. Blocks. */
 public final class ArchivedHistory {
@@ -78,6 +80,19 @@ public final class ArchivedHistory {
 
   /** Replays each segment on its archived release, compares every digest, and returns the head. */
   public StreamHead replayHistory(WorkerContext context) {
+    return replayHistory(context, _ -> lastPart.getHead());
+  }
+
+  /** Returns the workflow's last query result, which its archived release computes. */
+  public GetWorkflowResponse queryWorkflow(WorkerContext context) {
+    return GetWorkflowResponse.newBuilder()
+        .setHead(lastPart.getHead())
+        .setState(replayHistory(context, instance -> context.runLogic(instance::getStateJson)))
+        .build();
+  }
+
+  /** {@code reader} gets the final state while its release is loaded. */
+  private <T> T replayHistory(WorkerContext context, Function<WorkflowInstance, T> reader) {
     Map<ByteString, Release> releases = new HashMap<>();
     try {
       List<Release> segments = new ArrayList<>();
@@ -111,7 +126,7 @@ public final class ArchivedHistory {
                                       StreamIds.getType(streamId), pin.getLogicVersion())));
         }
       }
-      return lastPart.getHead();
+      return reader.apply(instance);
     } finally {
       releases.values().forEach(Release::close);
     }

@@ -2,7 +2,6 @@ package io.pinlog.worker.logic;
 
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.Payload;
-import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.engine.EventConverter;
 import io.pinlog.engine.Release;
@@ -33,7 +32,10 @@ public final class InputConversion {
       ReleaseCache releases,
       LogicRunner runner) {
     boolean isFromProducer =
-        input.getKind() == RecordKind.SIGNAL || input.getKind() == RecordKind.EFFECT_FINISHED;
+        switch (input.getKind()) {
+          case SIGNAL, EFFECT_FINISHED, CHILD_FINISHED, CANCEL_REQUESTED -> true;
+          default -> false;
+        };
     if (!isFromProducer || !input.hasPayload() || !serving.hasDefinition()) {
       return input;
     }

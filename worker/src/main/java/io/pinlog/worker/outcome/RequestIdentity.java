@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record RequestIdentity(String streamId, String requestId, String operation) {
   private static final String SIGNAL_PREFIX = "signal ";
+  private static final String CANCELLATION_REQUEST = "cancellation request";
 
   /** Returns null if {@code request} has no ID, is a dry run, or is a delivery. */
   public static @Nullable RequestIdentity findIdentity(WorkflowRequest request) {
@@ -30,6 +31,11 @@ public record RequestIdentity(String streamId, String requestId, String operatio
               request.getCancel().getStreamId(),
               request.getCancel().getRequestId(),
               "cancellation");
+      case REQUEST_CANCEL ->
+          new RequestIdentity(
+              request.getRequestCancel().getStreamId(),
+              request.getRequestCancel().getRequestId(),
+              CANCELLATION_REQUEST);
       case RESET, RESET_WITH_ACTIONS ->
           reset.getDryRun()
               ? null
@@ -84,6 +90,6 @@ public record RequestIdentity(String streamId, String requestId, String operatio
   }
 
   boolean isRepair() {
-    return !operation.startsWith(SIGNAL_PREFIX);
+    return !operation.startsWith(SIGNAL_PREFIX) && !operation.equals(CANCELLATION_REQUEST);
   }
 }

@@ -12,6 +12,7 @@ import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.DeleteStreamRequest;
 import io.pinlog.api.v1.DeleteStreamResponse;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.PurgeReport;
 import io.pinlog.api.v1.ReadStreamRequest;
@@ -38,6 +39,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,10 @@ import org.jspecify.annotations.Nullable;
  * leads.
  */
 public final class RetentionExtension implements WorkerExtension {
+  /** Each loads a release of its own. */
+  private static final int MAX_ARCHIVE_QUERY_COUNT = 2;
+
+  private final Semaphore archiveQueryPermits = new Semaphore(MAX_ARCHIVE_QUERY_COUNT);
 
   private final WorkerContext context;
   private final DeletionHolds holds;
@@ -108,6 +114,7 @@ public final class RetentionExtension implements WorkerExtension {
           response
               .getRecordsBuilder()
               .setHead(openHistory(request.getReplayArchive()).replayHistory(context));
+      case QUERY_ARCHIVE -> response.setWorkflow(queryArchive(request.getQueryArchive()));
       case GET_STATUS ->
           response.setStatuses(listStatuses(job, store, request.getGetStatus().getStreamType()));
       case SET_POLICY ->
@@ -220,6 +227,20 @@ public final class RetentionExtension implements WorkerExtension {
             state.getTypesList().stream().map(type -> type.getPolicy().getArchiveUrl()))
         .noneMatch(usedUrl -> !usedUrl.isEmpty() && archive.hasSameLocation(usedUrl))) {
       archive.createMarker();
+    }
+  }
+
+  private GetWorkflowResponse queryArchive(ReadStreamRequest request) {
+    if (!archiveQueryPermits.tryAcquire()) {
+      throw new PinlogException(
+          ErrorCode.OVERLOADED,
+          "The worker is reading its limit of %d archived results"
+              .formatted(MAX_ARCHIVE_QUERY_COUNT));
+    }
+    try {
+      return openHistory(request).queryWorkflow(context);
+    } finally {
+      archiveQueryPermits.release();
     }
   }
 

@@ -4,6 +4,7 @@ import io.pinlog.api.Failures;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.RecordKind;
+import io.pinlog.engine.Inputs;
 import io.pinlog.engine.Mismatches;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.StepResult;
@@ -71,8 +72,8 @@ final class ShadowComparison {
   private static boolean isUnreadable(RecordKind inputKind, Failure failure) {
     return switch (failure.getCode()) {
       case UNKNOWN_VERSION, INVALID_ARGUMENT, NOT_FOUND, LOGIC_FAILED, LIMIT_EXCEEDED -> true;
-      // Only a signal can be rejected. For another input a rejection is a failure of the logic.
-      case REJECTED -> inputKind != RecordKind.SIGNAL;
+      // A rejection of an input without a caller is a failure of the logic.
+      case REJECTED -> !Inputs.isRequest(inputKind);
       default -> false;
     };
   }

@@ -6,12 +6,15 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Outcomes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.Replies;
 import io.pinlog.api.Retries;
 import io.pinlog.api.TaskKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.FindRequestsResponse;
 import io.pinlog.api.v1.Pin;
+import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.ReplyStatus;
 import io.pinlog.api.v1.RequestOutcome;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StoredRequest;
@@ -104,7 +107,12 @@ final class StepBatch {
   }
 
   static SignalResponse createOriginalResponse(StoredRequest stored) {
-    return SignalResponse.newBuilder()
+    SignalResponse.Builder response = SignalResponse.newBuilder();
+    if (stored.getHasReply()) {
+      // The replies of many retries would not fit in one lookup, so the client reads each.
+      response.setReplyStatus(ReplyStatus.REPLY_PENDING);
+    }
+    return response
         .setPosition(stored.getPosition())
         .setEpoch(stored.getEpoch())
         .setLogicVersion(stored.getLogicVersion())
@@ -249,7 +257,7 @@ final class StepBatch {
   }
 
   private void executePendingSteps() {
-    if (!session.isOpen() && !hasPendingTask()) {
+    if (!session.isOpen() && !hasPendingTask() && !hasChildOutcome()) {
       // Needs no release, so a signal neither rehydrates nor parks a closed stream.
       String message =
           "Stream %s: expected an open workflow, found %s"
@@ -312,7 +320,7 @@ final class StepBatch {
                     session.getEpoch(),
                     instance.getPin(),
                     record.getDigest());
-            acceptances.add(new Acceptance(step, response));
+            acceptances.add(new Acceptance(step, Replies.addOwnReply(response, record)));
             if (pending.size() > 1) {
               acceptancesById.put(step.requestId(), acceptances.getLast());
             }
@@ -347,7 +355,7 @@ final class StepBatch {
   private boolean admitTask(StepExecution execution, Step step, Task task) {
     // If an uncommitted step may be the cause, the next round decides.
     boolean isCommitted = execution.getRecordCount() == 0;
-    if (!execution.getInstance().isTaskPending(task)) {
+    if (!execution.getInstance().isTaskRunnable(task)) {
       if (isCommitted) {
         step.result().complete(SignalResponse.getDefaultInstance());
       }
@@ -367,8 +375,11 @@ final class StepBatch {
   }
 
   private StepResult executeStep(StepExecution execution, Step step) {
-    StepResult result = execution.executeInput(step.inputFactory().apply(session.getTimeMs()));
-    if (step.task() != null && result instanceof StepResult.Refused(Failure failure)) {
+    StreamRecord input = step.inputFactory().apply(session.getTimeMs());
+    StepResult result = execution.executeInput(input);
+    // Like an effect's result, the outcome of a child cannot be refused.
+    if ((step.task() != null || input.getKind() == RecordKind.CHILD_FINISHED)
+        && result instanceof StepResult.Refused(Failure failure)) {
       if (step.inputFactory() instanceof EffectInputFactory effect
           && (effect.logicVersion() != execution.getInstance().getPin().getLogicVersion()
               || effect.generation() != session.getDeployment().getGeneration())) {
@@ -472,6 +483,11 @@ final class StepBatch {
       }
     }
     return found;
+  }
+
+  private boolean hasChildOutcome() {
+    return pending.stream()
+        .anyMatch(step -> step.inputFactory().apply(0).getKind() == RecordKind.CHILD_FINISHED);
   }
 
   boolean hasPendingTask() {

@@ -6,9 +6,11 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Failures;
 import io.pinlog.api.HeadSnapshots;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.Pin;
+import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
@@ -215,12 +217,12 @@ final class StepExecution {
     long initialCallNanos = session.runner.getCallNanos();
     StepResult result = runStep(servingState.getRelease(), instance, requestSample(input));
     long stepMicros = (session.runner.getCallNanos() - initialCallNanos) / 1000;
-    if (!session.hasFourthLevel() && hasBusinessKey(result)) {
-      // A worker of release 0.3.0 would run the effect under another idempotency key.
+    if (!session.hasFourthLevel() && needsFourthLevel(result)) {
+      // A worker of release 0.3.0 would not know the decision, or use another idempotency key.
       return new StepResult.Refused(
           Failures.createFailure(
               ErrorCode.UNKNOWN_VERSION,
-              "Stream %s: expected feature level 4 for an effect with a business key; run `pinlog cluster finalize-upgrade`"
+              "Stream %s: expected feature level 4 for an effect with a business key, a reply, a child or a cancellation request; run `pinlog cluster finalize-upgrade`"
                   .formatted(session.streamId)));
     }
     boolean isTooLarge = exceedsStateLimit(result, servingState);
@@ -259,13 +261,17 @@ final class StepExecution {
         : input;
   }
 
-  /** A state that is already too large may still have the steps that do not enlarge it. */
-  private static boolean hasBusinessKey(StepResult result) {
+  private static boolean needsFourthLevel(StepResult result) {
     return result instanceof StepResult.Accepted accepted
-        && accepted.record().getDecisionsList().stream()
-            .anyMatch(decision -> !decision.getBusinessKey().isEmpty());
+        && (accepted.record().getKind() == RecordKind.CANCEL_REQUESTED
+            || accepted.record().getDecisionsList().stream()
+                .anyMatch(
+                    decision ->
+                        !decision.getBusinessKey().isEmpty()
+                            || decision.getKindValue() >= DecisionKind.SEND_REPLY_VALUE));
   }
 
+  /** A state that is already too large may still have the steps that do not enlarge it. */
   private boolean exceedsStateLimit(StepResult result, HydratedState previous) {
     if (!(result instanceof StepResult.Accepted accepted)) {
       return false;
@@ -316,10 +322,14 @@ final class StepExecution {
 
   /** Waits for the append. Returns false if one of its request IDs is already stored. */
   boolean finishCommit() {
+    boolean wasOpen = session.isOpen();
     if (!session.finishAppend(this::advanceStates)) {
       return false;
     }
     LogicLog.writeMessages(session.streamId, logMessages);
+    if (wasOpen && instance.hasDueLinks()) {
+      session.reportDueLinks();
+    }
     for (StateUpdate update : updates) {
       if (update.snapshot() != null && update.isInHead()) {
         update.state().recordSnapshot(update.snapshot().getState().size());

@@ -7,7 +7,6 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.Retries;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.CancelTaskRequest;
-import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.FindRequestsResponse;
@@ -23,6 +22,7 @@ import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.Futures;
 import io.pinlog.engine.Inputs;
 import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.engine.task.TaskHost;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.LogicRunner.CallKey;
@@ -31,6 +31,7 @@ import io.pinlog.worker.ownership.OwnedPartition;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The operations other than steps and migrations. Each may run more than once. */
@@ -52,10 +53,9 @@ final class StreamActions {
 
   /** Needs no release, so that a stream that cannot be replayed can still be closed. */
   static SignalResponse cancelWorkflow(
-      OwnedPartition partition, StreamSession session, CancelWorkflowRequest request) {
+      OwnedPartition partition, StreamSession session, LongFunction<StreamRecord> inputFactory) {
     requireRecords(session);
-    StreamRecord input =
-        Inputs.createCancellation(request.getRequestId(), request.getReason(), session.getTimeMs());
+    StreamRecord input = inputFactory.apply(session.getTimeMs());
     StoredRequest original = findOriginalRequest(session, input);
     if (original != null) {
       return StepBatch.createOriginalResponse(original);
@@ -63,7 +63,7 @@ final class StreamActions {
     if (!session.isOpen()) {
       throw new PinlogException(
           Failure.newBuilder()
-              .setCode(ErrorCode.CONFLICT)
+              .setCode(input.hasDeliveryId() ? ErrorCode.REJECTED : ErrorCode.CONFLICT)
               .setReason("WORKFLOW_CLOSED")
               .setMessage(
                   "Stream %s: expected an open workflow to cancel, found %s"
@@ -72,9 +72,32 @@ final class StreamActions {
     }
     requireNoQuarantine(session);
     StateChangeChecks.checkProjectors(partition, session, RecordKind.CANCELLED);
-    return appendWithoutLogic(
-        session,
-        input.toBuilder().setPreviousState(StateChangeChecks.encodeState(session)).build());
+    SignalResponse response =
+        appendWithoutLogic(
+            session,
+            input.toBuilder().setPreviousState(StateChangeChecks.encodeState(session)).build());
+    session.reportDueLinks();
+    return response;
+  }
+
+  /** Ends a closed child's {@code link} to its parent. Returns false if that is not runnable. */
+  static boolean reportResult(StreamSession session, Task link, TaskHost.ResultReporter reporter) {
+    session.confirmHead();
+    StepExecution execution = StepExecution.beginUnlessParked(session);
+    if (execution == null || !execution.getInstance().isTaskRunnable(link)) {
+      return false;
+    }
+    execution
+        .executeInput(
+            reporter.createInput(
+                session.getHead().getStatus(),
+                getWorkflow(session).getState(),
+                session.getTimeMs()))
+        .requireAccepted();
+    if (!execution.commitRecords()) {
+      throw session.createOutdatedException();
+    }
+    return true;
   }
 
   /** Deletes a pending timer or effect, and unparks the stream. The logic receives no event. */
@@ -183,7 +206,7 @@ final class StreamActions {
   static Optional<TaskContext> prepareTask(StreamSession session, Task task) {
     session.confirmHead();
     StepExecution execution = StepExecution.beginUnlessParked(session);
-    if (execution == null || !execution.getInstance().isTaskPending(task)) {
+    if (execution == null || !execution.getInstance().isTaskRunnable(task)) {
       return Optional.empty();
     }
     if (execution.getInstance().hasEarlierSignal(task)) {
@@ -197,7 +220,8 @@ final class StreamActions {
     return Optional.of(
         new TaskContext(
             session.getDeployment(),
-            Objects.requireNonNullElse(assignment, VersionAssignment.getDefaultInstance())));
+            Objects.requireNonNullElse(assignment, VersionAssignment.getDefaultInstance()),
+            task.getPosition() < execution.getInstance().getCancellationPosition()));
   }
 
   static List<PendingTask> listDueTimers(StreamSession session, long timeMs, int maxCount) {

@@ -8,7 +8,12 @@ public interface StreamListener {
   /** Called after {@code records} have committed, if they create tasks. Their positions are set. */
   void onRecordsCommitted(int groupId, String streamId, List<StreamRecord> records);
 
-  /** Called after a stream has been unparked, which makes its overdue tasks visible again. */
+  /** Called after each commit of {@code records}. */
+  void onAppend(String streamId, List<StreamRecord> records);
+
+  /**
+   * Called after tasks may have become due: a stream was unparked, or one with links has closed.
+   */
   void onStreamResumed(int groupId);
 
   void onShadowMismatch(ShadowMismatch mismatch);

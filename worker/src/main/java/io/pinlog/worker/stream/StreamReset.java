@@ -279,6 +279,7 @@ final class StreamReset implements ResetPlanner.InputExecutor {
     if (!session.appendRecords(List.of(record.build()))) {
       throw session.createOutdatedException();
     }
+    session.reportDueLinks();
     LOG.info(
         "Stream {} was reset to position {}",
         session.streamId,

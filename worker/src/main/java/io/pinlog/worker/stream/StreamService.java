@@ -22,6 +22,7 @@ import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.StoreClient;
 import io.pinlog.engine.Inputs;
 import io.pinlog.engine.MigrationDiff;
+import io.pinlog.engine.task.TaskHost;
 import io.pinlog.worker.link.StoreLink;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.LogicWatchdog;
@@ -136,7 +137,47 @@ public final class StreamService {
     return submitAction(
         partition,
         request.getStreamId(),
-        session -> StreamActions.cancelWorkflow(partition, session, request));
+        session ->
+            StreamActions.cancelWorkflow(
+                partition,
+                session,
+                timeMs ->
+                    Inputs.createCancellation(
+                        request.getRequestId(), request.getReason(), timeMs)));
+  }
+
+  /** Applies the {@code TERMINATE_CHILD} of a parent. */
+  public CompletableFuture<SignalResponse> terminateChild(
+      OwnedPartition partition, SignalRequest delivery) {
+    return submitAction(
+        partition,
+        delivery.getStreamId(),
+        session ->
+            StreamActions.cancelWorkflow(
+                partition, session, timeMs -> Inputs.createSignal(delivery, timeMs)));
+  }
+
+  public CompletableFuture<SignalResponse> requestCancellation(
+      OwnedPartition partition, CancelWorkflowRequest request) {
+    String requestId = request.getRequestId();
+    var step =
+        new Operation.Step(
+            0,
+            requestId,
+            null,
+            timeMs -> Inputs.createCancellationRequest(requestId, request.getReason(), timeMs),
+            new CompletableFuture<>());
+    scheduler.submitOperation(partition, request.getStreamId(), step);
+    return step.result();
+  }
+
+  /** See {@link TaskHost#reportResult}. */
+  public CompletableFuture<?> reportResult(
+      OwnedPartition partition, Task link, TaskHost.ResultReporter reporter) {
+    return submitAction(
+        partition,
+        link.getStreamId(),
+        session -> StreamActions.reportResult(session, link, reporter));
   }
 
   public CompletableFuture<ResetWorkflowResponse> resetWorkflow(

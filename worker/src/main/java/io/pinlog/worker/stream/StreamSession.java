@@ -456,6 +456,7 @@ final class StreamSession {
       stream.minimumEpoch = response.logIndex();
     }
     markHeadConfirmed();
+    services.listener().onAppend(streamId, append.records());
     if (append.createsTasks()) {
       services.listener().onRecordsCommitted(partition.getGroupId(), streamId, append.records());
     }
@@ -468,6 +469,11 @@ final class StreamSession {
   void unparkStream() {
     setParking(null, null);
     LOG.info("Stream {} resumed under generation {}", streamId, getDeployment().getGeneration());
+    services.listener().onStreamResumed(partition.getGroupId());
+  }
+
+  /** Follows the commit of a record that may have closed a workflow with links. */
+  void reportDueLinks() {
     services.listener().onStreamResumed(partition.getGroupId());
   }
 

@@ -4,12 +4,15 @@ import io.pinlog.api.Deliveries;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryStatus;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.StoreClient;
+import io.pinlog.engine.task.Links;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
 import java.util.concurrent.CompletableFuture;
@@ -48,13 +51,38 @@ public final class DeliveryReceiver {
     // A lower bound for the generation that executes the signal.
     long generation = partition.getLastGeneration(StreamIds.getType(signal.getStreamId()));
     if (generation >= signal.getMinGeneration()) {
-      return streams.sendSignal(partition, signal);
+      return Links.closesChild(signal)
+          ? checkParent(signal).thenCompose(_ -> applyDelivery(partition, signal))
+          : applyDelivery(partition, signal);
     }
     return CompletableFuture.failedFuture(
         new PinlogException(
             partition.isHandoffPending() ? ErrorCode.UNAVAILABLE : ErrorCode.UNKNOWN_VERSION,
             "Stream %s: expected at least the sender's generation %d, found %d"
                 .formatted(signal.getStreamId(), signal.getMinGeneration(), generation)));
+  }
+
+  private CompletableFuture<SignalResponse> applyDelivery(
+      OwnedPartition partition, SignalRequest signal) {
+    return signal.getDecisionKind() == DecisionKind.TERMINATE_CHILD
+        ? streams.terminateChild(partition, signal)
+        : streams.sendSignal(partition, signal);
+  }
+
+  /**
+   * The child's start precedes this delivery, so the first record is final, or never the child's.
+   */
+  private CompletableFuture<?> checkParent(SignalRequest signal) {
+    return store
+        .readRecord(signal.getStreamId(), 0)
+        .exceptionally(
+            error -> {
+              if (PinlogException.from(error).getCode() != ErrorCode.NOT_FOUND) {
+                throw PinlogException.from(error);
+              }
+              return StreamRecord.getDefaultInstance();
+            })
+        .thenAccept(firstRecord -> Links.checkParent(signal, firstRecord));
   }
 
   /** Another attempt, or an operator, may have decided the delivery before this attempt failed. */
@@ -80,7 +108,7 @@ public final class DeliveryReceiver {
         .thenCompose(
             outcome ->
                 outcome.getStatus() == DeliveryStatus.DELIVERY_APPLIED
-                    ? streams.sendSignal(partition, signal)
+                    ? applyDelivery(partition, signal)
                     : CompletableFuture.failedFuture(
                         PinlogException.fromRemoteFailure(outcome.getFailure())));
   }

@@ -147,7 +147,7 @@ final class TaskQuotas {
   private static String getEffectName(Task task) {
     return switch (TaskKind.getKind(task)) {
       case EFFECT -> task.getDecision().getName();
-      case TIMER, SIGNAL -> "";
+      case TIMER, SIGNAL, CHILD, PARENT -> "";
     };
   }
 }

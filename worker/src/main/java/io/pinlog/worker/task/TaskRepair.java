@@ -15,6 +15,7 @@ import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordAttemptsRequest;
 import io.pinlog.api.v1.RetryTaskRequest;
+import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
 import io.pinlog.client.Futures;
@@ -71,6 +72,39 @@ public final class TaskRepair {
       OwnedPartition partition, CancelTaskRequest request) {
 
     return runAndQuery(partition, request.getStreamId(), () -> endTask(partition, request));
+  }
+
+  /**
+   * Once {@code request} is accepted, ends the backoff of the effects that precede it, so that they
+   * end now. If this fails, they end after their backoff.
+   */
+  public CompletableFuture<SignalResponse> interruptBackoffs(
+      OwnedPartition partition, String streamId, CompletableFuture<SignalResponse> request) {
+    var _ =
+        request.thenAccept(
+            accepted ->
+                retryEffects(
+                    partition, streamId, accepted.getPosition(), TaskKind.EFFECT.getIdPrefix()));
+    return request;
+  }
+
+  private void retryEffects(
+      OwnedPartition partition, String streamId, long endPosition, String firstTaskId) {
+    var _ =
+        store
+            .listTasks(streamId, firstTaskId, PAGE_TASK_COUNT)
+            .thenAccept(
+                page -> {
+                  for (Task task : page.getTasksList()) {
+                    if (TaskKind.getKind(task) == TaskKind.EFFECT
+                        && task.getPosition() < endPosition) {
+                      scannerFinder.apply(partition).ifPresent(scanner -> scanner.retryTask(task));
+                    }
+                  }
+                  if (TaskKind.findById(page.getNextTaskId()) == TaskKind.EFFECT) {
+                    retryEffects(partition, streamId, endPosition, page.getNextTaskId());
+                  }
+                });
   }
 
   private CompletableFuture<GetWorkflowResponse> runAndQuery(
@@ -150,7 +184,8 @@ public final class TaskRepair {
     }
     boolean hasOutcome =
         switch (kind) {
-          case TIMER -> false;
+          case TIMER, CHILD -> false;
+          case PARENT -> throw Deliveries.createOutcomeRequiredException(request.getStreamId());
           case EFFECT -> tryFailEffect(partition, request);
           case SIGNAL -> {
             DeliveryId id =

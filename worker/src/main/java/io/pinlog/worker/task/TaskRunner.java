@@ -176,6 +176,16 @@ final class TaskRunner {
       return context != null;
     }
 
+    @Override
+    public boolean isCancellationRequested() {
+      return context != null && context.isCancellationRequested();
+    }
+
+    @Override
+    public void reportResult(ResultReporter reporter) throws InterruptedException {
+      retryWrite(() -> streams.reportResult(partition, task, reporter));
+    }
+
     private Optional<TaskContext> findContext() {
       return Futures.await(streams.prepareTask(partition, task));
     }

@@ -38,6 +38,17 @@ export function renderPayload(payload) {
   );
 }
 
+/** The decisions whose name is a stream ID. */
+const STREAM_DECISION_KINDS = new Set([
+  "SEND_SIGNAL",
+  "AWAIT_CHILD",
+  "AWAIT_PARENT",
+  "START_CHILD",
+  "NOTIFY_PARENT",
+  "TERMINATE_CHILD",
+  "REQUEST_CANCEL",
+]);
+
 export function renderDecision(decision) {
   const { kind, name, dueTimeMs } = decision;
   return createElement(
@@ -45,8 +56,8 @@ export function renderDecision(decision) {
     {},
     createBadge("neutral", formatEnum(kind)),
     " ",
-    kind === "SEND_SIGNAL" ? createLink("history", { streamId: name }, name) : name,
+    STREAM_DECISION_KINDS.has(kind) ? createLink("history", { streamId: name }, name) : name,
     renderPayload(decision),
-    dueTimeMs && createCaption(`Due ${formatTime(dueTimeMs)} UTC`),
+    dueTimeMs && !kind.startsWith("AWAIT_") && createCaption(`Due ${formatTime(dueTimeMs)} UTC`),
   );
 }

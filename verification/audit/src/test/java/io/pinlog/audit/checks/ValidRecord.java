@@ -73,6 +73,8 @@ final class ValidRecord {
           Check.ROWS_AND_WATERMARKS_ARE_MONOTONIC,
           Check.MONEY_IS_CONSERVED,
           Check.PAYMENT_ENDS_ONCE,
+          Check.REPLY_IS_FINAL,
+          Check.CHILD_ENDS_ONCE,
           Check.RESET_REPEATS_ONLY_NAMED_TASKS,
           Check.TRANSFERS_APPLY_ONCE_IN_ORDER,
           Check.REFUSAL_COMES_FROM_THE_RECEIVER,

@@ -48,7 +48,8 @@ class EnvelopeAuthorizationTest {
       WRITE APPLICATION store_command.append store_command.declare_stream_type
       WRITE APPLICATION store_command.handoff.stream_id store_command.handoff.stream_type
       WRITE APPLICATION workflow.signal workflow.cancel workflow.unpark
-      WRITE APPLICATION workflow.retry_task workflow.cancel_task
+      WRITE APPLICATION workflow.retry_task workflow.cancel_task workflow.request_cancel
+      READ APPLICATION await retention.query_archive
       DEPLOY APPLICATION workflow.reset workflow.reset_with_actions
       DEPLOY ANY blob.get_status blob.write_chunk blob.fetch deploy.inspect_release
       DEPLOY APPLICATION deploy.rollout.deploy deploy.rollout.rollback deploy.rollout.patch

@@ -142,13 +142,15 @@ class GrpcAuthorizationTest {
           "ListStreams",
           "Subscribe",
           "GetWorkflow",
+          "GetResult",
           "GetProjection",
           "ListGenerations" ->
           new Access(ROLE_READ, Scope.APPLICATION);
       case "AcquireStream", "Handoff", "Append", "Signal", "CancelWorkflow", "UnparkWorkflow" ->
           new Access(ROLE_WRITE, Scope.APPLICATION);
       case "ListDeliveries" -> new Access(ROLE_READ, Scope.APPLICATION);
-      case "FailDelivery", "RetryTask", "CancelTask" -> new Access(ROLE_WRITE, Scope.APPLICATION);
+      case "FailDelivery", "RequestCancellation", "RetryTask", "CancelTask" ->
+          new Access(ROLE_WRITE, Scope.APPLICATION);
       case "PurgeCluster" -> new Access(ROLE_ADMIN, Scope.CLUSTER);
       case "GetRetentionPolicy", "ListRetentionPolicies", "PreviewRetentionPolicy" ->
           new Access(ROLE_READ, Scope.APPLICATION);

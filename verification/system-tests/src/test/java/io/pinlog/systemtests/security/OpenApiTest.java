@@ -74,6 +74,7 @@ class OpenApiTest {
           Map.entry("retryTask", "{taskId: 'signal:0:0'}"),
           Map.entry("cancelTask", "{requestId: r5, taskId: 'signal:0:0'}"),
           Map.entry("cancelWorkflow", "{requestId: r2}"),
+          Map.entry("requestCancellation", "{requestId: r7}"),
           Map.entry("failDelivery", "{deliveryId: '0:0'}"),
           Map.entry("handOffStream", "{owner: test}"),
           Map.entry(
@@ -138,7 +139,8 @@ class OpenApiTest {
   @Test
   void bodiesOfEveryOperationMatchTheirSchemas(@TempDir Path directory) throws Exception {
     createPendingDelivery(directory);
-    for (String operationId : List.of("retryTask", "failDelivery", "cancelTask")) {
+    for (String operationId :
+        List.of("retryTask", "failDelivery", "cancelTask", "requestCancellation", "getResult")) {
       callOperation(operationId, "relay");
     }
     CLUSTER.deployExample("counter-v1");
@@ -166,9 +168,11 @@ class OpenApiTest {
             """
             import io.pinlog.sdk.*;
             @Workflow(type = "relay", version = 1, startsOn = Relay.Start.class)
-            public final class Relay implements Logic<Relay.Start, Relay.Start> {
+            public final class Relay implements Logic<Relay.Start, Relay.Start>, CancellationHandler<Relay.Start> {
               public record Start() {}
+              public Start createCancellationEvent(String reason) { return new Start(); }
               public Start applyEvent(Start state, Start event, Context context) {
+                if (state != null) return context.completeWorkflow(state);
                 context.sendSignal("undeployed/a", event);
                 return event;
               }

@@ -1,0 +1,101 @@
+package io.pinlog.examples;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pinlog.api.v1.ReplyStatus;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.examples.freight.transport.LegEvent;
+import io.pinlog.examples.freight.transport.LegHandlers;
+import io.pinlog.examples.freight.transport.LegLogic;
+import io.pinlog.examples.freight.transport.Transport;
+import io.pinlog.examples.freight.transport.TransportEvent.QuoteAccepted;
+import io.pinlog.examples.freight.transport.TransportEvent.QuoteRequested;
+import io.pinlog.examples.freight.transport.TransportLogic;
+import io.pinlog.testkit.WorkflowTester;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class TransportTest {
+  private static final String ID = "transport/42";
+
+  @AutoClose
+  private final WorkflowTester tester =
+      WorkflowTester.fromClasses(
+          TransportLogic.class,
+          LegLogic.class,
+          LegHandlers.Reservation.class,
+          LegHandlers.Compensation.class);
+
+  private final List<String> releasedReferences = new ArrayList<>();
+  private StreamRecord acceptance;
+
+  @BeforeEach
+  void acceptQuote() {
+    tester.stubEffect(
+        "release-leg",
+        LegHandlers.Release.class,
+        request -> {
+          releasedReferences.add(request.reference());
+          return null;
+        });
+    StreamRecord request =
+        tester.sendSignal(ID, new QuoteRequested("Acme", List.of("Oslo", "Kiel", "Basel")));
+    assertThat(tester.getReply(ID, request, Transport.Quote.class).cents()).isEqualTo(90_000);
+    acceptance = tester.sendSignal(ID, new QuoteAccepted());
+    assertThat(tester.getReplyStatus(ID, acceptance)).isEqualTo(ReplyStatus.REPLY_PENDING);
+  }
+
+  @Test
+  void transportIsDeliveredOnceEachLegHasArrived() {
+    tester.runDueTasks();
+    assertThat(getBooking().references()).containsOnlyKeys("leg/42-0", "leg/42-1");
+
+    tester.sendSignal("leg/42-1", new LegEvent.Arrived());
+    tester.runDueTasks();
+    assertThat(tester.getStatus(ID)).isEqualTo(StreamStatus.STREAM_OPEN);
+    tester.sendSignal("leg/42-0", new LegEvent.Arrived());
+    tester.runDueTasks();
+    assertThat(tester.getState(ID, Transport.class).phase).isEqualTo(Transport.Phase.DELIVERED);
+  }
+
+  @Test
+  void cancelledTransportReleasesItsLegsEvenWithoutItsLogic() {
+    tester.runDueTasks();
+    tester.cancelWorkflow(ID, "Fraud");
+    tester.runDueTasks();
+
+    assertThat(releasedReferences)
+        .containsExactlyInAnyOrderElementsOf(getBooking().references().values());
+  }
+
+  @Test
+  void cancellationRequestEndsTheRetriesOfAReservation() {
+    List<String> attempts = new ArrayList<>();
+    tester.stubEffect(
+        "reserve-leg",
+        LegHandlers.Reserve.class,
+        request -> {
+          attempts.add(request.route());
+          if (request.route().startsWith("Kiel")) {
+            throw new IllegalStateException("The carrier is down");
+          }
+          return new LegEvent.Reserved("R1");
+        });
+    tester.runDueTasks();
+    tester.requestCancellation(ID, "No longer needed");
+    tester.runDueTasks();
+
+    assertThat(attempts).hasSize(2);
+    assertThat(releasedReferences).containsExactly("R1");
+    assertThat(getBooking().isConfirmed()).isFalse();
+    assertThat(tester.getState(ID, Transport.class).phase).isEqualTo(Transport.Phase.CANCELLED);
+  }
+
+  private Transport.Booking getBooking() {
+    return tester.getReply(ID, acceptance, Transport.Booking.class);
+  }
+}
