@@ -98,7 +98,7 @@ public final class Leader implements Requester {
    * #getConfirmedSequence} reaches the returned value.
    */
   public long requestConfirmation() {
-    followers.forEach(follower -> follower.heartbeatDue = true);
+    followers.forEach(follower -> follower.confirmationDue = true);
     return lastSentSequence + 1;
   }
 
@@ -230,7 +230,7 @@ public final class Leader implements Requester {
         follower.startProbing(log.getCheckpoint().index(), lastSentSequence);
       }
       sendEntries(follower);
-      if (follower.heartbeatDue) {
+      if (follower.heartbeatDue || follower.confirmationDue) {
         follower.heartbeatDue = false;
         sendRequest(follower, List.of());
       }
@@ -418,6 +418,7 @@ public final class Leader implements Requester {
 
   private void sendRequest(Progress follower, List<Entry> entries) {
     long previousIndex = follower.nextIndex - 1;
+    follower.confirmationDue = false;
     context.sendMessage(
         follower.peerId,
         round,

@@ -35,6 +35,10 @@ final class Progress {
   long rewindSequence;
 
   boolean heartbeatDue;
+
+  /** A read needs a new request. One with entries will do, and saves a response. */
+  boolean confirmationDue;
+
   boolean loadingEntries;
 
   /** The index (0 if none) and nonce of the last {@code Recovered} entry appended in this term. */

@@ -18,7 +18,6 @@ import io.pinlog.api.v1.ReplayCounts;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SignalResponse;
-import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.WorkflowResponse;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -81,6 +80,11 @@ public final class StepDriver {
   private boolean assignmentChanged;
   private boolean workerAvailable;
   private long lastCallId;
+  private int pendingLoadCount;
+
+  /** A client waits for something that the worker has sent since the last proposal. */
+  private boolean isAwaited;
+
   // A worker numbers its requests from 1, so it must never get its predecessor's responses.
   private int workerNumber;
 
@@ -143,6 +147,7 @@ public final class StepDriver {
   public void replaceWorker() {
     setWorkerAvailable(false);
     workerNumber++;
+    pendingLoadCount = 0;
     acquirer.forgetWorker();
     output.truncateTo(0);
     assignmentChanged = true;
@@ -198,11 +203,21 @@ public final class StepDriver {
     failDispatchedCalls(call -> findGroupId(call) < 0, GROUP_REVOKED);
   }
 
-  /** Sends the outcomes so far, and the requests that fit the window. Returns the request count. */
-  public int flushBatch() {
-    if (!workerAvailable) {
-      return 0;
+  /** Sends all but the queued workflow requests. */
+  public void flushMessages() {
+    if (workerAvailable) {
+      addControlMessages();
+      sendOutput();
     }
+  }
+
+  private void sendOutput() {
+    if (output.getByteCount() > 0) {
+      host.sendBatch(output.takeBatch());
+    }
+  }
+
+  private void addControlMessages() {
     if (assignmentChanged) {
       assignmentChanged = false;
       output.addMessage(LinkMessage.ASSIGNMENT, 0, 0, assignment);
@@ -213,6 +228,14 @@ public final class StepDriver {
       output.addMessage(LinkMessage.EXTENSION_REQUEST, lastCallId, 0, call.takeRequest());
     }
     extensionCalls.clear();
+  }
+
+  /** Sends the outcomes so far, and the requests that fit the window. Returns the request count. */
+  public int flushBatch() {
+    if (!workerAvailable) {
+      return 0;
+    }
+    addControlMessages();
     long nowNanos = host.getNanoTime();
     int callCount = 0;
     for (WorkerCall call = queue.pollCall(nowNanos);
@@ -235,9 +258,7 @@ public final class StepDriver {
         host.sendBatch(output.takeBatch());
       }
     }
-    if (output.getByteCount() > 0) {
-      host.sendBatch(output.takeBatch());
-    }
+    sendOutput();
     return callCount;
   }
 
@@ -253,6 +274,7 @@ public final class StepDriver {
         case ANSWER ->
             answers.add(new Answer(reader.getId(), reader.parseBody(SignalResponse.parser())));
         case APPEND -> {
+          isAwaited |= !answers.isEmpty();
           addAppend(new Append(reader.getId(), List.copyOf(answers)), reader, workByGroupId);
           answers.clear();
         }
@@ -273,6 +295,11 @@ public final class StepDriver {
           proposeAppends(groupId, work);
           executeRequests(groupId, work);
         });
+    // The steps that wait for a load join the round, which would otherwise propose twice.
+    if (pendingLoadCount == 0) {
+      host.finishExecution(isAwaited);
+      isAwaited = false;
+    }
   }
 
   private void addAppend(Append append, LinkReader reader, Map<Integer, GroupWork> workByGroupId) {
@@ -360,14 +387,14 @@ public final class StepDriver {
     List<CompletableFuture<Response>> responses = host.executeRequests(groupId, work.requests);
     for (int index = 0; index < responses.size(); index++) {
       long id = work.requestIds.get(index);
-      // No stream waits for a snapshot or a refusal.
-      StoreCommand command = work.requests.get(index).getStoreCommand();
-      boolean urgent = !command.hasPutSnapshots() && !command.hasStoreOutcome();
+      boolean isLoad = work.requests.get(index).getStoreQuery().getLoadStream().getSpeculative();
+      pendingLoadCount += isLoad ? 1 : 0;
       continueAfter(
           responses.get(index),
           response -> {
             output.addMessage(LinkMessage.STORE_RESPONSE, id, 0, response);
-            host.requestFlush(urgent);
+            pendingLoadCount -= isLoad ? 1 : 0;
+            host.requestFlush(isLoad);
           });
     }
   }

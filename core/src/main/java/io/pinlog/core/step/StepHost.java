@@ -16,9 +16,13 @@ public interface StepHost {
   void runOnDriver(Runnable task);
 
   /**
-   * Makes sure that {@link StepDriver#flushBatch} is called, without a linger if {@code urgent}.
+   * Makes sure that the next round calls {@link StepDriver#flushBatch}. If {@code urgent}, either
+   * that or {@link StepDriver#flushMessages} is called at once.
    */
   void requestFlush(boolean urgent);
+
+  /** See {@link RoundScheduler#finishExecution}. */
+  default void finishExecution(boolean isAwaited) {}
 
   /** Sends a copy of {@code batch} to the worker. */
   void sendBatch(ByteBuffer batch);

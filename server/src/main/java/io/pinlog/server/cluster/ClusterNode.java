@@ -13,6 +13,7 @@ import io.pinlog.server.leadership.WarmUp;
 import io.pinlog.server.leadership.WorkerMonitor;
 import io.pinlog.server.membership.ClusterNodeConfig;
 import io.pinlog.server.scrub.ScrubTarget;
+import io.pinlog.server.threads.NodeLoop;
 import io.pinlog.storage.runs.StoreStatistics;
 import java.io.IOException;
 import java.util.List;
@@ -33,6 +34,8 @@ public interface ClusterNode extends AutoCloseable {
   }
 
   long getNodeId();
+
+  NodeLoop getLoop();
 
   ClusterTime readClusterTime();
 

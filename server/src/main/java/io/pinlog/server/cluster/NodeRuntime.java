@@ -43,6 +43,7 @@ import io.pinlog.server.scrub.DivergenceMonitor;
 import io.pinlog.server.scrub.LogScrubTarget;
 import io.pinlog.server.scrub.ScrubService;
 import io.pinlog.server.scrub.ScrubTarget;
+import io.pinlog.server.threads.NodeLoop;
 import io.pinlog.server.threads.NodeThreads;
 import io.pinlog.server.transport.ControlClient;
 import io.pinlog.server.transport.LocalIdentity;
@@ -217,6 +218,11 @@ final class NodeRuntime implements ClusterNode, PeerListener {
         closer.close();
       }
     }
+  }
+
+  @Override
+  public NodeLoop getLoop() {
+    return threads.getLoop();
   }
 
   @Override
@@ -441,7 +447,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
 
   private void runTick() {
     host.tick();
-    threads.getApplyExecutor().maybeAddThread();
+    threads.maybeAddApplyThreads();
     long indexSum = 0;
     boolean leaderMissing = false;
     for (GroupRuntime group : groups.getGroups()) {

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -90,6 +91,11 @@ public final class Dispatcher {
 
   public long getSlotCreditBytes() {
     return workerLink.getSlotCreditBytes();
+  }
+
+  /** Returns how long clients should collect requests, which would wait for a round anyway. */
+  public int getBatchIntervalMs() {
+    return (int) TimeUnit.NANOSECONDS.toMillis(node.getLoop().getRounds().getIntervalNanos() / 2);
   }
 
   public long computeCreditBytes() {

@@ -111,11 +111,7 @@ public final class Forwarder {
   }
 
   public SignalResponse sendSignal(SignalRequest request) {
-    return awaitResponse(
-        workflows.sendSignal(
-            request.getWaitMs() > MAX_WAIT_MS
-                ? request.toBuilder().setWaitMs(MAX_WAIT_MS).build()
-                : request));
+    return awaitResponse(startSignal(request));
   }
 
   public GetWorkflowResponse getResult(GetResultRequest request) {
@@ -132,7 +128,16 @@ public final class Forwarder {
 
   /** Does not block. */
   public CompletableFuture<SignalResponse> startSignal(SignalRequest request) {
-    return workflows.sendSignal(request);
+    return workflows
+        .sendSignal(
+            request.getWaitMs() > MAX_WAIT_MS
+                ? request.toBuilder().setWaitMs(MAX_WAIT_MS).build()
+                : request)
+        .thenApply(
+            response -> {
+              budget.checkResponseFits(response.getSerializedSize());
+              return response;
+            });
   }
 
   public GetWorkflowResponse getWorkflow(GetWorkflowRequest request) {

@@ -4,6 +4,7 @@ import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Identity;
 import io.pinlog.api.v1.TokenRole;
@@ -14,6 +15,7 @@ import io.pinlog.server.security.AccessControl;
 import io.pinlog.server.security.Identities;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
+import java.util.function.UnaryOperator;
 
 /** Creates the forwarders of a node, each of which has the rights of one caller. Thread-safe. */
 public final class ForwarderFactory {
@@ -26,6 +28,7 @@ public final class ForwarderFactory {
 
   public ForwarderFactory(
       PinlogClient client,
+      UnaryOperator<RequestExecutor> interceptor,
       AccessControl access,
       MemoryBudget forwardingBudget,
       MemoryBudget subscriptionBudget,
@@ -40,7 +43,8 @@ public final class ForwarderFactory {
                     caller ->
                         new Forwarder(
                             client.withInterceptor(
-                                executor -> access.restrictExecutor(caller, executor)),
+                                executor ->
+                                    access.restrictExecutor(caller, interceptor.apply(executor))),
                             forwardingBudget,
                             subscriptionBudget,
                             pacing)));

@@ -19,8 +19,8 @@ import io.pinlog.core.replica.ReplicaException;
 import io.pinlog.core.replica.ReplicaStatus;
 import io.pinlog.server.disk.FullDiskPolicy;
 import io.pinlog.server.membership.Membership;
+import io.pinlog.server.threads.NodeLoop;
 import io.pinlog.server.threads.NodeThreads;
-import io.pinlog.server.threads.ProposalPacer;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -56,7 +56,7 @@ public final class GroupRuntime implements LocalGroup {
   private final Executor readExecutor;
   private final Executor scanExecutor;
   private final Runnable changeListener;
-  private final ProposalPacer pacer;
+  private final NodeLoop loop;
   private final CommandBatcher batcher;
   private final AtomicInteger pendingQueryCount = new AtomicInteger();
   private volatile long reportedConfigurationIndex;
@@ -78,11 +78,11 @@ public final class GroupRuntime implements LocalGroup {
     this.readExecutor = threads.getReadExecutor();
     this.scanExecutor = threads.getScanExecutor();
     this.changeListener = changeListener;
-    this.pacer = threads.getProposalPacer();
+    this.loop = threads.getLoop();
     this.batcher =
         new CommandBatcher(
             groupId,
-            pacer::scheduleProposer,
+            loop::scheduleProposer,
             () -> FeatureLevels.getActiveLevel(membership.getMap()),
             this::proposeEntry);
   }
@@ -172,8 +172,10 @@ public final class GroupRuntime implements LocalGroup {
   @Override
   public CompletableFuture<List<Response>> executeQueries(
       List<Request> queries, UnaryOperator<Function<Request, Response>> decorator) {
-    // The replica confirms all barriers that are requested between two flushes in one round.
-    return executeQueriesAfter(replica::awaitReadBarrier, queries, decorator);
+    // A scan's pages follow each other, so each would wait for a whole round.
+    boolean isScan = queries.stream().anyMatch(LocalGroup::isScan);
+    return executeQueriesAfter(
+        isScan ? replica::awaitReadBarrier : this::awaitReadBarrier, queries, decorator);
   }
 
   @Override
@@ -212,6 +214,18 @@ public final class GroupRuntime implements LocalGroup {
   @Override
   public String findApplication(String streamType) {
     return stateMachine.findApplication(streamType);
+  }
+
+  /** Shares the messages of the next round's entries. */
+  private CompletableFuture<Long> awaitReadBarrier() {
+    CompletableFuture<Boolean> start = new CompletableFuture<>();
+    CompletableFuture<Long> barrier = start.thenCompose(_ -> replica.awaitReadBarrier());
+    loop.scheduleProposer(
+        () -> {
+          start.complete(true);
+          loop.getRounds().addEntry(barrier);
+        });
+    return barrier;
   }
 
   private CompletableFuture<List<Response>> executeQueriesAfter(
@@ -262,7 +276,7 @@ public final class GroupRuntime implements LocalGroup {
 
   private CompletableFuture<List<Response>> proposeEntry(byte[] entry, int commandCount) {
     CompletableFuture<List<Response>> result = replica.proposeCommand(entry);
-    pacer.addEntry(result);
+    loop.getRounds().addEntry(result);
     return result.handle(
         (responses, error) -> {
           long configurationIndex = stateMachine.getConfigurationIndex();

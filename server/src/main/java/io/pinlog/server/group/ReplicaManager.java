@@ -34,6 +34,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -228,9 +230,11 @@ public final class ReplicaManager implements AutoCloseable, SplitHandler {
         groupId == Protocol.METADATA_GROUP_ID
             ? new MetadataStateMachine(store)
             : new PartitionStateMachine(store, initialSlots);
+    AtomicBoolean isLeader = new AtomicBoolean();
+    Executor applyExecutor = task -> threads.getApplyExecutor(isLeader.get()).execute(task);
     Replica<List<Response>> replica =
         threads.callOnLoop(
-            () -> host.bootstrapReplica(groupId, origin, stateMachine, threads.getApplyExecutor()));
+            () -> host.bootstrapReplica(groupId, origin, stateMachine, applyExecutor));
     if (replica.getStatus().lastIndex() == 0 && membership.getStartedGroupIds().contains(groupId)) {
       LOG.warn(
           "The replica of group {} has lost its log and its store, and waits for a peer that has the data. If none has, restore a backup",
@@ -240,6 +244,7 @@ public final class ReplicaManager implements AutoCloseable, SplitHandler {
     AtomicLong loggedTerm = new AtomicLong();
     replica.addStatusListener(
         status -> {
+          isLeader.set(status.isLeader());
           if (status.leaderReady() && loggedTerm.getAndSet(status.term()) != status.term()) {
             LOG.info("Leading group {} in term {}", groupId, status.term());
           }

@@ -25,10 +25,6 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
   private static final long MAX_SILENCE_NANOS = 100_000_000;
   private static final int RESPONSE_OVERHEAD_BYTES = 128;
 
-  /** On one core, a message costs more than a step, and steps linger for twice this long anyway. */
-  private static final int BATCH_INTERVAL_MS =
-      Runtime.getRuntime().availableProcessors() == 1 ? 12 : 0;
-
   private final Dispatcher dispatcher;
   private final MemoryBudget responseBudget;
   private final Supplier<? extends Executor> currentLoop;
@@ -179,7 +175,7 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
       stream.onNext(
           ResponseBatch.newBuilder()
               .addAllNewlyLedGroupIds(takeNewlyLedGroupIds())
-              .setBatchIntervalMs(BATCH_INTERVAL_MS)
+              .setBatchIntervalMs(dispatcher.getBatchIntervalMs())
               .addAllResponses(responses)
               .setCreditBytes(dispatcher.computeCreditBytes())
               .setSlotCreditBytes(dispatcher.getSlotCreditBytes())

@@ -18,6 +18,8 @@ import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.RetentionServiceGrpc;
 import io.pinlog.api.v1.RetentionStatusList;
+import io.pinlog.api.v1.SignalRequest;
+import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StreamServiceGrpc;
 import io.pinlog.api.v1.SubscribeRequest;
 import io.pinlog.api.v1.SubscriptionPage;
@@ -34,9 +36,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
-import java.util.function.Function;
+import java.util.function.Supplier;
 
-/** Implements services.proto. Each call runs on a virtual thread. */
+/** Implements services.proto. Each call but a small signal runs on a virtual thread. */
 public final class PublicServices {
   private static final Duration WATERMARK_INTERVAL = Duration.ofSeconds(1);
 
@@ -77,7 +79,9 @@ public final class PublicServices {
                 createHandler(Forwarder::listDeliveries))
             .addMethod(
                 WorkflowServiceGrpc.getFailDeliveryMethod(), createHandler(Forwarder::failDelivery))
-            .addMethod(WorkflowServiceGrpc.getSignalMethod(), createHandler(Forwarder::sendSignal))
+            .addMethod(
+                WorkflowServiceGrpc.getSignalMethod(),
+                ServerCalls.asyncUnaryCall(this::startSignal))
             .addMethod(
                 WorkflowServiceGrpc.getGetWorkflowMethod(), createHandler(Forwarder::getWorkflow))
             .addMethod(
@@ -172,8 +176,30 @@ public final class PublicServices {
           startCall(
               request,
               (ServerCallStreamObserver<R>) observer,
-              input -> operation.apply(forwarder, input));
+              () -> executeOnThread(request, () -> operation.apply(forwarder, request)));
         });
+  }
+
+  private void startSignal(SignalRequest request, StreamObserver<SignalResponse> observer) {
+    Forwarder forwarder = forwarders.getForwarder(CallAuthenticator.getCaller());
+    startCall(
+        request,
+        (ServerCallStreamObserver<SignalResponse>) observer,
+        () ->
+            request.getSerializedSize() <= RequestBudgets.MAX_INLINE_BYTES
+                ? forwarder.startSignal(request)
+                : executeOnThread(request, () -> forwarder.sendSignal(request)));
+  }
+
+  private <R extends Message> CompletableFuture<R> executeOnThread(
+      Message request, Supplier<R> operation) {
+    return CompletableFuture.supplyAsync(
+        () ->
+            request instanceof ReadStreamRequest read
+                ? budgets.executeRead(
+                    StreamIds.getType(read.getStreamId()), operation, Message::getSerializedSize)
+                : budgets.executeRequest(request.getSerializedSize(), operation),
+        Thread::startVirtualThread);
   }
 
   private <Q extends Message, R extends Message> ServerCallHandler<Q, R> createRetentionHandler(
@@ -183,8 +209,8 @@ public final class PublicServices {
             forwarder.callRetention(client -> operation.apply(client, request)));
   }
 
-  private <Q extends Message, R extends Message> void startCall(
-      Q request, ServerCallStreamObserver<R> call, Function<Q, R> operation) {
+  private <R extends Message> void startCall(
+      Message request, ServerCallStreamObserver<R> call, Supplier<CompletableFuture<R>> operation) {
     long requestCost = MemoryBudget.computeRequestCost(request.getSerializedSize());
     MemoryBudget budget = budgets.selectBudget(requestCost);
     MemoryBudget connectionBudget =
@@ -201,27 +227,23 @@ public final class PublicServices {
     call.setOnCloseHandler(() -> ended.complete(true));
     budget.chargeBytes(requestCost);
     connectionBudget.chargeBytes(requestCost);
-    Thread.startVirtualThread(
-        () -> {
-          try {
-            R response =
-                request instanceof ReadStreamRequest read
-                    ? budgets.executeRead(
-                        StreamIds.getType(read.getStreamId()),
-                        () -> operation.apply(request),
-                        Message::getSerializedSize)
-                    : budgets.executeRequest(
-                        request.getSerializedSize(), () -> operation.apply(request));
-            chargeResponse(response.getSerializedSize(), channel, connectionBudget, ended);
-            call.onNext(response);
-            call.onCompleted();
-          } catch (RuntimeException e) {
-            call.onError(GrpcErrors.convertError(e));
-          } finally {
-            budget.releaseBytes(requestCost);
-            connectionBudget.releaseBytes(requestCost);
-          }
-        });
+    var _ =
+        CompletableFuture.completedFuture(operation)
+            .thenCompose(Supplier::get)
+            .thenAccept(
+                response -> {
+                  chargeResponse(response.getSerializedSize(), channel, connectionBudget, ended);
+                  call.onNext(response);
+                  call.onCompleted();
+                })
+            .whenComplete(
+                (_, error) -> {
+                  budget.releaseBytes(requestCost);
+                  connectionBudget.releaseBytes(requestCost);
+                  if (error != null) {
+                    call.onError(GrpcErrors.convertError(error));
+                  }
+                });
   }
 
   /** gRPC cannot withdraw a response, so a client that does not read it loses its connection. */

@@ -30,6 +30,14 @@ final class HalfCloseHandler extends ChannelDuplexHandler {
     context.fireChannelRead(message);
   }
 
+  /** Netty has removed a closed input from epoll, so another read would fail the connection. */
+  @Override
+  public void read(ChannelHandlerContext context) {
+    if (!inputClosed) {
+      context.read();
+    }
+  }
+
   @Override
   public void write(ChannelHandlerContext context, Object message, ChannelPromise promise) {
     if (message instanceof FullHttpResponse response

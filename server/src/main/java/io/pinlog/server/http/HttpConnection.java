@@ -23,6 +23,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.util.ReferenceCountUtil;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
@@ -32,6 +33,8 @@ import io.pinlog.server.limits.MemoryBudget;
 import io.pinlog.server.limits.RequestBudgets;
 import io.pinlog.server.limits.StallTimer;
 import io.pinlog.server.security.NodeSecurity;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -40,8 +43,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads one connection's requests and runs each on a virtual thread. Reading stops until the
- * response is written, which keeps pipelined responses in order and bounds their memory.
+ * Reads one connection's requests and runs each on a virtual thread, unless it does not block. The
+ * next request waits until the response is written, which keeps pipelined responses in order and
+ * bounds their memory.
  */
 final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private static final Logger LOG = LoggerFactory.getLogger(HttpConnection.class);
@@ -62,7 +66,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private long chargedBytes;
   private int unreportedBytes;
   private boolean executing;
+  private boolean writing;
   private boolean refused;
+
+  /** Parts of pipelined requests, which stop the reads. Stopping always costs two system calls. */
+  private final Queue<HttpObject> heldMessages = new ArrayDeque<>(1);
 
   // After a refusal: the input that may still be discarded at the paced rate, and the pauses so
   // far.
@@ -93,6 +101,11 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, HttpObject message) {
+    if (executing || writing) {
+      heldMessages.add(ReferenceCountUtil.retain(message));
+      context.channel().config().setAutoRead(false);
+      return;
+    }
     if (refused) {
       if (pacedDiscardBytes > 0 && message instanceof HttpContent content) {
         pacedDiscardBytes -= content.content().readableBytes();
@@ -132,6 +145,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void channelInactive(ChannelHandlerContext context) {
     stallTimer.stopTimer();
+    heldMessages.forEach(ReferenceCountUtil::release);
+    heldMessages.clear();
     discardRequest();
     if (!executing) {
       pacer.finishBody();
@@ -177,13 +192,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       request = null;
       body = ByteString.EMPTY;
       executing = true;
-      context.channel().config().setAutoRead(false);
-      Thread.startVirtualThread(
-          () -> {
-            FullHttpResponse response = executeRequest(admitted, completeBody);
-            admitted.closeUpload();
-            context.executor().execute(() -> writeResponse(context, admitted.head(), response));
-          });
+      startExecution(admitted, completeBody)
+          .thenAcceptAsync(
+              response -> writeResponse(context, admitted.head(), response), context.executor());
     } else if (admitted.upload() == null) {
       if (pacer.paceRead(content.content().readableBytes()) > 0) {
         stallTimer.stopTimer();
@@ -191,6 +202,20 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     } else if (body.size() >= SPOOL_CHUNK_BYTES) {
       spoolBody(context, admitted.upload());
     }
+  }
+
+  private CompletableFuture<FullHttpResponse> startExecution(
+      AdmittedRequest admitted, ByteString completeBody) {
+    CompletableFuture<FullHttpResponse> started = routes.startRequest(admitted, completeBody);
+    return started != null
+        ? started
+        : CompletableFuture.supplyAsync(
+            () -> {
+              FullHttpResponse response = executeRequest(admitted, completeBody);
+              admitted.closeUpload();
+              return response;
+            },
+            Thread::startVirtualThread);
   }
 
   /** Blocks. */
@@ -240,6 +265,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void writeResponse(
       ChannelHandlerContext context, HttpRequest head, FullHttpResponse response) {
     executing = false;
+    writing = true;
     pacer.finishBody();
     boolean keepAlive = HttpUtil.isKeepAlive(head);
     HttpUtil.setKeepAlive(response.headers(), head.protocolVersion(), keepAlive);
@@ -253,11 +279,21 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
           stallTimer.stopTimer();
           setChargedBytes(0);
           if (keepAlive && write.isSuccess()) {
-            context.channel().config().setAutoRead(true);
+            resumeReading(context);
           } else {
             context.close();
           }
         });
+  }
+
+  private void resumeReading(ChannelHandlerContext context) {
+    writing = false;
+    while (!heldMessages.isEmpty() && !executing) {
+      HttpObject message = heldMessages.remove();
+      channelRead0(context, message);
+      ReferenceCountUtil.release(message);
+    }
+    context.channel().config().setAutoRead(heldMessages.isEmpty());
   }
 
   /** Each slice that the socket accepts is progress. */

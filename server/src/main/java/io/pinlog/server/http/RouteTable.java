@@ -14,15 +14,18 @@ import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.client.Futures;
+import io.pinlog.server.limits.RequestBudgets;
 import io.pinlog.server.monitoring.ImportMonitor;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,7 +43,11 @@ public final class RouteTable {
       List<String> queryNames,
       Function<HttpCall, FullHttpResponse> handler) {}
 
+  private record NonBlockingRoute(
+      Route route, Function<HttpCall, CompletableFuture<JsonNode>> handler) {}
+
   private final List<Route> routes = new ArrayList<>();
+  private final List<NonBlockingRoute> nonBlockingRoutes = new ArrayList<>();
 
   private RouteTable() {}
 
@@ -103,6 +110,16 @@ public final class RouteTable {
     addRoute(method, pathTemplate, handler.andThen(HttpResponses::createJsonResponse), queryNames);
   }
 
+  /** Adds a route whose small requests start on the event loop. No earlier route may overlap it. */
+  void addNonBlockingRoute(
+      HttpMethod method,
+      String pathTemplate,
+      Function<HttpCall, CompletableFuture<JsonNode>> handler,
+      String... queryNames) {
+    addJsonRoute(method, pathTemplate, call -> Futures.await(handler.apply(call)), queryNames);
+    nonBlockingRoutes.add(new NonBlockingRoute(routes.getLast(), handler));
+  }
+
   /** Serves a UTF-8 resource of this package. */
   void addFileRoute(String path, String resourceName) throws IOException {
     String mediaType =
@@ -124,20 +141,56 @@ public final class RouteTable {
         call -> HttpResponses.createResponse(mediaType + "; charset=utf-8", content));
   }
 
+  /** Returns null if the request needs {@link #executeRequest}. The future never fails. */
+  @Nullable CompletableFuture<FullHttpResponse> startRequest(
+      AdmittedRequest request, ByteString body) {
+    if (body.size() > RequestBudgets.MAX_INLINE_BYTES) {
+      return null;
+    }
+    QueryStringDecoder target = new QueryStringDecoder(request.head().uri());
+    for (NonBlockingRoute candidate : nonBlockingRoutes) {
+      Route route = candidate.route();
+      Matcher matcher = route.path().matcher(target.rawPath());
+      if (route.method().equals(request.head().method()) && matcher.matches()) {
+        return request
+            .confirmation()
+            .thenCompose(
+                _ -> candidate.handler().apply(createCall(route, matcher, target, request, body)))
+            .thenApply(HttpResponses::createJsonResponse)
+            .exceptionally(error -> createErrorResponse(request, error));
+      }
+    }
+    return null;
+  }
+
+  /** Blocks. */
   FullHttpResponse executeRequest(AdmittedRequest request, ByteString body) {
     HttpMethod method = request.head().method();
-    String uri = request.head().uri();
     try {
       Futures.await(request.confirmation());
       // The codec omits the body of a response to HEAD.
       return runHandler(method.equals(HttpMethod.HEAD) ? HttpMethod.GET : method, request, body);
     } catch (RuntimeException e) {
-      PinlogException failure = PinlogException.from(e);
-      if (failure.getCode() == ErrorCode.INTERNAL) {
-        LOG.error("HTTP request {} {} failed", method, uri, e);
-      }
-      return HttpResponses.createErrorResponse(failure.getFailure());
+      return createErrorResponse(request, e);
     }
+  }
+
+  private static FullHttpResponse createErrorResponse(AdmittedRequest request, Throwable error) {
+    PinlogException failure = PinlogException.from(error);
+    if (failure.getCode() == ErrorCode.INTERNAL) {
+      LOG.error("HTTP request {} {} failed", request.head().method(), request.head().uri(), error);
+    }
+    return HttpResponses.createErrorResponse(failure.getFailure());
+  }
+
+  private static HttpCall createCall(
+      Route route,
+      Matcher path,
+      QueryStringDecoder target,
+      AdmittedRequest request,
+      ByteString body) {
+    InputFields query = HttpCall.parseQuery(target, route.queryNames());
+    return new HttpCall(path, query, body, request.forwarder(), request.upload());
   }
 
   private FullHttpResponse runHandler(HttpMethod method, AdmittedRequest request, ByteString body) {
@@ -148,8 +201,7 @@ public final class RouteTable {
       Matcher matcher = route.path().matcher(target.rawPath());
       if (matcher.matches()) {
         if (route.method().equals(method)) {
-          InputFields query = HttpCall.parseQuery(target, route.queryNames());
-          HttpCall call = new HttpCall(matcher, query, body, request.forwarder(), request.upload());
+          HttpCall call = createCall(route, matcher, target, request, body);
           if (method.equals(HttpMethod.GET) || method.equals(HttpMethod.DELETE)) {
             HttpCall.requireNoFields(body); // These must not ignore a field such as dryRun.
           }

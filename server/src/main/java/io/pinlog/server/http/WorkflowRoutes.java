@@ -26,16 +26,19 @@ import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.client.Futures;
+import io.pinlog.server.limits.RequestBudgets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The routes that a worker answers: workflows and projections. */
 final class WorkflowRoutes {
   private static final int DEFAULT_WAIT_MS = 10_000;
   private static final int MAX_WAIT_MS = 20_000;
 
+  private static final int MAX_BATCH_REPLY_BYTES = 4 << 20;
   private static final int MAX_BATCH_SIGNAL_COUNT = 1_000;
   private static final List<String> BATCH_SIGNAL_FIELDS =
       List.of("key", "requestId", "type", "schemaVersion", "data");
@@ -43,7 +46,7 @@ final class WorkflowRoutes {
   private WorkflowRoutes() {}
 
   static void addRoutes(RouteTable routes) {
-    routes.addJsonRoute(
+    routes.addNonBlockingRoute(
         POST, "/v1/workflows/{type}/{key}/signals", WorkflowRoutes::sendSignal, "waitMs");
     routes.addRoute(GET, "/v1/workflows/{type}/{key}/result", WorkflowRoutes::getResult, "waitMs");
     routes.addJsonRoute(
@@ -83,14 +86,18 @@ final class WorkflowRoutes {
         "timeoutMs");
   }
 
-  private static JsonNode sendSignal(HttpCall call) {
+  private static CompletableFuture<JsonNode> sendSignal(HttpCall call) {
     InputFields body = call.parseBody("requestId", "type", "schemaVersion", "data");
-    return ApiJson.formatSignal(
-        call.forwarder()
-            .sendSignal(
-                parseSignal(call.getPathValue(1), body).toBuilder()
-                    .setWaitMs(getWaitMs(call))
-                    .build()));
+    SignalRequest signal = parseSignal(call.getPathValue(1), body);
+    return call.forwarder()
+        .startSignal(signal.toBuilder().setWaitMs(getWaitMs(call)).build())
+        .thenCompose(
+            response ->
+                CompletableFuture.supplyAsync(
+                    () -> ApiJson.formatSignal(response),
+                    response.getSerializedSize() <= RequestBudgets.MAX_INLINE_BYTES
+                        ? Runnable::run
+                        : Thread::startVirtualThread));
   }
 
   /** Parses every signal before it sends any. Each then succeeds or fails by itself. */
@@ -104,8 +111,12 @@ final class WorkflowRoutes {
                 BATCH_SIGNAL_FIELDS,
                 MAX_BATCH_SIGNAL_COUNT,
                 fields -> parseSignal(streamType + "/" + fields.getString("key"), fields));
+    AtomicLong responseBytes = new AtomicLong();
     List<CompletableFuture<SignalResponse>> results =
-        signals.stream().map(call.forwarder()::startSignal).toList();
+        signals.stream()
+            .map(call.forwarder()::startSignal)
+            .map(result -> result.thenApply(step -> countResponse(responseBytes, step)))
+            .toList();
     ObjectNode response = JsonText.MAPPER.createObjectNode();
     ArrayNode items = response.putArray("results");
     List<PinlogException> denials = new ArrayList<>();
@@ -124,6 +135,16 @@ final class WorkflowRoutes {
       throw denials.getFirst();
     }
     return response;
+  }
+
+  private static SignalResponse countResponse(AtomicLong totalBytes, SignalResponse step) {
+    if (step.hasReply() && totalBytes.addAndGet(step.getSerializedSize()) > MAX_BATCH_REPLY_BYTES) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "The signal is stored, but the batch's replies exceed %d bytes; send it again for its reply"
+              .formatted(MAX_BATCH_REPLY_BYTES));
+    }
+    return step;
   }
 
   private static SignalRequest parseSignal(String streamId, InputFields fields) {

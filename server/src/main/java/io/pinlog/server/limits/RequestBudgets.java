@@ -25,6 +25,9 @@ public final class RequestBudgets {
   /** A request of this size is large. */
   public static final int MIN_PACED_BYTES = 256 << 10;
 
+  /** A signal up to this size is parsed and dispatched on its event loop. */
+  public static final int MAX_INLINE_BYTES = 16 << 10;
+
   private static final int MAX_SMALL_BYTES = 64 << 10;
   private static final int MAX_UNPACED_READ_BYTES = 2 << 20;
   private static final int MAX_READ_KEY_COUNT = 4096;

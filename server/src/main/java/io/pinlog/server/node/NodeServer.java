@@ -1,5 +1,7 @@
 package io.pinlog.server.node;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Throwables;
 import com.google.common.net.HostAndPort;
 import io.grpc.ServerInterceptors;
@@ -12,6 +14,7 @@ import io.pinlog.client.Credentials;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.server.cluster.ClusterNode;
 import io.pinlog.server.dispatch.Dispatcher;
+import io.pinlog.server.dispatch.LocalSignals;
 import io.pinlog.server.forward.FanOutRelay;
 import io.pinlog.server.forward.ForwarderFactory;
 import io.pinlog.server.forward.RequestRelay;
@@ -95,7 +98,7 @@ public final class NodeServer implements AutoCloseable {
                       credentials,
                       config.memoryBytes(),
                       fatalErrorHandler)));
-      workerLink = addResource(new WorkerLink(node, listener.getNextLoop()));
+      workerLink = addResource(new WorkerLink(node));
       node.addLedGroupsListener(workerLink::updateAssignment);
       node.setWorkerMonitor(workerLink);
       client =
@@ -186,7 +189,10 @@ public final class NodeServer implements AutoCloseable {
 
     List<ServerServiceDefinition> services = new ArrayList<>();
     services.add(
-        new ExchangeService(dispatcher, metrics.createBudget("responses"), listener::getCurrentLoop)
+        new ExchangeService(
+                dispatcher,
+                metrics.createBudget("responses"),
+                () -> node.getLoop().deferExecutor(requireNonNull(listener.findCurrentLoop())))
             .bindService());
     services.add(ProtoReflectionServiceV1.newInstance().bindService());
 
@@ -200,6 +206,13 @@ public final class NodeServer implements AutoCloseable {
     ForwarderFactory forwarders =
         new ForwarderFactory(
             client,
+            new LocalSignals(
+                    node,
+                    dispatcher,
+                    forwardingBudget,
+                    listener::findCurrentLoop,
+                    FORWARDING_TIMEOUT)
+                ::wrapExecutor,
             access,
             forwardingBudget,
             metrics.createBudget("subscriptions"),

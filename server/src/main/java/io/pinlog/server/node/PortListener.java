@@ -22,7 +22,6 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPipeline;
-import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.ReflectiveChannelFactory;
 import io.netty.channel.ServerChannel;
@@ -120,18 +119,14 @@ final class PortListener implements AutoCloseable {
     return requireNonNull(server).getPort();
   }
 
-  EventLoop getNextLoop() {
-    return loops.next();
-  }
-
-  /** Returns the event loop of the calling thread. */
-  EventExecutor getCurrentLoop() {
+  /** Returns the event loop of the calling thread, or null. */
+  @Nullable EventExecutor findCurrentLoop() {
     for (EventExecutor loop : loops) {
       if (loop.inEventLoop()) {
         return loop;
       }
     }
-    throw new IllegalStateException(Thread.currentThread() + " is not an event loop");
+    return null;
   }
 
   /** Closes the port and its connections. The event loops run until {@link #close}. */

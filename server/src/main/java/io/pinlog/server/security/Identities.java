@@ -10,7 +10,7 @@ import java.util.Locale;
 /** The built-in identities, and the rules for comparing and naming identities. */
 public final class Identities {
   /** A node or a worker. */
-  static final Identity NODE = createIdentity("node", TokenRole.ROLE_NODE);
+  public static final Identity NODE = createIdentity("node", TokenRole.ROLE_NODE);
 
   /** Every caller of a node that is not secured. */
   static final Identity ANONYMOUS = createIdentity("anonymous", TokenRole.ROLE_NODE);

@@ -11,20 +11,33 @@ import org.jspecify.annotations.Nullable;
  * small entry, so a task joins a running thread's queue unless that thread is behind or blocked.
  * Thread-safe.
  */
-public final class CoalescingExecutor implements Executor {
-  static final long MAX_WAIT_NANOS = 1_000_000;
+final class CoalescingExecutor implements Executor {
+  /** How long the results of finished tasks wait for those of the running one. */
+  static final long MAX_REPORT_DELAY_NANOS = 1_000_000;
 
   private record Task(Runnable action, long submitNanos) {}
 
   private final Executor pool;
   private final int maxThreadCount;
+  private final long maxWaitNanos;
   private final LongSupplier clockNanos;
+  private final Runnable resultListener;
   private final Queue<Task> tasks = new ArrayDeque<>();
   private int threadCount;
   private long lastStartNanos;
   private long lastTakeNanos;
 
-  CoalescingExecutor(Executor pool, int maxThreadCount, LongSupplier clockNanos) {
+  /**
+   * {@code resultListener} runs after a thread's last task, and about once a millisecond before.
+   */
+  CoalescingExecutor(
+      Executor pool,
+      int maxThreadCount,
+      long maxWaitNanos,
+      LongSupplier clockNanos,
+      Runnable resultListener) {
+    this.maxWaitNanos = maxWaitNanos;
+    this.resultListener = resultListener;
     this.pool = pool;
     this.maxThreadCount = maxThreadCount;
     this.clockNanos = clockNanos;
@@ -42,7 +55,7 @@ public final class CoalescingExecutor implements Executor {
   /**
    * Must also be called periodically, so that a blocked task cannot delay the last ones for long.
    */
-  public void maybeAddThread() {
+  void maybeAddThread() {
     if (reserveThread()) {
       pool.execute(this::runTasks);
     }
@@ -55,7 +68,7 @@ public final class CoalescingExecutor implements Executor {
       return false;
     }
     long waitStartNanos = Math.max(lastStartNanos, Math.min(oldest.submitNanos(), lastTakeNanos));
-    if (threadCount > 0 && nowNanos - waitStartNanos < MAX_WAIT_NANOS) {
+    if (threadCount > 0 && nowNanos - waitStartNanos < maxWaitNanos) {
       return false;
     }
     threadCount++;
@@ -64,9 +77,16 @@ public final class CoalescingExecutor implements Executor {
   }
 
   private void runTasks() {
+    long reportNanos = clockNanos.getAsLong();
     for (Task task = takeTask(); task != null; task = takeTask()) {
+      long nowNanos = clockNanos.getAsLong();
+      if (nowNanos - reportNanos >= MAX_REPORT_DELAY_NANOS) {
+        reportNanos = nowNanos;
+        resultListener.run();
+      }
       task.action().run();
     }
+    resultListener.run();
   }
 
   private synchronized @Nullable Task takeTask() {

@@ -5,7 +5,6 @@ import io.netty.channel.EventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.pinlog.api.PinlogException;
 import io.pinlog.client.Futures;
-import io.pinlog.server.transport.EventLoops;
 import io.pinlog.server.transport.ShortSliceThreadFactory;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
@@ -32,6 +31,8 @@ public final class NodeThreads implements AutoCloseable {
   private static final int APPLY_THREAD_COUNT = Math.clamp(PROCESSOR_COUNT, 2, 8);
   private static final int READ_THREAD_COUNT = Math.clamp(PROCESSOR_COUNT, 4, 16);
   private static final long APPLY_SLICE_NANOS = 1_000_000;
+  private static final long LEADER_WAIT_NANOS = 1_000_000;
+  private static final long FOLLOWER_WAIT_NANOS = 10_000_000;
   private static final int MAX_CONTROL_THREADS = 64;
   private static final Duration IDLE_BACKGROUND_INTERVAL = Duration.ofSeconds(2);
   private static final Duration REJECTION_DELAY = Duration.ofMillis(10);
@@ -40,8 +41,8 @@ public final class NodeThreads implements AutoCloseable {
   private final Consumer<Throwable> fatalErrorHandler;
   private final ActivityMonitor activity = new ActivityMonitor();
 
-  /** Runs the replica host and its peer connections, so that a message needs no thread handoff. */
-  private final EventLoop eventLoop = EventLoops.createGroup("pinlog-raft", 1).next();
+  private final NodeLoop loop;
+  private final EventLoop eventLoop;
 
   /** Grows on demand, so that a sync never queues behind reads or segment preparation. */
   private final ExecutorService logExecutor =
@@ -59,8 +60,18 @@ public final class NodeThreads implements AutoCloseable {
           Integer.MAX_VALUE,
           new SynchronousQueue<>());
 
-  private final CoalescingExecutor applyExecutor =
-      new CoalescingExecutor(applyPool, APPLY_THREAD_COUNT, System::nanoTime);
+  /**
+   * No request waits for a follower's state machine, so it neither preempts nor delays a leader's.
+   */
+  private final ExecutorService followerPool =
+      createPool(
+          new DefaultThreadFactory("pinlog-follow", true),
+          0,
+          Integer.MAX_VALUE,
+          new SynchronousQueue<>());
+
+  private final CoalescingExecutor leaderExecutor;
+  private final CoalescingExecutor followerExecutor;
   private final ExecutorService readExecutor =
       createReadPool(new ShortSliceThreadFactory("pinlog-read"));
   private final ExecutorService scanExecutor =
@@ -72,26 +83,34 @@ public final class NodeThreads implements AutoCloseable {
           MAX_CONTROL_THREADS,
           new SynchronousQueue<>());
 
-  private final ProposalPacer proposalPacer = new ProposalPacer(this::runOnLoop, eventLoop);
-
   public NodeThreads(Consumer<Throwable> fatalErrorHandler) {
     this.fatalErrorHandler = fatalErrorHandler;
+    loop = new NodeLoop(fatalErrorHandler);
+    eventLoop = loop.getEventLoop();
+    leaderExecutor = createApplyExecutor(applyPool, LEADER_WAIT_NANOS);
+    followerExecutor = createApplyExecutor(followerPool, FOLLOWER_WAIT_NANOS);
   }
 
   public EventLoop getEventLoop() {
     return eventLoop;
   }
 
-  public ProposalPacer getProposalPacer() {
-    return proposalPacer;
+  public NodeLoop getLoop() {
+    return loop;
   }
 
   public Executor getLogExecutor() {
     return logExecutor;
   }
 
-  public CoalescingExecutor getApplyExecutor() {
-    return applyExecutor;
+  public Executor getApplyExecutor(boolean isLeader) {
+    return isLeader ? leaderExecutor : followerExecutor;
+  }
+
+  /** Must be called periodically; see {@link CoalescingExecutor#maybeAddThread}. */
+  public void maybeAddApplyThreads() {
+    leaderExecutor.maybeAddThread();
+    followerExecutor.maybeAddThread();
   }
 
   public Executor getReadExecutor() {
@@ -110,11 +129,7 @@ public final class NodeThreads implements AutoCloseable {
 
   /** An exception in {@code task} is fatal. After shutdown, the task is discarded. */
   public void runOnLoop(Runnable task) {
-    try {
-      eventLoop.execute(() -> runGuarded(task));
-    } catch (RejectedExecutionException e) {
-      LOG.debug("Discarded a task after shutdown", e);
-    }
+    loop.runOnLoop(task);
   }
 
   /** Blocks until the event loop has run {@code task}. */
@@ -124,7 +139,7 @@ public final class NodeThreads implements AutoCloseable {
 
   public void repeatOnLoop(Duration interval, Runnable task) {
     eventLoop.scheduleWithFixedDelay(
-        () -> runGuarded(task), 0, interval.toMillis(), TimeUnit.MILLISECONDS);
+        () -> loop.runGuarded(task), 0, interval.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   /** Waits {@code idleInterval} instead of {@code interval} while the node is idle. */
@@ -200,6 +215,7 @@ public final class NodeThreads implements AutoCloseable {
     eventLoop.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     stopReadThreads();
     stopPool(applyPool);
+    stopPool(followerPool);
     stopPool(logExecutor);
   }
 
@@ -227,12 +243,13 @@ public final class NodeThreads implements AutoCloseable {
     }
   }
 
-  private void runGuarded(Runnable task) {
-    try {
-      task.run();
-    } catch (RuntimeException | Error e) {
-      fatalErrorHandler.accept(e);
-    }
+  private CoalescingExecutor createApplyExecutor(Executor pool, long maxWaitNanos) {
+    return new CoalescingExecutor(
+        task -> pool.execute(() -> loop.runWithoutWakeups(task)),
+        APPLY_THREAD_COUNT,
+        maxWaitNanos,
+        System::nanoTime,
+        loop::wakeUp);
   }
 
   private static void stopPool(ExecutorService pool) {
@@ -275,7 +292,7 @@ public final class NodeThreads implements AutoCloseable {
     @Override
     public void run() {
       nextRun.cancel(false);
-      runGuarded(task);
+      loop.runGuarded(task);
       nextRun =
           eventLoop.schedule(
               this, (activity.isIdle() ? idleInterval : interval).toNanos(), TimeUnit.NANOSECONDS);

@@ -10,7 +10,6 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Timer;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.EventLoop;
 import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestValidator;
@@ -18,11 +17,13 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ReplayCounts;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.core.step.RoundScheduler;
 import io.pinlog.core.step.StepDriver;
 import io.pinlog.core.step.StepHost;
 import io.pinlog.server.cluster.ClusterNode;
 import io.pinlog.server.group.LocalGroup;
 import io.pinlog.server.monitoring.LatencyBuckets;
+import io.pinlog.server.threads.NodeLoop;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,17 +47,6 @@ final class NodeStepHost implements StepHost {
   /** Enough to saturate the node. More would only lengthen the worker's round trips. */
   private static final long WINDOW_BYTES = Math.min(CAPACITY_BYTES / 4, (6L + CORE_COUNT) << 20);
 
-  /**
-   * Each round costs wakeups, messages and syncs on three nodes, so the linger between two batches
-   * grows with the calls in progress. A caller that waits for each response is never delayed. One
-   * core overlaps none of those costs, which take most of it at 300 steps/s, so it lingers far
-   * longer (journal/fleet.md).
-   */
-  private static final long LINGER_NANOS_PER_CALL =
-      CORE_COUNT == 1 ? 8_000_000 : 90_000 / CORE_COUNT;
-
-  private static final long MAX_LINGER_NANOS = CORE_COUNT == 1 ? 24_000_000 : 4_000_000;
-
   private enum Access {
     COMMAND,
     QUERY,
@@ -64,7 +54,8 @@ final class NodeStepHost implements StepHost {
   }
 
   private final ClusterNode node;
-  private final EventLoop loop;
+  private final NodeLoop loop;
+  private final RoundScheduler rounds;
   private final StepDriver driver;
 
   private volatile Map<Stage, Timer> stageTimers = Map.of();
@@ -74,15 +65,15 @@ final class NodeStepHost implements StepHost {
   private volatile long admittedBytes;
   private volatile boolean preparing;
   private @Nullable Channel channel;
-  private long lingerEndNanos = System.nanoTime();
   private final Map<Stage, LongSummaryStatistics> recentStages = new EnumMap<>(Stage.class);
   private boolean flushQueued;
-  private boolean timerScheduled;
 
-  NodeStepHost(ClusterNode node, EventLoop loop) {
+  NodeStepHost(ClusterNode node) {
     this.node = node;
-    this.loop = loop;
+    loop = node.getLoop();
+    rounds = loop.getRounds();
     driver = new StepDriver(this, CAPACITY_BYTES, WINDOW_BYTES);
+    loop.runOnLoop(() -> rounds.setDispatcher(this::dispatchCalls));
   }
 
   StepDriver getDriver() {
@@ -149,33 +140,26 @@ final class NodeStepHost implements StepHost {
 
   @Override
   public void runOnDriver(Runnable task) {
-    loop.execute(task);
+    loop.runOnLoop(task);
   }
 
   /** The flush follows the loop's queued tasks, so that their messages share its batch. */
   @Override
   public void requestFlush(boolean urgent) {
-    if (flushQueued || (timerScheduled && !urgent)) {
-      return;
-    }
-    long delayNanos = urgent ? 0 : lingerEndNanos - System.nanoTime();
-    if (delayNanos <= 0) {
+    rounds.requestRound();
+    if (urgent && !flushQueued) {
       flushQueued = true;
-      loop.execute(
+      loop.runOnLoop(
           () -> {
             flushQueued = false;
-            flushBatch();
+            driver.flushMessages();
           });
-    } else {
-      timerScheduled = true;
-      loop.schedule(
-          () -> {
-            timerScheduled = false;
-            flushBatch();
-          },
-          delayNanos,
-          NANOSECONDS);
     }
+  }
+
+  @Override
+  public void finishExecution(boolean isAwaited) {
+    rounds.finishExecution(isAwaited);
   }
 
   @Override
@@ -299,14 +283,9 @@ final class NodeStepHost implements StepHost {
         : Access.QUERY;
   }
 
-  private void flushBatch() {
+  private int dispatchCalls() {
     int callCount = driver.flushBatch();
     publishAdmittedBytes();
-    if (callCount > 0) {
-      lingerEndNanos =
-          System.nanoTime()
-              + Math.min(
-                  MAX_LINGER_NANOS, (driver.getDispatchedCount() - 1) * LINGER_NANOS_PER_CALL);
-    }
+    return callCount;
   }
 }

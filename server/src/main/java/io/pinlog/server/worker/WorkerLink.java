@@ -23,6 +23,7 @@ import io.pinlog.core.step.WorkerCall;
 import io.pinlog.server.cluster.ClusterNode;
 import io.pinlog.server.leadership.WarmUp;
 import io.pinlog.server.leadership.WorkerMonitor;
+import io.pinlog.server.threads.NodeLoop;
 import io.pinlog.server.transport.EventLoops;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -36,8 +37,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The node's end of the Unix socket to its worker. It runs the {@link StepDriver} on one event
- * loop, and watches the worker's heartbeats. Thread-safe.
+ * The node's end of the Unix socket to its worker. It runs the {@link StepDriver} on the {@link
+ * NodeLoop}, and watches the worker's heartbeats. Thread-safe.
  */
 public final class WorkerLink implements WorkerMonitor, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(WorkerLink.class);
@@ -66,10 +67,10 @@ public final class WorkerLink implements WorkerMonitor, AutoCloseable {
   private @Nullable Session session;
 
   /** Creates a link whose worker is not yet available. */
-  public WorkerLink(ClusterNode node, EventLoop loop) {
+  public WorkerLink(ClusterNode node) {
     this.node = node;
-    this.loop = loop;
-    host = new NodeStepHost(node, loop);
+    loop = node.getLoop().getEventLoop();
+    host = new NodeStepHost(node);
     driver = host.getDriver();
     node.setLeadershipEligible(false);
   }
@@ -188,7 +189,7 @@ public final class WorkerLink implements WorkerMonitor, AutoCloseable {
   }
 
   public void forwardCalls(List<WorkerCall> calls) {
-    loop.execute(() -> driver.admitCalls(calls));
+    node.getLoop().runBeforeRound(() -> driver.admitCalls(calls));
   }
 
   /** Stops listening. An attached worker stays attached. */

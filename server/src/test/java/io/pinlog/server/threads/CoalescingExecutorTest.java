@@ -7,11 +7,19 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class CoalescingExecutorTest {
+  private static final long MAX_WAIT_NANOS = 1_000_000;
+
+  private final List<Integer> reportedCounts = new ArrayList<>();
   private final List<Runnable> threads = new ArrayList<>();
   private final List<Integer> results = new ArrayList<>();
   private long nowNanos;
   private final CoalescingExecutor executor =
-      new CoalescingExecutor(threads::add, 3, () -> nowNanos);
+      new CoalescingExecutor(
+          threads::add,
+          3,
+          MAX_WAIT_NANOS,
+          () -> nowNanos,
+          () -> reportedCounts.add(results.size()));
 
   @Test
   void tasksShareOneThreadUntilItEnds() {
@@ -31,7 +39,7 @@ final class CoalescingExecutorTest {
     executor.execute(() -> results.add(1));
 
     for (int expectedCount : List.of(2, 3, 3)) {
-      nowNanos += CoalescingExecutor.MAX_WAIT_NANOS;
+      nowNanos += MAX_WAIT_NANOS;
       executor.maybeAddThread();
       executor.maybeAddThread();
       assertThat(threads).hasSize(expectedCount);
@@ -45,7 +53,7 @@ final class CoalescingExecutorTest {
   void taskDoesNotWaitForABlockedThread() {
     executor.execute(
         () -> {
-          nowNanos += CoalescingExecutor.MAX_WAIT_NANOS;
+          nowNanos += MAX_WAIT_NANOS;
           executor.execute(() -> results.add(1));
           threads.removeFirst().run();
           results.add(2);
@@ -54,5 +62,17 @@ final class CoalescingExecutorTest {
     threads.removeFirst().run();
 
     assertThat(results).containsExactly(1, 2);
+  }
+
+  @Test
+  void resultsAreReportedAfterASlowTaskAndAfterTheLast() {
+    executor.execute(() -> results.add(1));
+    executor.execute(() -> nowNanos += CoalescingExecutor.MAX_REPORT_DELAY_NANOS);
+    executor.execute(() -> results.add(2));
+    executor.execute(() -> results.add(3));
+
+    threads.removeFirst().run();
+
+    assertThat(reportedCounts).containsExactly(1, 3);
   }
 }

@@ -270,7 +270,7 @@ public final class Router {
     call.future.completeExceptionally(new PinlogException(CLOSED_FAILURE));
   }
 
-  private static boolean isRetried(Failure failure) {
+  public static boolean isRetried(Failure failure) {
     return switch (failure.getCode()) {
       case NOT_LEADER -> true;
       // The node has already retried, and a timeout would hide the names of the groups.

@@ -18,7 +18,7 @@ final class NativeLongs {
   private final @Nullable Arena arena;
 
   @SuppressWarnings("MustBeClosedChecker") // The owner calls freeMemory.
-NativeLongs(int length) {
+  NativeLongs(int length) {
     arena = length > MAX_HEAP_LENGTH ? Arena.ofShared() : null;
     ByteBuffer bytes =
         arena == null

@@ -9,6 +9,7 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.Response;
 import io.pinlog.core.history.StoredMessages;
+import io.pinlog.core.step.RoundScheduler;
 import io.pinlog.core.step.StepDriver;
 import io.pinlog.core.step.StepHost;
 import io.pinlog.simulator.kernel.Scheduler;
@@ -20,17 +21,18 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
 /**
- * Runs a node's production {@link StepDriver}, with random delays on the link in each direction.
+ * Runs a node's production {@link StepDriver} and {@link RoundScheduler}, with random delays on the
+ * link in each direction.
  */
-final class SimulatedStepHost implements StepHost {
-  private static final int MAX_LINGER_MS = 3;
+final class SimulatedStepHost implements StepHost, RoundScheduler.Loop {
 
   final StepDriver driver;
   private final Scheduler scheduler;
   private final RequestExecutor store;
   private final Consumer<byte[]> worker;
   private final Queue<byte[]> workerBatches = new ArrayDeque<>();
-  private boolean flushScheduled;
+  private final RoundScheduler rounds;
+  private long timerNumber;
 
   /** {@code store} executes a request once, on the worker's own node. */
   SimulatedStepHost(Scheduler scheduler, RequestExecutor store, Consumer<byte[]> worker) {
@@ -40,6 +42,10 @@ final class SimulatedStepHost implements StepHost {
     // Small limits make requests wait, and the smallest refuse them.
     long windowBytes = 4096L << scheduler.random.nextInt(8);
     driver = new StepDriver(this, 8 * windowBytes, windowBytes);
+    rounds =
+        new RoundScheduler(
+            this, RoundScheduler.Pacing.forCoreCount(scheduler.random.nextInt(1, 5)));
+    rounds.setDispatcher(driver::flushBatch);
   }
 
   void receiveBatch(ByteBuffer batch) {
@@ -59,15 +65,32 @@ final class SimulatedStepHost implements StepHost {
 
   @Override
   public void requestFlush(boolean urgent) {
-    if (!flushScheduled) {
-      flushScheduled = true;
-      scheduler.scheduleTask(
-          urgent ? 0 : scheduler.random.nextInt(MAX_LINGER_MS),
-          () -> {
-            flushScheduled = false;
-            driver.flushBatch();
-          });
+    rounds.requestRound();
+    if (urgent) {
+      runOnLoop(driver::flushMessages);
     }
+  }
+
+  @Override
+  public void finishExecution(boolean isAwaited) {
+    rounds.finishExecution(isAwaited);
+  }
+
+  @Override
+  public void runOnLoop(Runnable task) {
+    runOnDriver(task);
+  }
+
+  @Override
+  public void setTimer(long delayNanos, Runnable task) {
+    long number = ++timerNumber;
+    scheduler.scheduleTask(
+        Math.ceilDiv(delayNanos, 1_000_000),
+        () -> {
+          if (number == timerNumber) {
+            task.run();
+          }
+        });
   }
 
   @Override
@@ -88,13 +111,25 @@ final class SimulatedStepHost implements StepHost {
 
   @Override
   public List<CompletableFuture<Response>> executeRequests(int groupId, List<Request> requests) {
-    return requests.stream()
-        .map(
-            request ->
-                store
-                    .execute(request)
-                    .exceptionally(error -> PinlogException.from(error).toResponse()))
-        .toList();
+    return requests.stream().map(this::executeRequest).toList();
+  }
+
+  private CompletableFuture<Response> executeRequest(Request request) {
+    CompletableFuture<Boolean> start = new CompletableFuture<>();
+    CompletableFuture<Response> response =
+        start
+            .thenCompose(_ -> store.execute(request))
+            .exceptionally(error -> PinlogException.from(error).toResponse());
+    if (request.getStoreQuery().getLoadStream().getSpeculative()) {
+      start.complete(true);
+    } else {
+      rounds.addProposer(
+          () -> {
+            start.complete(true);
+            rounds.addEntry(response);
+          });
+    }
+    return response;
   }
 
   @Override

@@ -44,11 +44,11 @@ class HttpApiTest {
     String responses =
         http.sendRawText(
             request.formatted("http://localhost/v1/cluster")
-                + request.formatted("/v1/cluster")
+                + request.formatted("/v1/cluster").repeat(3)
                 + "GET /incomplete",
             /* halfClose= */ true);
 
-    assertThat(responses.lines()).filteredOn(line -> line.startsWith("HTTP/1.1 200")).hasSize(2);
+    assertThat(responses.lines()).filteredOn(line -> line.startsWith("HTTP/1.1 200")).hasSize(4);
     assertThat(http.sendRawText(request.formatted("http://other.invalid/v1/cluster")))
         .startsWith("HTTP/1.1 403");
   }
