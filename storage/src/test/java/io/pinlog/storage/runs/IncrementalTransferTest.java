@@ -326,7 +326,7 @@ class IncrementalTransferTest {
 
   private static StoreFixture createFixture(int recordFanIn) {
     return new StoreFixture(
-        new StoreOptions(recordFanIn * 6L << 10, 8 << 10, 2 << 10, 32, recordFanIn));
+        new StoreOptions(recordFanIn * (6L << 10), 8 << 10, 2 << 10, 32, recordFanIn));
   }
 
   private static HistoryStore createSource(long lastIndex, int recordFanIn) {
