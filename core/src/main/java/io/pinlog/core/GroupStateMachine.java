@@ -33,6 +33,9 @@ public interface GroupStateMachine extends StateMachine<List<Response>> {
   /** Returns the log index of the last change that the group's worker must read, or 0. */
   long getConfigurationIndex();
 
+  /** Returns the size of the state on disk. Thread-safe. */
+  long estimateStoredBytes();
+
   /** Returns the slots of the applied state. The metadata group has none. */
   default SlotRange getSlots() {
     return SlotRange.getDefaultInstance();

@@ -200,6 +200,11 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
   }
 
   @Override
+  public final long estimateStoredBytes() {
+    return store.estimateStoredBytes();
+  }
+
+  @Override
   public final void rejectState() {
     store.rejectState();
   }
@@ -412,6 +417,11 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
   }
 
   private void reloadState() {
+    Marker marker = expectedMarker;
+    if (marker != null) {
+      // The new state may follow the marker's entry.
+      marker.view().completeExceptionally(new IllegalStateException("The state was replaced"));
+    }
     transaction = null;
     storageFailure = null;
     featureLevel = 0;

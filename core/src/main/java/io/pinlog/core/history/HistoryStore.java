@@ -30,6 +30,11 @@ public interface HistoryStore extends AutoCloseable {
   /** Returns an applied index that survives a power failure. */
   long getDurableIndex();
 
+  /** Returns the size on disk of the flushed state, or 0 if that is unknown. Thread-safe. */
+  default long estimateStoredBytes() {
+    return 0;
+  }
+
   /** Starts making the last commit durable. */
   void requestFlush();
 

@@ -1,6 +1,7 @@
 package io.pinlog.core.history;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.SubscriptionCursor;
@@ -53,6 +54,16 @@ public interface HistoryView extends HistoryReader, AutoCloseable {
 
   /** Returns a hash of the content, which is equal on all correct replicas at one applied index. */
   ByteString computeHash(LongConsumer throttle);
+
+  /**
+   * Verifies and hashes the part of the state that belongs to {@code slots}. The parts of any
+   * division of the slots together cover the state. The hash of all slots is that of {@link
+   * #computeHash}.
+   */
+  default ByteString scrubSlots(SlotRange slots, LongConsumer throttle) {
+    verifyFiles(throttle);
+    return computeHash(throttle);
+  }
 
   @Override
   void close();

@@ -3,6 +3,7 @@ package io.pinlog.core.placement;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.NodeInfo;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.SplitTarget;
 import java.util.Map;
 import java.util.Set;
@@ -17,6 +18,7 @@ import java.util.stream.Collectors;
  *     that have not just changed and are not about to change their leader
  * @param extraWeights by group ID, the extra weights that must change
  * @param deferredSplits the recently requested splits, which a partition may have refused
+ * @param oversizedSlots the slots of each partition that stores too many bytes
  * @param membershipStable whether no node has recently joined or started draining
  */
 public record ClusterObservation(
@@ -26,6 +28,7 @@ public record ClusterObservation(
     Set<Integer> healthyGroupIds,
     Map<Integer, Integer> extraWeights,
     Set<SplitTarget> deferredSplits,
+    Set<SlotRange> oversizedSlots,
     boolean membershipStable) {
 
   /** Returns the observation of a cluster in which every node and group is healthy. */
@@ -34,6 +37,7 @@ public record ClusterObservation(
         map.getNodesList().stream().map(NodeInfo::getNodeId).collect(Collectors.toSet());
     Set<Integer> groupIds =
         map.getGroupsList().stream().map(GroupInfo::getGroupId).collect(Collectors.toSet());
-    return new ClusterObservation(nodeIds, nodeIds, Set.of(), groupIds, Map.of(), Set.of(), true);
+    return new ClusterObservation(
+        nodeIds, nodeIds, Set.of(), groupIds, Map.of(), Set.of(), Set.of(), true);
   }
 }

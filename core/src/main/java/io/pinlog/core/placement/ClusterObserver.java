@@ -100,6 +100,10 @@ public final class ClusterObserver {
         selectHealthyGroups(map, groups, nowMs),
         load.addSample(map, groups, nowMs),
         Set.copyOf(splitRequestMs.keySet()),
+        groups.stream()
+            .filter(GroupReport::hasOversizedSlots)
+            .map(GroupReport::getOversizedSlots)
+            .collect(Collectors.toSet()),
         nowMs - membershipChangeMs >= STABLE_DELAY_MS);
   }
 

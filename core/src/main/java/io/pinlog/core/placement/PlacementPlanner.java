@@ -205,7 +205,8 @@ public final class PlacementPlanner {
     }
     Set<Group> oversizedGroups = new LinkedHashSet<>();
     for (Group group : model.groups) {
-      if (Slots.countSlots(group.info.getSlots()) > Slots.COUNT / partitionCount
+      if ((Slots.countSlots(group.info.getSlots()) > Slots.COUNT / partitionCount
+              || observation.oversizedSlots().contains(group.info.getSlots()))
           && PartitionSplits.canSplit(map, group.info)
           && !observation.deferredSplits().contains(Splits.createTarget(group.info))) {
         oversizedGroups.add(group);

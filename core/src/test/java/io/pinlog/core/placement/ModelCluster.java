@@ -13,6 +13,7 @@ import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.InitializeCluster;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.RemoveNode;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.SplitOrigin;
 import io.pinlog.api.v1.SplitPhase;
 import io.pinlog.api.v1.SplitUpdate;
@@ -34,6 +35,7 @@ import java.util.stream.Stream;
 final class ModelCluster {
   final Set<Long> unreachableIds = new HashSet<>();
   final Set<Long> failedIds = new HashSet<>();
+  final Set<SlotRange> oversizedSlots = new HashSet<>();
   ClusterMap map;
   int moveCount;
   long movedSlotCount;
@@ -182,6 +184,13 @@ final class ModelCluster {
     Set<Long> reachableIds = new HashSet<>(healthy.reachableNodeIds());
     reachableIds.removeAll(unreachableIds);
     return new ClusterObservation(
-        reachableIds, reachableIds, failedIds, healthy.healthyGroupIds(), Map.of(), Set.of(), true);
+        reachableIds,
+        reachableIds,
+        failedIds,
+        healthy.healthyGroupIds(),
+        Map.of(),
+        Set.of(),
+        oversizedSlots,
+        true);
   }
 }

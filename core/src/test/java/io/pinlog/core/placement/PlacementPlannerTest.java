@@ -8,9 +8,11 @@ import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ClusterMapUpdate;
 import io.pinlog.api.v1.DrainNode;
 import io.pinlog.api.v1.GroupAssignment;
+import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.PlacementSettings;
 import io.pinlog.api.v1.RemoveNode;
+import io.pinlog.api.v1.SlotRange;
 import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Set;
@@ -60,6 +62,21 @@ final class PlacementPlannerTest {
     cluster.runUntilConverged();
     assertThat(cluster.map.getGroupsCount()).isEqualTo(65);
     assertBalanced(cluster);
+  }
+
+  @Test
+  void partitionThatStoresTooMuchSplitsOnce() {
+    ModelCluster cluster = new ModelCluster(6, 3, 3, 1);
+    int groupCount = cluster.map.getGroupsCount();
+    SlotRange slots = cluster.map.getGroups(3).getSlots();
+    cluster.oversizedSlots.add(slots);
+
+    cluster.runUntilConverged();
+
+    assertThat(cluster.map.getGroupsList())
+        .hasSize(groupCount + 1)
+        .extracting(GroupInfo::getSlots)
+        .doesNotContain(slots);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.pinlog.server.cluster;
 
 import io.pinlog.api.ClusterMaps;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ControlRequest;
 import io.pinlog.api.v1.ControlResponse;
@@ -20,6 +21,7 @@ import io.pinlog.server.scrub.ScrubService;
 import io.pinlog.server.threads.NodeThreads;
 import io.pinlog.server.transport.ControlClient;
 import io.pinlog.server.transport.PeerTransport;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -53,7 +55,8 @@ final class DiskSupervisor implements ScrubHost {
       ControlClient control,
       NodeThreads threads,
       DiskMonitor monitor,
-      DiskUsageTracker usage) {
+      DiskUsageTracker usage,
+      Path dataDirectory) {
     this.membership = membership;
     this.groups = groups;
     this.transport = transport;
@@ -61,7 +64,7 @@ final class DiskSupervisor implements ScrubHost {
     this.threads = threads;
     this.monitor = monitor;
     this.usage = usage;
-    this.scrubs = new ScrubService(membership.getNodeId(), this);
+    this.scrubs = new ScrubService(membership.getNodeId(), this, dataDirectory.resolve("scrub"));
   }
 
   ScrubService getScrubService() {
@@ -112,6 +115,11 @@ final class DiskSupervisor implements ScrubHost {
           group.getGroupId(), new ScrubbedReplica(group.getReplica(), group.getStateMachine()));
     }
     return replicas;
+  }
+
+  @Override
+  public int getFeatureLevel() {
+    return FeatureLevels.getActiveLevel(membership.getMap());
   }
 
   @Override

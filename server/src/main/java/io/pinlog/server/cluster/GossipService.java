@@ -4,8 +4,10 @@ import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ClusterMapDelta;
 import io.pinlog.api.v1.Gossip;
 import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.GroupReport;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.NodeReport;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.placement.ControlTree;
 import io.pinlog.core.replica.ReplicaStatus;
 import io.pinlog.server.group.GroupRuntime;
@@ -32,6 +34,9 @@ final class GossipService {
 
   /** A member's address is dialed unless this many nodes before it in the map are all down. */
   private static final int SUCCESSOR_COUNT = 3;
+
+  /** At 100 MB/s, a lost replica of this size is rebuilt in about ten minutes. */
+  private final long maxPartitionBytes = Long.getLong("pinlog.split.maxBytes", 64L << 30);
 
   private final Membership membership;
   private final PeerTransport transport;
@@ -142,8 +147,13 @@ final class GossipService {
         long newCount =
             totalCount - reportedCommandCounts.getOrDefault(group.getGroupId(), totalCount);
         commandCounts.put(group.getGroupId(), totalCount);
-        report
-            .addLedGroupsBuilder()
+        GroupReport.Builder groupReport = report.addLedGroupsBuilder();
+        // The slots come first, because a split halves the size at the same time.
+        SlotRange slots = runtime.getStateMachine().getSlots();
+        if (runtime.getStateMachine().estimateStoredBytes() > maxPartitionBytes) {
+          groupReport.setOversizedSlots(slots);
+        }
+        groupReport
             .setGroupId(group.getGroupId())
             .setCommandsPerSecond(newCount * 1_000 / Math.max(1, nowMs - reportMs))
             .setHealthy(

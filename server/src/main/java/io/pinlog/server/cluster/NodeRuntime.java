@@ -172,7 +172,8 @@ final class NodeRuntime implements ClusterNode, PeerListener {
             control,
             threads,
             monitor,
-            new DiskUsageTracker(stores, monitor));
+            new DiskUsageTracker(stores, monitor),
+            config.dataDirectory());
     logRetention = new LogRetention(log, host, monitor, transport::getHeartbeats);
     ScrubService scrubs = closer.register(disk.getScrubService());
     divergence =

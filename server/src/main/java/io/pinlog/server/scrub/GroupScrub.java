@@ -1,147 +1,90 @@
 package io.pinlog.server.scrub;
 
-import static java.util.Objects.requireNonNull;
-
-import io.pinlog.api.PinlogException;
-import io.pinlog.api.Protocol;
-import io.pinlog.api.v1.Empty;
-import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.api.v1.ReplicaScrubRequest;
-import io.pinlog.api.v1.ReplicaScrubResult;
-import io.pinlog.api.v1.RequestBatch;
+import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.ScrubProgress;
 import io.pinlog.api.v1.ScrubReport;
 import io.pinlog.api.v1.ScrubVerdict;
-import io.pinlog.core.replica.Replica;
-import java.util.Collection;
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.core.GroupStateMachine;
+import io.pinlog.server.scrub.ScrubHost.ScrubbedReplica;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.TreeMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.function.Function;
 
-/** A leader's scrub of all voters of one group. It needs leadership only to append the marker. */
+/**
+ * A leader's scrub of all voters of one group, one range of slots at a time. Each part has its own
+ * marker, so no replica keeps old runs for long, and another leader can continue.
+ */
 final class GroupScrub {
-  /** A scrub can take hours, so one lost poll does not exclude a replica. */
-  private static final int MAX_FAILED_POLL_COUNT = 5;
+  /** The total wait for replicas that are being repaired. They then count as not verified. */
+  private static final Duration REPAIR_TIMEOUT = Duration.ofMinutes(30);
+
+  private static final long RETRY_DELAY_MS = 1_000;
+
+  /** About a minute at the default rate. */
+  private final long partBytes =
+      ScrubService.getPositiveSetting("pinlog.scrub.partBytes", 1L << 30);
 
   private final ScrubHost host;
-  private final Replica<?> replica;
+  private final ScrubbedReplica target;
   private final ScrubThrottle throttle;
-  private final int groupId;
-  private final List<Long> voterIds;
-  private final long markerId = ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE);
-  private final Map<Long, ReplicaScrubResult> results = new TreeMap<>();
-  private final Map<Long, String> lastErrors = new TreeMap<>();
+  private long remainingWaitNanos = REPAIR_TIMEOUT.toNanos();
 
-  GroupScrub(ScrubHost host, Replica<?> replica, ScrubThrottle throttle) {
+  GroupScrub(ScrubHost host, ScrubbedReplica target, ScrubThrottle throttle) {
     this.host = host;
-    this.replica = replica;
+    this.target = target;
     this.throttle = throttle;
-    groupId = replica.getStatus().groupId();
-    voterIds = replica.getStatus().configuration().voters();
   }
 
-  /** Blocks. Throws {@link PinlogException} if the marker cannot be committed. */
-  ScrubReport scrubGroup() {
-    Set<Long> preparedIds =
-        sendRequests(voterIds, _ -> createRequest().setPrepare(Empty.getDefaultInstance()))
-            .keySet();
-    commitMarker();
-    Map<Long, Integer> failedPollCounts = new HashMap<>();
-    preparedIds.forEach(nodeId -> failedPollCounts.put(nodeId, 0));
-    throttle.waitUntil(() -> pollResults(failedPollCounts));
-
-    ReplicaComparison comparison = new ReplicaComparison(voterIds.size(), results.values());
-    Set<Long> notifiedIds =
-        sendRequests(
-                results.keySet(),
-                nodeId ->
-                    createRequest()
-                        .setVerdict(comparison.createVerdict(requireNonNull(results.get(nodeId)))))
-            .keySet();
-    return createReport(comparison, notifiedIds);
-  }
-
-  private void commitMarker() {
-    RequestBatch marker =
-        RequestBatch.newBuilder()
-            .setFormatVersion(Protocol.FORMAT_VERSION)
-            .setMarkerId(markerId)
-            .build();
-    try {
-      throttle.awaitResult(replica.proposeCommand(marker.toByteArray()));
-    } catch (PinlogException e) {
-      throw new PinlogException(
-          ErrorCode.UNAVAILABLE,
-          "Cannot start a scrub of group " + groupId + ": " + e.getMessage(),
-          e);
-    }
-  }
-
-  /** Polls the nodes in {@code failedPollCounts}, and returns whether none is left to wait for. */
-  private boolean pollResults(Map<Long, Integer> failedPollCounts) {
-    failedPollCounts.replaceAll((_, count) -> count + 1);
-    sendRequests(
-            failedPollCounts.keySet(),
-            _ -> createRequest().setGetResult(Empty.getDefaultInstance()))
-        .forEach(
-            (nodeId, result) -> {
-              failedPollCounts.put(nodeId, 0);
-              if (result.getDone()) {
-                results.put(nodeId, result);
-                failedPollCounts.remove(nodeId);
-              }
-            });
-    failedPollCounts.values().removeIf(count -> count >= MAX_FAILED_POLL_COUNT);
-    return failedPollCounts.isEmpty();
-  }
-
-  private ScrubReport createReport(ReplicaComparison comparison, Set<Long> notifiedIds) {
-    ScrubReport.Builder report = ScrubReport.newBuilder().setDone(true);
-    comparison.findMajorityHash().ifPresent(report::setHash);
-    for (long nodeId : voterIds) {
-      String subject = "The replica on node " + host.describeNode(nodeId) + " ";
-      ReplicaScrubResult result = results.get(nodeId);
-      if (result == null) {
-        report.addUnverifiedReplicas(subject + "was not verified: " + lastErrors.get(nodeId));
-        continue;
+  /** Blocks. Throws {@link PinlogException} if a marker cannot be committed. */
+  ScrubReport scrubGroup(long scrubId, int firstSlot) {
+    ScrubReport.Builder total = ScrubReport.newBuilder();
+    ScrubProgress.Builder progress =
+        ScrubProgress.newBuilder().setScrubId(scrubId).setNextSlot(firstSlot);
+    Map<Long, ScrubVerdict> unrepaired = new HashMap<>();
+    for (int slot = firstSlot; slot < Slots.COUNT; ) {
+      SlotRange slots = selectPart(slot);
+      PartScrub part = compareReplicas(slots);
+      // A new leader repeats the first part with a finding, so that its report has it too.
+      if (part.isClean() && progress.getNextSlot() == slot) {
+        progress.setNextSlot(slots.getEnd());
       }
-      report
-          .setLogIndex(result.getLogIndex())
-          .setScrubbedBytes(report.getScrubbedBytes() + result.getScrubbedBytes());
-      ScrubVerdict verdict = comparison.createVerdict(result);
-      if (verdict.getRebuild() && notifiedIds.contains(nodeId)) {
-        report.addRepairs(subject + verdict.getProblem());
-      } else if (!verdict.getProblem().isEmpty()) {
-        report.addUnrepairedProblems(subject + verdict.getProblem());
-      }
+      slot = slots.getEnd();
+      ScrubReport report =
+          part.sendVerdicts(slot < Slots.COUNT ? progress.build() : null, unrepaired);
+      long scrubbedBytes = total.getScrubbedBytes() + report.getScrubbedBytes();
+      total.clearHash().mergeFrom(report).setScrubbedBytes(scrubbedBytes);
     }
-    return report.build();
+    List<String> unverified = total.getUnverifiedReplicasList().stream().distinct().toList();
+    return total.clearUnverifiedReplicas().addAllUnverifiedReplicas(unverified).build();
   }
 
-  private ReplicaScrubRequest.Builder createRequest() {
-    return ReplicaScrubRequest.newBuilder().setGroupId(groupId).setMarkerId(markerId);
+  /** The last part ends at the slot count. */
+  private SlotRange selectPart(int firstSlot) {
+    GroupStateMachine stateMachine = target.stateMachine();
+    SlotRange slots = stateMachine.getSlots();
+    long partCount = Math.ceilDiv(stateMachine.estimateStoredBytes(), partBytes);
+    // A replica of release 0.3.0 always hashes its whole state.
+    if (partCount <= 1 || host.getFeatureLevel() < FeatureLevels.FOURTH_LEVEL) {
+      return Slots.createRange(firstSlot, Slots.COUNT);
+    }
+    int end =
+        Math.max(firstSlot, slots.getStart())
+            + (int) Math.max(1, Slots.countSlots(slots) / partCount);
+    return Slots.createRange(firstSlot, end < slots.getEnd() ? end : Slots.COUNT);
   }
 
-  /** Sends the requests concurrently, and returns the successful responses by node ID. */
-  private Map<Long, ReplicaScrubResult> sendRequests(
-      Collection<Long> nodeIds, Function<Long, ReplicaScrubRequest.Builder> requestFactory) {
-    Map<Long, CompletableFuture<ReplicaScrubResult>> futures = new TreeMap<>();
-    nodeIds.forEach(
-        nodeId ->
-            futures.put(nodeId, host.sendRequest(nodeId, requestFactory.apply(nodeId).build())));
-    Map<Long, ReplicaScrubResult> responses = new TreeMap<>();
-    futures.forEach(
-        (nodeId, future) -> {
-          try {
-            responses.put(nodeId, throttle.awaitResult(future));
-          } catch (PinlogException e) {
-            lastErrors.put(nodeId, e.getFailure().getMessage());
-          }
-        });
-    return responses;
+  private PartScrub compareReplicas(SlotRange slots) {
+    while (true) {
+      long startNanos = System.nanoTime();
+      PartScrub part = new PartScrub(host, target.replica(), throttle);
+      if (part.compareReplicas(slots, /* awaitsRepairs= */ remainingWaitNanos > 0)) {
+        return part;
+      }
+      throttle.sleepUnlessCancelled(RETRY_DELAY_MS);
+      remainingWaitNanos -= System.nanoTime() - startNanos;
+    }
   }
 }

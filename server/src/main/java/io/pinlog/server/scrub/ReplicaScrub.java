@@ -1,8 +1,11 @@
 package io.pinlog.server.scrub;
 
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ReplicaScrubRequest;
 import io.pinlog.api.v1.ReplicaScrubResult;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.client.Futures;
 import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.replica.CorruptDataException;
@@ -16,16 +19,28 @@ import java.util.concurrent.TimeUnit;
  * Verifies and hashes one replica at a marker entry, on a view that later entries do not change.
  */
 final class ReplicaScrub {
+  /** The replica is being repaired or catching up, so a later marker may succeed. */
+  static final ErrorCode BUSY_CODE = ErrorCode.OVERLOADED;
+
   private static final int MARKER_TIMEOUT_SECONDS = 60;
 
   private final long markerId;
+  private final SlotRange slots;
   private final ScrubbedReplica target;
   private final ScrubThrottle throttle;
   private final CompletableFuture<HistoryView> view;
   private final CompletableFuture<ReplicaScrubResult> result;
 
-  ReplicaScrub(long markerId, ScrubbedReplica target, ScrubThrottle throttle, Executor executor) {
-    this.markerId = markerId;
+  ReplicaScrub(
+      ReplicaScrubRequest request,
+      ScrubbedReplica target,
+      ScrubThrottle throttle,
+      Executor executor) {
+    if (target.replica().getStatus().recovering()) {
+      throw new PinlogException(BUSY_CODE, "It is recovering");
+    }
+    markerId = request.getMarkerId();
+    slots = request.hasSlots() ? request.getSlots() : Slots.ALL;
     this.target = target;
     this.throttle = throttle;
     view =
@@ -63,8 +78,7 @@ final class ReplicaScrub {
     ReplicaScrubResult.Builder outcome = ReplicaScrubResult.newBuilder().setDone(true);
     try (HistoryView state = awaitView()) {
       outcome.setLogIndex(state.getAppliedIndex());
-      state.verifyFiles(throttle::acquireBytes);
-      outcome.setHash(state.computeHash(throttle::acquireBytes));
+      outcome.setHash(state.scrubSlots(slots, throttle::acquireBytes));
     } catch (CorruptDataException e) {
       outcome.setCorruption(String.valueOf(e.getMessage()));
     }
@@ -76,8 +90,10 @@ final class ReplicaScrub {
       return view.join();
     } catch (CompletionException e) {
       throw new PinlogException(
-          ErrorCode.UNAVAILABLE,
-          "It did not apply the scrub's log entry within " + MARKER_TIMEOUT_SECONDS + " s",
+          BUSY_CODE,
+          "Its state was replaced, or it did not apply the scrub's log entry within "
+              + MARKER_TIMEOUT_SECONDS
+              + " s",
           e);
     }
   }

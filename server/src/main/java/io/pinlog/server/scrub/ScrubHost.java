@@ -15,6 +15,9 @@ public interface ScrubHost {
   /** Returns the open replicas by group ID. */
   Map<Integer, ScrubbedReplica> getReplicas();
 
+  /** Returns the cluster's active level. */
+  int getFeatureLevel();
+
   String describeNode(long nodeId);
 
   /** Delivers {@code request} to the service of a node, which may be this one, with a timeout. */

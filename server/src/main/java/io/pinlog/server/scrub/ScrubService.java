@@ -12,11 +12,11 @@ import io.pinlog.api.v1.ScrubReport;
 import io.pinlog.api.v1.ScrubRequest;
 import io.pinlog.api.v1.ScrubStatus;
 import io.pinlog.client.Futures;
-import io.pinlog.core.replica.Replica;
 import io.pinlog.server.scrub.ScrubHost.ScrubbedReplica;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -45,6 +45,7 @@ public final class ScrubService implements Closeable {
 
   private final long nodeId;
   private final ScrubHost host;
+  private final ScrubProgressFile progress;
   private final RateLimiter limiter =
       RateLimiter.create((double) getPositiveSetting("pinlog.scrub.bytesPerSecond", 16 << 20));
   private final ScrubSchedule schedule =
@@ -67,9 +68,11 @@ public final class ScrubService implements Closeable {
   private CompletableFuture<ScrubReport> lastScrub =
       CompletableFuture.completedFuture(ScrubReport.getDefaultInstance());
 
-  public ScrubService(long nodeId, ScrubHost host) {
+  public ScrubService(long nodeId, ScrubHost host, Path progressPath) {
     this.nodeId = nodeId;
     this.host = host;
+    progress = new ScrubProgressFile(progressPath);
+    progress.getGroupIds().forEach(groupId -> schedule.requestScrub(groupId));
   }
 
   public void addTarget(ScrubTarget target) {
@@ -95,7 +98,7 @@ public final class ScrubService implements Closeable {
     replicas.forEach(
         (groupId, target) -> {
           if (schedule.isDue(groupId, nowMs) && target.replica().getStatus().leaderReady()) {
-            startGroupScrub(target.replica());
+            startGroupScrub(target, /* scrubId= */ 0);
           }
         });
     if (schedule.isDue(nodeId, nowMs)) {
@@ -110,7 +113,7 @@ public final class ScrubService implements Closeable {
       discardOldestReport();
       report =
           request.hasGroupId()
-              ? startGroupScrub(requireLeader(request.getGroupId()))
+              ? startGroupScrub(requireLeader(request.getGroupId()), request.getScrubId())
               : startScrub(nodeId, this::scrubFiles);
       requestedScrubs.put(request, report);
     }
@@ -132,8 +135,16 @@ public final class ScrubService implements Closeable {
       if (request.getVerdict().getRebuild()) {
         scrub.startRebuild("The replica " + request.getVerdict().getProblem());
       }
-      findings.recordVerdict(request.getGroupId(), result, request.getVerdict());
-      schedule.recordSuccess(request.getGroupId(), System.currentTimeMillis());
+      int groupId = request.getGroupId();
+      if (!request.hasProgress() || !request.getVerdict().getProblem().isEmpty()) {
+        findings.recordVerdict(groupId, result, request.getVerdict());
+      }
+      progress.saveProgress(groupId, request.hasProgress() ? request.getProgress() : null);
+      if (request.hasProgress()) {
+        schedule.recordFailure(groupId, System.currentTimeMillis());
+      } else {
+        schedule.recordSuccess(groupId, System.currentTimeMillis());
+      }
     }
     return result;
   }
@@ -160,9 +171,13 @@ public final class ScrubService implements Closeable {
     }
   }
 
-  private CompletableFuture<ScrubReport> startGroupScrub(Replica<?> replica) {
+  private CompletableFuture<ScrubReport> startGroupScrub(ScrubbedReplica target, long scrubId) {
+    int groupId = target.replica().getStatus().groupId();
     return startScrub(
-        replica.getStatus().groupId(), () -> new GroupScrub(host, replica, throttle).scrubGroup());
+        groupId,
+        () ->
+            new GroupScrub(host, target, throttle)
+                .scrubGroup(scrubId, progress.getNextSlot(groupId, scrubId)));
   }
 
   /** The subject counts as failed, and so is retried soon, unless the scrub records a success. */
@@ -208,8 +223,7 @@ public final class ScrubService implements Closeable {
           ErrorCode.NOT_FOUND, "The node has no replica of group " + request.getGroupId());
     }
     ReplicaScrub scrub =
-        new ReplicaScrub(
-            request.getMarkerId(), target, new ScrubThrottle(limiter, scrubbedBytes), threads);
+        new ReplicaScrub(request, target, new ScrubThrottle(limiter, scrubbedBytes), threads);
     ReplicaScrub previous = replicaScrubs.put(request.getGroupId(), scrub);
     if (previous != null) {
       previous.cancelScrub();
@@ -226,14 +240,14 @@ public final class ScrubService implements Closeable {
     return scrub;
   }
 
-  private Replica<?> requireLeader(int groupId) {
+  private ScrubbedReplica requireLeader(int groupId) {
     ScrubbedReplica target = host.getReplicas().get(groupId);
     if (target == null || !target.replica().getStatus().leaderReady()) {
       throw new PinlogException(
           ErrorCode.NOT_LEADER,
           "Node %s does not lead group %d".formatted(host.describeNode(nodeId), groupId));
     }
-    return target.replica();
+    return target;
   }
 
   private void discardOldestReport() {
@@ -252,7 +266,7 @@ public final class ScrubService implements Closeable {
     }
   }
 
-  private static long getPositiveSetting(String name, long defaultValue) {
+  static long getPositiveSetting(String name, long defaultValue) {
     long value = Long.getLong(name, defaultValue);
     if (value <= 0) {
       throw new PinlogException(

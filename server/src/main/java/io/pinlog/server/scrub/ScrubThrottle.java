@@ -64,7 +64,7 @@ public final class ScrubThrottle {
     cancellation.countDown();
   }
 
-  private void sleepUnlessCancelled(long delayMillis) {
+  void sleepUnlessCancelled(long delayMillis) {
     if (Uninterruptibles.awaitUninterruptibly(cancellation, delayMillis, TimeUnit.MILLISECONDS)) {
       throw new CancellationException("The scrub was cancelled");
     }

@@ -24,7 +24,23 @@ record EntryFilter(
     this(olderRuns, hashSeed, slots, null);
   }
 
-  boolean isNeeded(Cursor entry) throws IOException {
+  interface EntrySink {
+    void addEntry(Cursor entry) throws IOException;
+  }
+
+  /** Returns the size of the entries read, which is below {@code maxBytes} after the last one. */
+  long copyEntries(Cursor entries, long maxBytes, EntrySink sink) throws IOException {
+    long readBytes = 0;
+    while (readBytes < maxBytes && entries.advanceEntry()) {
+      readBytes += entries.keyLength + entries.valueLength;
+      if (isNeeded(entries)) {
+        sink.addEntry(entries);
+      }
+    }
+    return readBytes;
+  }
+
+  private boolean isNeeded(Cursor entry) throws IOException {
     return (slots == null || RunKeys.containsKey(slots, entry))
         && (!entry.deleted || mayHideEntry(entry.copyKey()))
         && (liveChunks == null || liveChunks.isLive(entry));

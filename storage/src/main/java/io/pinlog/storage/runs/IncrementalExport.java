@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class IncrementalExport {
   /** Bounds the work for a chunk, if the receiver has most records of a run. */
-  private static final int MAX_EXAMINED_CHUNK_COUNT = 16;
+  private static final int MAX_EXAMINED_CHUNK_COUNT = 4;
 
   private final RunView view;
   private final byte[] resumePoint;

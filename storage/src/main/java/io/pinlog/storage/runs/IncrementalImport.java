@@ -45,7 +45,7 @@ final class IncrementalImport implements StateImport {
   /** The window whose records are being written, and the last of them. */
   private RecordCursor cursor;
 
-  private @Nullable RecordRunWriter recordWriter;
+  private @Nullable DividingWriter recordWriter;
   private @Nullable RunWriter stateWriter;
   private byte lastType;
   private boolean ended;
@@ -136,7 +136,7 @@ final class IncrementalImport implements StateImport {
         finishRecords();
       }
       if (recordWriter != null) {
-        recordWriter.discardRun();
+        recordWriter.discardRuns();
       }
       if (stateWriter != null) {
         stateWriter.discardRun();
@@ -217,16 +217,17 @@ final class IncrementalImport implements StateImport {
         // A window that is resumed continues in the slot of its last key, or later.
         SlotRange remaining = Slots.createRange(ChunkReader.getSlot(chunk), slots.getEnd());
         recordWriter =
-            new RecordRunWriter(
+            new DividingWriter(
                 files,
+                RunKind.RECORDS,
                 staged.hashSeed,
                 slots,
                 cursor.lastKey().isEmpty() ? slots : remaining,
                 lowIndex + 1,
                 highIndex);
       }
-      saveRecords(recordWriter.finishRunBefore(chunk));
-      recordWriter.addChunk(chunk);
+      recordWriter.addEntry(chunk);
+      saveRecords(recordWriter.takeFinishedRuns());
       requireNonNull(requests).addChunk(chunk);
       cursor =
           new RecordCursor(
@@ -254,7 +255,7 @@ final class IncrementalImport implements StateImport {
 
   private void finishRecords() throws IOException {
     if (recordWriter != null) {
-      saveRecords(recordWriter.finishLastRun());
+      saveRecords(recordWriter.finishRuns());
       recordWriter = null;
     }
   }

@@ -36,11 +36,13 @@ final class LookupPrefetcher {
   static void prefetchHistory(RunFile[] runs, byte[] streamKey, long hash) {
     byte[] lastKey = RunKeys.createChunkKey(streamKey, Long.MAX_VALUE);
     for (RunFile run : runs) {
-      prefetchSection(run, streamKey, hash);
+      if (run.coversStream(streamKey)) {
+        prefetchSection(run, streamKey, hash);
+      }
     }
     long remainingBytes = MAX_HISTORY_BYTES;
     for (RunFile run : runs) {
-      if (remainingBytes > 0 && run.mayContain(streamKey, hash)) {
+      if (remainingBytes > 0 && run.mayContainStream(streamKey, hash)) {
         remainingBytes -= prefetchBlocks(run, streamKey, lastKey, remainingBytes);
       }
     }

@@ -2,6 +2,7 @@ package io.pinlog.storage.runs;
 
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.SlotRange;
+import io.pinlog.storage.runs.file.ChainedCursor;
 import io.pinlog.storage.runs.file.Cursor;
 import io.pinlog.storage.runs.file.Manifest;
 import io.pinlog.storage.runs.file.MergingCursor;
@@ -25,10 +26,9 @@ final class Merge {
   private record Work(
       List<RunFile> inputs,
       List<RunFile> retained,
-      SlotRange slots,
       Cursor entries,
       EntryFilter filter,
-      RunWriter writer,
+      DividingWriter writer,
       @Nullable StorePurge purge) {}
 
   final RunStore store;
@@ -89,7 +89,7 @@ final class Merge {
     if (current != null) {
       RunFile.releaseRuns(current.retained());
       try {
-        current.writer().discardRun();
+        current.writer().discardRuns();
       } catch (IOException e) {
         store.reportFailure(e);
       }
@@ -119,7 +119,12 @@ final class Merge {
                   start == 0,
                   manifest.slots(),
                   store.files.environment.options.getEntryBytes())
-              : MergingCursor.mergeCursors(inputs.stream().map(RunCursor::new).toList());
+              : MergingCursor.mergeCursors(
+                  ChainedCursor.openRuns(
+                      inputs.stream()
+                          .filter(run -> Slots.overlapsRange(manifest.slots(), run.info.slots()))
+                          .toList(),
+                      RunCursor::new));
       boolean narrowing =
           kind != RunKind.REQUESTS
               && inputs.stream()
@@ -135,10 +140,9 @@ final class Merge {
           new Work(
               inputs,
               retained,
-              manifest.slots(),
               entries,
               filter,
-              new RunWriter(store.files, kind, manifest.hashSeed(), RunOrigin.MERGE),
+              createWriter(manifest, inputs),
               store.files.findStartedPurge());
       return work;
     }
@@ -149,14 +153,24 @@ final class Merge {
     if (liveChunks != null) {
       liveChunks.saveCancellations();
     }
-    List<RunFile> inputs = current.inputs();
-    List<RunFile> outputs =
-        current
-            .writer()
-            .finishRun(
-                current.slots(),
-                inputs.stream().mapToLong(run -> run.info.minLogIndex()).min().orElseThrow(),
-                inputs.stream().mapToLong(run -> run.info.maxLogIndex()).max().orElseThrow());
-    store.installMergedRuns(inputs, outputs, current.purge());
+    store.installMergedRuns(current.inputs(), current.writer().finishRuns(), current.purge());
+  }
+
+  private DividingWriter createWriter(Manifest manifest, List<RunFile> inputs) {
+    SlotRange inputSlots =
+        Slots.createRange(
+            inputs.stream().mapToInt(run -> run.info.slots().getStart()).min().orElseThrow(),
+            inputs.stream().mapToInt(run -> run.info.slots().getEnd()).max().orElseThrow());
+    List<RunFile> bounding = inputs;
+    return new DividingWriter(
+        store.files,
+        kind,
+        manifest.hashSeed(),
+        manifest.slots(),
+        Slots.overlapsRange(manifest.slots(), inputSlots)
+            ? Slots.intersectRanges(manifest.slots(), inputSlots)
+            : manifest.slots(),
+        bounding.stream().mapToLong(run -> run.info.minLogIndex()).min().orElseThrow(),
+        bounding.stream().mapToLong(run -> run.info.maxLogIndex()).max().orElseThrow());
   }
 }

@@ -6,6 +6,8 @@ import io.pinlog.api.Slots;
 import io.pinlog.storage.runs.file.Manifest;
 import io.pinlog.storage.runs.file.RunFile;
 import io.pinlog.storage.runs.file.RunKind;
+import io.pinlog.storage.runs.file.RunSet;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -69,9 +71,10 @@ final class MergePlan {
     for (RunKind kind : RunKind.ALL) {
       List<RunFile> runs = manifest.runs().getRuns(kind);
       List<RunFile> tier = findDueRuns(kind, runs);
-      excessCount = Math.max(excessCount, tier.size() - 3 * getFanIn(kind) - THROTTLE_RUN_COUNT);
+      excessCount =
+          Math.max(excessCount, countGroups(tier) - 3 * getFanIn(kind) - THROTTLE_RUN_COUNT);
       if (tier.isEmpty()) {
-        // After a split, each run is rewritten without the other half's keys.
+        // After a split, each run with the other half's keys is rewritten, or dropped.
         tier =
             runs.stream()
                 .filter(
@@ -81,7 +84,7 @@ final class MergePlan {
                 .limit(1)
                 .toList();
       }
-      DueMerge due = new DueMerge(tier, (double) tier.size() / getFanIn(kind));
+      DueMerge due = new DueMerge(tier, (double) countGroups(tier) / getFanIn(kind));
       DueMerge reclamation = planReclamation(kind, runs);
       due = reclamation.urgency > due.urgency ? reclamation : due;
       boolean purgingState = kind == RunKind.STATE && runs.stream().anyMatch(purgedRuns::contains);
@@ -114,13 +117,16 @@ final class MergePlan {
   /** Returns the oldest due runs that fit in one merge. */
   List<RunFile> selectInputs(RunKind kind) {
     List<RunFile> due = requireNonNull(dueMerges.get(kind)).runs;
-    int count = 0;
-    for (long sizeBytes = 0;
-        count < Math.min(due.size(), MAX_INPUT_COUNT) && sizeBytes < getMaxRunBytes(kind);
-        count++) {
-      sizeBytes += due.get(count).info.sizeBytes();
+    List<List<RunFile>> groups = RunSet.groupRuns(due);
+    List<RunFile> inputs = new ArrayList<>();
+    long sizeBytes = 0;
+    for (int index = 0;
+        index < Math.min(groups.size(), MAX_INPUT_COUNT) && sizeBytes < getMaxRunBytes(kind);
+        index++) {
+      inputs.addAll(groups.get(index));
+      sizeBytes += RunFile.sumSizes(groups.get(index));
     }
-    return due.subList(0, count);
+    return inputs;
   }
 
   /**
@@ -156,8 +162,9 @@ final class MergePlan {
   /** Returns the due range of runs with the smallest members, which is the cheapest per run. */
   private List<RunFile> findDueRuns(RunKind kind, List<RunFile> runs) {
     long minBytes = (long) MIN_RUN_BLOCK_COUNT * options.blockBytes();
+    List<List<RunFile>> groups = RunSet.groupRuns(runs);
     long[] sizes =
-        runs.stream().mapToLong(run -> Math.max(minBytes, run.info.sizeBytes())).toArray();
+        groups.stream().mapToLong(group -> Math.max(minBytes, RunFile.sumSizes(group))).toArray();
     List<RunFile> due = List.of();
     long sizeLimit = getMaxRunBytes(kind) / INDEX_FAN_IN;
     for (int index = 0; index < sizes.length; index++) {
@@ -177,12 +184,16 @@ final class MergePlan {
                   Math.max(
                       sizes[index],
                       Math.min(window.sizeBytes / 2, getMaxRunBytes(kind) / INDEX_FAN_IN)));
-          due = runs.subList(window.start, window.end);
+          due = groups.subList(window.start, window.end).stream().flatMap(List::stream).toList();
           sizeLimit = sizes[index];
         }
       }
     }
     return due;
+  }
+
+  private static int countGroups(List<RunFile> runs) {
+    return RunSet.groupRuns(runs).size();
   }
 
   private int getFanIn(RunKind kind) {

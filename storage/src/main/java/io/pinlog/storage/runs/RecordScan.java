@@ -79,7 +79,7 @@ final class RecordScan {
         LookupPrefetcher.prefetchHistory(runs, streamKey, streamHash);
         prefetched = true;
       }
-      if (runs[index].mayContain(startKey, streamHash)
+      if (runs[index].mayContainStream(startKey, streamHash)
           && addSource(new RunCursor(runs[index], startKey, lastKey))) {
         return;
       }

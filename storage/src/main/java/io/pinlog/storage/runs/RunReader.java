@@ -29,6 +29,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -184,10 +185,14 @@ abstract class RunReader implements HistoryReader {
 
   /** Opens the newest entry of each state key from {@code startKey}. It may pass {@code endKey}. */
   final Cursor openEntries(byte[] startKey, byte[] endKey) {
+    return openEntries(startKey, endKey, run -> new RunCursor(run, startKey, endKey));
+  }
+
+  final Cursor openEntries(byte[] startKey, byte[] endKey, Function<RunFile, Cursor> opener) {
     checkOpen();
     List<Cursor> cursors = new ArrayList<>();
     for (RunFile run : layout.runs.state) {
-      cursors.add(new RunCursor(run, startKey, endKey));
+      cursors.add(opener.apply(run));
     }
     for (Memtable.Snapshot content : getSnapshots()) {
       content.memtable().values.openCursors(startKey, endKey, content.valueLimit(), cursors);

@@ -1,5 +1,6 @@
 package io.pinlog.storage.runs;
 
+import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.history.Table;
@@ -45,8 +46,14 @@ final class RunSample {
   /** Reads past the caches. Records outside {@code slots} count for no stream type. */
   static RunSample readSample(RunFile run, SlotRange slots, int blockBytes) {
     long sizeBytes = run.info.sizeBytes();
+    // The runs of one merge share its entries.
+    int maxEntryCount =
+        Math.clamp(
+            (long) MAX_ENTRY_COUNT * Slots.countSlots(run.info.slots()) / Slots.countSlots(slots),
+            MIN_ENTRY_COUNT,
+            MAX_ENTRY_COUNT);
     int entryCount =
-        Math.clamp(sizeBytes / BLOCKS_PER_ENTRY / blockBytes, MIN_ENTRY_COUNT, MAX_ENTRY_COUNT);
+        Math.clamp(sizeBytes / BLOCKS_PER_ENTRY / blockBytes, MIN_ENTRY_COUNT, maxEntryCount);
     RunSample sample = new RunSample(sizeBytes / entryCount);
     Block summary = run.getSummary().block;
     int section = 0;

@@ -2,6 +2,7 @@ package io.pinlog.storage.runs;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.HeadCache;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.history.HistoryStore;
 import io.pinlog.core.history.HistoryTransaction;
@@ -95,6 +96,21 @@ final class RunStore implements HistoryStore {
   @Override
   public long getDurableIndex() {
     return files.getManifest().appliedIndex();
+  }
+
+  /** Of a run that two halves of a split share, it counts the share of the store's slots. */
+  @Override
+  public long estimateStoredBytes() {
+    SlotRange slots = state.getSlots();
+    return files.getManifest().runs().all.stream()
+        .map(run -> run.info)
+        .filter(info -> Slots.overlapsRange(info.slots(), slots))
+        .mapToLong(
+            info ->
+                info.sizeBytes()
+                    * Slots.countSlots(Slots.intersectRanges(info.slots(), slots))
+                    / Slots.countSlots(info.slots()))
+        .sum();
   }
 
   @Override

@@ -1,9 +1,12 @@
 package io.pinlog.storage.runs;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.SubscriptionCursor;
 import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.QueueCache;
+import io.pinlog.storage.runs.file.ChainedCursor;
 import io.pinlog.storage.runs.file.Cursor;
 import io.pinlog.storage.runs.file.MergingCursor;
 import io.pinlog.storage.runs.file.RecordRange;
@@ -11,15 +14,15 @@ import io.pinlog.storage.runs.file.RunCursor;
 import io.pinlog.storage.runs.file.RunFile;
 import io.pinlog.storage.runs.memtable.Memtable;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The state at one commit. */
 final class RunView extends RunReader implements HistoryView {
-  private static final int READ_BYTES = 256 << 10;
 
   RunView(RunStore store, Commit commit) {
     super(store, commit);
@@ -42,26 +45,23 @@ final class RunView extends RunReader implements HistoryView {
 
   @Override
   public void verifyFiles(LongConsumer throttle) {
-    checkOpen();
-    try {
-      store.state.checkReplaceable();
-      store.files.verifyManifest();
-      for (RunFile run : layout.runs.all) {
-        run.verifyHeader();
-        for (long offset = 0; offset < run.info.sizeBytes(); ) {
-          int length = run.readVerifiedFrames(offset, READ_BYTES, /* uncached= */ true).remaining();
-          offset += length;
-          throttle.accept(length);
-        }
-      }
-    } catch (IOException e) {
-      throw store.files.createFailure(e);
-    }
+    var _ = computeHash(throttle);
   }
 
   @Override
   public ByteString computeHash(LongConsumer throttle) {
-    return new StateHasher(throttle).computeHash(this);
+    return scrubSlots(Slots.ALL, throttle);
+  }
+
+  @Override
+  public ByteString scrubSlots(SlotRange slots, LongConsumer throttle) {
+    checkOpen();
+    store.state.checkReplaceable();
+    try {
+      return new StateScrubber(this, slots, throttle).scrubState();
+    } catch (IOException e) {
+      throw store.files.createFailure(e);
+    }
   }
 
   @Override
@@ -91,13 +91,21 @@ final class RunView extends RunReader implements HistoryView {
 
   /** Opens the chunks with a record in {@code range}. They may hold other records too. */
   Cursor openChunks(RecordRange range, byte[] endKey) {
+    return openChunks(
+        range, run -> true, run -> new RunCursor(run, range.createChunkKey(), endKey));
+  }
+
+  Cursor openChunks(
+      RecordRange range, Predicate<RunFile> filter, Function<RunFile, Cursor> opener) {
     checkOpen();
-    List<Cursor> cursors = new ArrayList<>();
-    for (RunFile run : layout.runs.records) {
-      if (range.overlapsIndexes(run.info.minLogIndex(), run.info.maxLogIndex())) {
-        cursors.add(new RunCursor(run, range.createChunkKey(), endKey));
-      }
-    }
+    List<Cursor> cursors =
+        ChainedCursor.openRuns(
+            Stream.of(layout.runs.records)
+                .filter(
+                    run -> range.overlapsIndexes(run.info.minLogIndex(), run.info.maxLogIndex()))
+                .filter(filter)
+                .toList(),
+            opener);
     getSnapshots()
         .forEach(content -> content.openChunkCursors(range, /* flushing= */ false, cursors));
     return MergingCursor.mergeCursors(cursors);

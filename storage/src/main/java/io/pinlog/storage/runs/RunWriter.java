@@ -62,14 +62,7 @@ final class RunWriter {
 
   /** Returns the size of the entries read, which is below {@code maxBytes} after the last one. */
   long copyEntries(Cursor entries, EntryFilter filter, long maxBytes) throws IOException {
-    long readBytes = 0;
-    while (readBytes < maxBytes && entries.advanceEntry()) {
-      readBytes += entries.keyLength + entries.valueLength;
-      if (filter.isNeeded(entries)) {
-        addEntry(entries);
-      }
-    }
-    return readBytes;
+    return filter.copyEntries(entries, maxBytes, this::addEntry);
   }
 
   /** Returns the size of the finished blocks. */

@@ -1,5 +1,6 @@
 package io.pinlog.storage.runs;
 
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.storage.runs.file.Manifest;
 import io.pinlog.storage.runs.file.RunSet;
@@ -67,6 +68,10 @@ final class StoreState {
   /** Like {@link #retainCommit}, but returns null if the store has failed or is closed. */
   synchronized @Nullable Commit retainUsableCommit() {
     return isUsable() ? retainCommit() : null;
+  }
+
+  SlotRange getSlots() {
+    return commit.slots();
   }
 
   long getActiveBytes() {

@@ -1,5 +1,6 @@
 package io.pinlog.storage.runs.file;
 
+import io.pinlog.api.Slots;
 import io.pinlog.core.history.ReferenceCount;
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.storage.wal.LogFile;
@@ -142,6 +143,15 @@ public final class RunFile {
   public boolean mayContain(byte[] key, long hash) {
     Summary summary = getSummary();
     return BloomFilters.mayContain(getFilter(summary, summary.findSection(key)), hash);
+  }
+
+  /** Like {@link #mayContain}, for a run of records and a key that starts with a stream's. */
+  public boolean mayContainStream(byte[] key, long hash) {
+    return coversStream(key) && mayContain(key, hash);
+  }
+
+  public boolean coversStream(byte[] key) {
+    return Slots.containsSlot(info.slots(), RunKeys.decodeSlot(key));
   }
 
   public Summary getSummary() {

@@ -71,6 +71,19 @@ public final class RunSet {
     return slot;
   }
 
+  /** Groups adjacent runs of ascending slot ranges, which together are like one run. */
+  public static List<List<RunFile>> groupRuns(List<RunFile> runs) {
+    List<List<RunFile>> groups = new ArrayList<>();
+    for (int start = 0, end = 1; end <= runs.size(); end++) {
+      if (end == runs.size()
+          || runs.get(end).info.slots().getStart() < runs.get(end - 1).info.slots().getEnd()) {
+        groups.add(runs.subList(start, end));
+        start = end;
+      }
+    }
+    return groups;
+  }
+
   public RunSet addRuns(List<RunFile> newest) {
     return new RunSet(Stream.concat(all.stream(), newest.stream()).toList());
   }
