@@ -71,6 +71,20 @@ final class WorkflowRequestHandler {
                       responder.sendResult(callId, wrapSignal(response), null);
                     }
                   });
+    } else if (workflow.hasGet()
+        && !workflow.getGet().hasStateOffset()
+        && !workflow.getGet().getIncludeTasks()) {
+      String streamId = workflow.getGet().getStreamId();
+      var _ =
+          importedStreams
+              .recoverQuery(streamId, streams.getWorkflow(partition, streamId, callId))
+              .whenComplete(
+                  (response, error) -> {
+                    if (error != null || !StreamService.isAnsweredByStore(response)) {
+                      responder.sendResult(
+                          callId, error == null ? wrapWorkflow(response) : null, error);
+                    }
+                  });
     } else {
       sendResult(callId, decideRequest(partition, workflow), responder);
     }

@@ -26,6 +26,13 @@ public enum LinkMessage {
   ANSWER,
   /** To the store: an ID, the slot and a {@code RequestBatch} with one validated append. */
   APPEND,
+  /** To the store: a call ID, and its {@code Response} if the next append or check succeeds. */
+  GUARDED_RESPONSE,
+  /**
+   * To the store: an ID, the slot and an {@code AppendRequest} without records, whose epoch and
+   * position a read barrier must confirm. {@link #COMMITTED} says that it has.
+   */
+  HEAD_CHECK,
   /** To the store: an ID and a {@code Request} for a partition that the node leads. */
   STORE_REQUEST,
   /** To the store: an ID and a {@code Request} with a query, for any local replica as it is. */

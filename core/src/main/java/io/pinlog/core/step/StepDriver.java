@@ -9,6 +9,7 @@ import io.pinlog.api.StreamIds;
 import io.pinlog.api.link.LinkMessage;
 import io.pinlog.api.link.LinkReader;
 import io.pinlog.api.link.LinkWriter;
+import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.AppendResponse;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.Empty;
@@ -55,7 +56,10 @@ public final class StepDriver {
       Failures.createResponse(
           ErrorCode.OVERLOADED, "The node's backlog is longer than the request's timeout_ms");
 
-  private record Answer(long callId, SignalResponse response) {}
+  private static final Response HEAD_OUTDATED =
+      Failures.createResponse(ErrorCode.WRONG_POSITION, "The stream's head was not confirmed");
+
+  private record Answer(long callId, Response response) {}
 
   private record Append(long id, List<Answer> answers) {}
 
@@ -64,6 +68,7 @@ public final class StepDriver {
     List<Append> appends = new ArrayList<>();
     final List<ByteString> appendBodies = new ArrayList<>();
     int appendBytes;
+    final HeadChecks<Append> checks = new HeadChecks<>();
     final List<Request> requests = new ArrayList<>();
     final List<Long> requestIds = new ArrayList<>();
   }
@@ -272,7 +277,13 @@ public final class StepDriver {
         case OWNER -> acquirer.setOwner(reader.parseBody(StringValue.parser()).getValue());
         case RESPONSE -> finishCall(reader.getId(), reader.parseBody(Response.parser()));
         case ANSWER ->
-            answers.add(new Answer(reader.getId(), reader.parseBody(SignalResponse.parser())));
+            answers.add(new Answer(reader.getId(), wrapSignal(reader.parseBody(SignalResponse.parser()))));
+        case GUARDED_RESPONSE ->
+            answers.add(new Answer(reader.getId(), reader.parseBody(Response.parser())));
+        case HEAD_CHECK -> {
+          addCheck(new Append(reader.getId(), List.copyOf(answers)), reader, workByGroupId);
+          answers.clear();
+        }
         case APPEND -> {
           isAwaited |= !answers.isEmpty();
           addAppend(new Append(reader.getId(), List.copyOf(answers)), reader, workByGroupId);
@@ -293,12 +304,46 @@ public final class StepDriver {
     workByGroupId.forEach(
         (groupId, work) -> {
           proposeAppends(groupId, work);
+          checkHeads(groupId, work.checks);
           executeRequests(groupId, work);
         });
     // The steps that wait for a load join the round, which would otherwise propose twice.
     if (pendingLoadCount == 0) {
       host.finishExecution(isAwaited);
       isAwaited = false;
+    }
+  }
+
+  private static Response wrapSignal(SignalResponse signal) {
+    return Response.newBuilder()
+        .setWorkflow(WorkflowResponse.newBuilder().setSignal(signal))
+        .build();
+  }
+
+  private void addCheck(Append check, LinkReader reader, Map<Integer, GroupWork> workByGroupId) {
+    int slot = (int) reader.getArgument();
+    int groupId = findGroupId(slot, 0);
+    if (groupId < 0) {
+      sendStoreResponse(check.id(), HEAD_OUTDATED);
+    } else {
+      workByGroupId
+          .computeIfAbsent(groupId, _ -> new GroupWork())
+          .checks
+          .addCheck(check, slot, reader.parseBody(AppendRequest.parser()));
+    }
+  }
+
+  private void checkHeads(int groupId, HeadChecks<Append> checks) {
+    if (!checks.isEmpty()) {
+      continueAfter(
+          checks.startReads(host, groupId),
+          _ -> {
+            checks.visitResults(
+                (check, isConfirmed) ->
+                    finishAppend(
+                        check, isConfirmed ? Response.getDefaultInstance() : HEAD_OUTDATED));
+            host.requestFlush(false);
+          });
     }
   }
 
@@ -372,11 +417,7 @@ public final class StepDriver {
     output.addMessage(
         LinkMessage.COMMITTED, append.id(), result.getLogIndex(), Empty.getDefaultInstance());
     for (Answer answer : append.answers()) {
-      answerCall(
-          answer.callId(),
-          Response.newBuilder()
-              .setWorkflow(WorkflowResponse.newBuilder().setSignal(answer.response()))
-              .build());
+      answerCall(answer.callId(), answer.response());
     }
   }
 

@@ -66,10 +66,14 @@ public final class StoreLink {
   /** A signal's response, which the store sends if the signal's append is a new commit. */
   public record Answer(long callId, SignalResponse response) {}
 
+  /** A query's response, which the store sends if an append or a check confirms its head. */
+  public record GuardedResponse(long callId, Response response) {}
+
   /** {@code answered} means that the store has sent the append's answers. */
   public record AppendOutcome(long logIndex, boolean duplicate, boolean answered) {}
 
-  private record PendingAppend(Request request, CompletableFuture<AppendOutcome> outcome) {}
+  /** {@code request} is null for the check of a head. */
+  private record PendingAppend(@Nullable Request request, CompletableFuture<AppendOutcome> outcome) {}
 
   private final Consumer<ByteBuffer> sender;
   private final RequestExecutor cluster;
@@ -175,7 +179,7 @@ public final class StoreLink {
 
   /** Appends the records of one stream. The store proposes their bytes as they are. */
   public CompletableFuture<AppendOutcome> appendRecords(
-      int slot, AppendRequest append, List<Answer> answers) {
+      int slot, AppendRequest append, List<Answer> answers, List<GuardedResponse> responses) {
     RequestValidator.validateAppend(append);
     Request request =
         Request.newBuilder()
@@ -183,6 +187,25 @@ public final class StoreLink {
             .setStoreCommand(StoreCommand.newBuilder().setAppend(append))
             .build();
     RequestBatch body = RequestBatch.newBuilder().addRequests(request).build();
+    return sendGuarded(LinkMessage.APPEND, slot, body, request, answers, responses);
+  }
+
+  /**
+   * Confirms the epoch and the position of {@code head}, which has no records, with a read barrier.
+   * The result fails if they are outdated.
+   */
+  public CompletableFuture<?> checkHead(
+      int slot, AppendRequest head, List<GuardedResponse> responses) {
+    return sendGuarded(LinkMessage.HEAD_CHECK, slot, head, null, List.of(), responses);
+  }
+
+  private CompletableFuture<AppendOutcome> sendGuarded(
+      LinkMessage kind,
+      int slot,
+      MessageLite body,
+      @Nullable Request request,
+      List<Answer> answers,
+      List<GuardedResponse> responses) {
     long id = lastRequestId.incrementAndGet();
     PendingAppend pending = new PendingAppend(request, new CompletableFuture<>());
     pendingAppends.put(id, pending);
@@ -192,7 +215,10 @@ public final class StoreLink {
         for (Answer answer : answers) {
           output.addMessage(LinkMessage.ANSWER, answer.callId(), 0, answer.response());
         }
-        output.addMessage(LinkMessage.APPEND, id, slot, body);
+        for (GuardedResponse guarded : responses) {
+          output.addMessage(LinkMessage.GUARDED_RESPONSE, guarded.callId(), 0, guarded.response());
+        }
+        output.addMessage(kind, id, slot, body);
       } catch (OutOfMemoryError e) {
         // The answers would otherwise be sent when another stream's append commits.
         output.truncateTo(previousBytes);
@@ -223,7 +249,7 @@ public final class StoreLink {
       earlyFlushQueued = true;
       executor.executeFirst(() -> flushOutput(false));
     } else if (previousBytes == 0) {
-      executor.execute(() -> flushOutput(false));
+      executor.executeLast(() -> flushOutput(false));
     }
   }
 
@@ -290,9 +316,12 @@ public final class StoreLink {
       completeFuture(requireNonNull(pendingRequests.remove(id)), response, error);
       return;
     }
-    (error == null
-            ? CompletableFuture.completedFuture(response)
-            : rerouteRequest(append.request(), error))
+    Request request = append.request();
+    if (request == null) {
+      append.outcome().completeExceptionally(requireNonNull(error));
+      return;
+    }
+    (error == null ? CompletableFuture.completedFuture(response) : rerouteRequest(request, error))
         .thenApply(result -> result.getStore().getAppend())
         .thenApply(result -> new AppendOutcome(result.getLogIndex(), result.getDuplicate(), false))
         .whenComplete((outcome, cause) -> completeFuture(append.outcome(), outcome, cause));

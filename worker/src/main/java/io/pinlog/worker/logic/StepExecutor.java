@@ -22,6 +22,7 @@ public final class StepExecutor implements Executor {
   private final Runnable taskListener;
   private final Queue<Runnable> continuations = new ConcurrentLinkedQueue<>();
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> finalTasks = new ConcurrentLinkedQueue<>();
   private final AtomicInteger threadCount = new AtomicInteger();
   // A thread has been started, but has not read the queues yet.
   private final AtomicBoolean starting = new AtomicBoolean();
@@ -51,8 +52,18 @@ public final class StepExecutor implements Executor {
     startThreadIfNeeded();
   }
 
+  /**
+   * Runs {@code task} once no other is queued, or after a time slice. One flush then serves the
+   * tasks that a batch starts, and those that these start.
+   */
+  public void executeLast(Runnable task) {
+    finalTasks.add(task);
+    taskListener.run();
+    startThreadIfNeeded();
+  }
+
   boolean hasBacklog() {
-    return !continuations.isEmpty() || !tasks.isEmpty();
+    return !continuations.isEmpty() || !tasks.isEmpty() || !finalTasks.isEmpty();
   }
 
   /** Starts a thread for the tasks that no running thread is taking. */
@@ -85,6 +96,10 @@ public final class StepExecutor implements Executor {
       for (Runnable task = pollTask(); task != null; task = pollTask()) {
         task.run();
         if (environment.getNanoTime() - sliceStartNanos > SLICE_NANOS) {
+          Runnable finalTask = finalTasks.poll();
+          if (finalTask != null) {
+            finalTask.run();
+          }
           if (threadCount.get() > CORE_COUNT) {
             return;
           }
@@ -106,7 +121,8 @@ public final class StepExecutor implements Executor {
   }
 
   private @Nullable Runnable pollTask() {
-    Runnable continuation = continuations.poll();
-    return continuation != null ? continuation : tasks.poll();
+    Runnable task = continuations.poll();
+    task = task != null ? task : tasks.poll();
+    return task != null ? task : finalTasks.poll();
   }
 }

@@ -28,11 +28,19 @@ sealed interface Operation {
       CompletableFuture<SignalResponse> result)
       implements Operation {}
 
-  /** A linearizable read of the state. */
-  record Query(CompletableFuture<GetWorkflowResponse> result) implements Operation {}
+  /**
+   * A linearizable read of the state.
+   *
+   * @param callId the call that the store may answer; 0 if there is none
+   */
+  record Query(long callId, CompletableFuture<GetWorkflowResponse> result) implements Operation {}
 
-  /** Any other operation. Its body may run more than once. */
-  record Action<T>(Function<StreamSession, T> body, CompletableFuture<T> result)
+  /**
+   * Any other operation. Its body may run more than once.
+   *
+   * @param isRead the body waits for nothing if the head is confirmed and its states are cached
+   */
+  record Action<T>(Function<StreamSession, T> body, boolean isRead, CompletableFuture<T> result)
       implements Operation {
     void runBody(StreamSession session) {
       result.complete(session.runOperation(() -> body.apply(session)));

@@ -317,7 +317,7 @@ final class StepExecution {
         instance.getNextPosition(), records.size(), servingState.getSnapshotBytes())) {
       queuePreviousRelease();
     }
-    session.startAppend(records, headSnapshots, answers);
+    session.startAppend(records, headSnapshots, answers, instance);
   }
 
   /** Waits for the append. Returns false if one of its request IDs is already stored. */

@@ -271,7 +271,7 @@ final class StreamActions {
     }
   }
 
-  private static ByteString encodeState(StreamSession session, WorkflowInstance instance) {
+  static ByteString encodeState(StreamSession session, WorkflowInstance instance) {
     return session.runner.runLogic(
         new CallKey(CallKind.QUERY, ByteString.EMPTY), instance::getStateJson);
   }

@@ -22,14 +22,17 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * SCHEDULED  the partition's handoff, if any, has ended and the executor is free    LOADING
- *            the batch has an operation other than a step or a query                BLOCKING
+ *            the batch has an operation other than a step or a read                 BLOCKING
  * LOADING    the head and states are cached, or their read has completed            EXECUTING
  * EXECUTING  the steps have run, and their append is sent                           APPENDING
- *            the batch has only queries, which are answered from the confirmed head ENDED
+ *            the batch has only reads, and its load has confirmed the head          ENDED
+ *            it has only reads of a cached head, whose check is sent                CHECKING
  *            a replay, a download, parking or a refusal's confirmation must wait    BLOCKING
  *            the application must wait for its share of CPU time                    BLOCKING
  * APPENDING  the append is a new commit, which confirms the head for the queries    ENDED
  *            any other outcome: the uncommitted state is discarded                  BLOCKING
+ * CHECKING   a read barrier has confirmed the head                                  ENDED
+ *            the head is outdated                                                   BLOCKING
  * BLOCKING   a thread of its own has completed the remaining operations             ENDED
  * any        the watchdog abandons a call of user code                              BLOCKING
  *            an exception fails the remaining operations                            ENDED
@@ -44,6 +47,7 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
     LOADING,
     EXECUTING,
     APPENDING,
+    CHECKING,
     BLOCKING,
     ENDED
   }
@@ -66,6 +70,7 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
   private @Nullable LogicRunner runner;
   private @Nullable StreamSession session;
   private @Nullable StepBatch steps;
+  private @Nullable CompletableFuture<?> headCheck;
   private long appendStartNanos;
   private BatchWindows.@Nullable Entry windowEntry;
 
@@ -162,6 +167,11 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
               .recordAppend(appendStartNanos, partition.getEnvironment().getNanoTime());
           answerBatch(requireNonNull(session), requireNonNull(steps));
         }
+        case CHECKING -> {
+          requireNonNull(session)
+              .finishHeadCheck(!requireNonNull(headCheck).isCompletedExceptionally());
+          answerBatch(requireNonNull(session), requireNonNull(steps));
+        }
         case BLOCKING -> runRemainingOperations();
         case EXECUTING, ENDED ->
             throw new IllegalStateException(
@@ -180,8 +190,8 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
     String streamType = StreamIds.getType(streamId);
     OwnedApplication application = partition.findApplication(streamType);
     List<Operation.Step> pending = listPending(Operation.Step.class);
-    if (application == null
-        || (pending.size() < operations.size() && !listPending(Operation.Action.class).isEmpty())) {
+    boolean hasOnlySteps = pending.size() == operations.size();
+    if (application == null || (!hasOnlySteps && hasBlockingAction())) {
       startBlocking();
       return;
     }
@@ -189,11 +199,13 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
     StepBatch batch = new StepBatch(opened, pending);
     steps = batch;
     state = State.LOADING;
-    // An append confirms the head on which its steps ran. A query alone needs a read barrier.
+    List<Operation.Query> queries = hasOnlySteps ? List.of() : listPending(Operation.Query.class);
+    opened.queries = queries.isEmpty() ? null : new GuardedQueries(queries);
+    // An append confirms the head on which its steps ran. Reads alone need a read barrier.
     CompletableFuture<?> reads =
-        pending.isEmpty()
-            ? opened.startConfirmation()
-            : batch.combineWithLookup(opened.startPrefetch());
+        !pending.isEmpty()
+            ? batch.combineWithLookup(opened.startPrefetch())
+            : opened.canCheckHead() ? null : opened.startConfirmation();
     if (reads == null) {
       executeBatch(opened, batch);
     } else {
@@ -209,6 +221,11 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
     }
     if (!batch.isFinished()) {
       batch.advanceRound();
+    } else if (!opened.isHeadConfirmed()) {
+      headCheck = opened.startHeadCheck();
+      state = State.CHECKING;
+      resumeAfter(headCheck);
+      return;
     }
     CompletableFuture<?> append = opened.findPendingAppend();
     if (append == null) {
@@ -275,6 +292,20 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
     } catch (PinlogException e) {
       failOperations(listPending(Operation.Step.class), e);
     }
+    finishBatch(opened);
+  }
+
+  private boolean hasBlockingAction() {
+    for (Operation operation : operations) {
+      if (operation instanceof Operation.Action<?> action && !action.isRead()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void finishBatch(StreamSession opened) {
+    opened.queries = null;
     for (Operation.Action<?> action : listPending(Operation.Action.class)) {
       try {
         action.runBody(opened);
@@ -282,10 +313,6 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
         action.result().completeExceptionally(e);
       }
     }
-    finishBatch(opened);
-  }
-
-  private void finishBatch(StreamSession opened) {
     List<Operation.Query> queries = listPending(Operation.Query.class);
     try {
       if (!queries.isEmpty()) {
@@ -384,6 +411,7 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
       runner = null;
       session = null;
       steps = null;
+      headCheck = null;
       if (scheduler.retainMachine(streamId)) {
         scheduleBatch();
       }

@@ -118,6 +118,10 @@ public final class StreamService {
     return result.equals(StepBatch.ANSWERED_BY_STORE);
   }
 
+  public static boolean isAnsweredByStore(GetWorkflowResponse result) {
+    return result.equals(GuardedQueries.ANSWERED_BY_STORE);
+  }
+
   /** Blocks background work, for a few seconds at most, while a new partition has a backlog. */
   public void yieldToFailoverBacklog(OwnedPartition partition) throws InterruptedException {
     while (scheduler.hasFailoverBacklog(partition)) {
@@ -127,7 +131,13 @@ public final class StreamService {
 
   public CompletableFuture<GetWorkflowResponse> getWorkflow(
       OwnedPartition partition, String streamId) {
-    var query = new Operation.Query(new CompletableFuture<>());
+    return getWorkflow(partition, streamId, 0);
+  }
+
+  /** The store may answer {@code callId} itself; see {@link #isAnsweredByStore}. */
+  public CompletableFuture<GetWorkflowResponse> getWorkflow(
+      OwnedPartition partition, String streamId, long callId) {
+    var query = new Operation.Query(callId, new CompletableFuture<>());
     scheduler.submitOperation(partition, streamId, query);
     return query.result();
   }
@@ -266,14 +276,14 @@ public final class StreamService {
    */
   public CompletableFuture<Optional<TaskContext>> prepareTask(OwnedPartition partition, Task task) {
     return submitAction(
-        partition, task.getStreamId(), session -> StreamActions.prepareTask(session, task));
+        partition, task.getStreamId(), /* isRead= */ true, session -> StreamActions.prepareTask(session, task));
   }
 
   /** The result is the first due timers in firing order; none if the stream is parked. */
   public CompletableFuture<List<PendingTask>> listDueTimers(
       OwnedPartition partition, String streamId, long timeMs, int maxCount) {
     return submitAction(
-        partition, streamId, session -> StreamActions.listDueTimers(session, timeMs, maxCount));
+        partition, streamId, /* isRead= */ true, session -> StreamActions.listDueTimers(session, timeMs, maxCount));
   }
 
   /**
@@ -308,7 +318,12 @@ public final class StreamService {
 
   private <T> CompletableFuture<T> submitAction(
       OwnedPartition partition, String streamId, Function<StreamSession, T> body) {
-    var action = new Operation.Action<T>(body, new CompletableFuture<>());
+    return submitAction(partition, streamId, /* isRead= */ false, body);
+  }
+
+  private <T> CompletableFuture<T> submitAction(
+      OwnedPartition partition, String streamId, boolean isRead, Function<StreamSession, T> body) {
+    var action = new Operation.Action<T>(body, isRead, new CompletableFuture<>());
     scheduler.submitOperation(partition, streamId, action);
     return action.result();
   }

@@ -25,6 +25,7 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.Futures;
+import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.link.StoreLink;
 import io.pinlog.worker.logic.FirstPage;
 import io.pinlog.worker.logic.HistoryReplayer;
@@ -69,6 +70,9 @@ final class StreamSession {
   final StreamServices services;
   final CachedStream stream;
   final LogicRunner runner;
+
+  /** Null unless the batch has queries that an append or a check may answer. */
+  @Nullable GuardedQueries queries;
   private final int slot;
   final OwnedPartition partition;
 
@@ -383,31 +387,61 @@ final class StreamSession {
    * nothing appended, if one of the request IDs is already stored.
    */
   boolean appendRecords(List<StreamRecord> records) {
-    startAppend(records, ByteString.EMPTY, List.of());
+    startAppend(records, ByteString.EMPTY, List.of(), null);
     return finishAppend(List::of);
   }
 
   /** Sends an append without waiting. The operation's next action must be {@link #finishAppend}. */
   void startAppend(
-      List<StreamRecord> records, ByteString headSnapshots, List<StoreLink.Answer> answers) {
+      List<StreamRecord> records, ByteString headSnapshots, List<StoreLink.Answer> answers, @Nullable WorkflowInstance nextInstance) {
+    StreamHead nextHead = stream.computeNextHead(records);
+    List<StoreLink.GuardedResponse> responses =
+        queries == null ? List.of() : queries.computeResponses(this, nextHead, nextInstance);
     AppendRequest request =
-        AppendRequest.newBuilder()
-            .setStreamId(streamId)
-            .setEpoch(getEpoch())
-            .setExpectedPosition(getHead().getNextPosition())
-            .addAllRecords(records)
+        describeHead().addAllRecords(records)
             .setHeadSnapshots(headSnapshots)
             .build();
     pendingAppend =
         new PendingAppend(
             records,
-            stream.computeNextHead(records),
+            nextHead,
             headSnapshots,
             Tasks.replacesState(records.getLast().getKind()),
             getHead().hasParking(),
             Tasks.createsTasks(records),
-            startWrite(() -> services.link().appendRecords(slot, request, answers)));
+            startWrite(() -> services.link().appendRecords(slot, request, answers, responses)));
     appendCost += BatchWindows.computeAppendCost(request);
+  }
+
+  /** Returns whether reads can run on the cached head, which {@link #startHeadCheck} confirms. */
+  boolean canCheckHead() {
+    return !stream.invalidated && stream.confirmedEpoch == getEpoch() && !needsPages();
+  }
+
+  /** Requires {@link #prepareSteps}. The next action must be {@link #finishHeadCheck}. */
+  CompletableFuture<?> startHeadCheck() {
+    List<StoreLink.GuardedResponse> responses = List.of();
+    if (queries != null) {
+      HydratedState state = findCachedState(requireNonNull(findAssignment()).getRelease());
+      responses =
+          queries.computeResponses(this, getHead(), state == null ? null : state.getInstance());
+    }
+    return services.link().checkHead(slot, describeHead().build(), responses);
+  }
+
+  void finishHeadCheck(boolean isConfirmed) {
+    stream.invalidated = !isConfirmed;
+    headConfirmed = isConfirmed;
+    if (isConfirmed && queries != null) {
+      queries.answerQueries(/* hasStoreAnswered= */ true);
+    }
+  }
+
+  private AppendRequest.Builder describeHead() {
+    return AppendRequest.newBuilder()
+        .setStreamId(streamId)
+        .setEpoch(getEpoch())
+        .setExpectedPosition(getHead().getNextPosition());
   }
 
   /** Returns the sum of {@link BatchWindows#computeAppendCost} over this session's appends. */
@@ -457,6 +491,9 @@ final class StreamSession {
     }
     markHeadConfirmed();
     services.listener().onAppend(streamId, append.records());
+    if (queries != null) {
+      queries.answerQueries(storeAnswered);
+    }
     if (append.createsTasks()) {
       services.listener().onRecordsCommitted(partition.getGroupId(), streamId, append.records());
     }

@@ -1,0 +1,88 @@
+package io.pinlog.worker.stream;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.GetWorkflowResponse;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.api.v1.WorkflowResponse;
+import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.worker.link.StoreLink;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The queries of one batch, whose response is computed before its head is confirmed. The store
+ * sends it once an append or a read barrier has confirmed that head, which saves a round trip.
+ */
+final class GuardedQueries {
+  /** The result of a query whose call needs no response from the worker. */
+  static final GetWorkflowResponse ANSWERED_BY_STORE =
+      GetWorkflowResponse.newBuilder().setStateSize(-1).build();
+
+  private final List<Operation.Query> queries;
+
+  // At most one is set, and it belongs to the head of the last append or check.
+  private @Nullable GetWorkflowResponse response;
+  private @Nullable PinlogException failure;
+
+  GuardedQueries(List<Operation.Query> queries) {
+    this.queries = queries;
+  }
+
+  /**
+   * Returns what the store may send if {@code head} is confirmed. Under a shadow, a query can
+   * reverse the takeover, so it waits for the confirmation.
+   *
+   * @param instance the serving release's state at {@code head}; null if it is unknown
+   */
+  List<StoreLink.GuardedResponse> computeResponses(
+      StreamSession session, StreamHead head, @Nullable WorkflowInstance instance) {
+    response = null;
+    failure = null;
+    VersionAssignment assignment = session.findAssignment();
+    if (instance == null
+        || queries.getFirst().result().isDone()
+        || head.getStatus() != StreamStatus.STREAM_OPEN
+        || assignment == null
+        || !assignment.getShadowRelease().isEmpty()) {
+      return List.of();
+    }
+    try {
+      response =
+          GetWorkflowResponse.newBuilder()
+              .setHead(head)
+              .setState(StreamActions.encodeState(session, instance))
+              .build();
+    } catch (PinlogException e) {
+      failure = e;
+      return List.of();
+    }
+    Response wrapped =
+        Response.newBuilder()
+            .setWorkflow(WorkflowResponse.newBuilder().setWorkflow(response))
+            .build();
+    List<StoreLink.GuardedResponse> guarded = new ArrayList<>(queries.size());
+    for (Operation.Query query : queries) {
+      if (query.callId() != 0) {
+        guarded.add(new StoreLink.GuardedResponse(query.callId(), wrapped));
+      }
+    }
+    return guarded;
+  }
+
+  /** The head of the last {@link #computeResponses} has been confirmed. */
+  void answerQueries(boolean hasStoreAnswered) {
+    for (Operation.Query query : queries) {
+      if (failure != null) {
+        query.result().completeExceptionally(failure);
+      } else if (response != null) {
+        query
+            .result()
+            .complete(hasStoreAnswered && query.callId() != 0 ? ANSWERED_BY_STORE : response);
+      }
+    }
+  }
+}
