@@ -47,6 +47,7 @@ final class Execution implements Tasks.Listener {
   private boolean importing;
   private TaskSet tasks;
   private @Nullable WorkflowDefinition definition;
+  private final @Nullable Object originalState;
   private @Nullable Object state;
 
   // The state is shared with the original instance until its first modification.
@@ -65,6 +66,7 @@ final class Execution implements Tasks.Listener {
     importing = progress.importing();
     tasks = progress.tasks();
     this.definition = definition;
+    this.originalState = state;
     this.state = state;
   }
 
@@ -174,13 +176,16 @@ final class Execution implements Tasks.Listener {
   }
 
   private ByteString encodeState() {
-    return requireDefinition(definition, pin).getStateCodec().encodeJson(state);
+    return requireDefinition(definition, pin).getStateCodec().encodeJson(state, stateBytes);
   }
 
   private void checkState(WorkflowDefinition workflow) {
     try {
-      stateBytes = workflow.getStateCodec().measureJson(state);
-      workflow.getStateCodec().checkCopy(state);
+      Codec codec = workflow.getStateCodec();
+      Object shared = codec.shareValue(state, originalState);
+      stateBytes = codec.measureJson(shared);
+      codec.checkCopy(state, shared);
+      state = shared;
     } catch (JsonException e) {
       throw new PinlogException(
           ErrorCode.LOGIC_FAILED, "the new state cannot be encoded: " + e.getMessage(), e);

@@ -22,12 +22,12 @@ final class Snapshots {
   private Snapshots() {}
 
   static Snapshot createSnapshot(
-      StreamProgress progress, WorkflowDefinition definition, @Nullable Object state) {
+      StreamProgress progress, WorkflowDefinition definition, @Nullable Object state, long measuredBytes) {
     long position = progress.nextPosition() - 1;
     Codec codec = definition.getStateCodec();
     ByteString json;
     try {
-      json = UserCode.callLogic(() -> checkRoundTrip(codec, codec.encodeJson(state)));
+      json = UserCode.callLogic(() -> checkRoundTrip(codec, codec.encodeJson(state, measuredBytes)));
     } catch (PinlogException e) {
       throw UserCode.addLocation(progress.streamId(), position, e);
     }
@@ -54,7 +54,7 @@ final class Snapshots {
 
   /** Returns {@code json}. The encoding covers every field, so equal JSON means equal states. */
   static ByteString checkRoundTrip(Codec codec, ByteString json) {
-    ByteString restored = codec.encodeJson(codec.decodeJson(json));
+    ByteString restored = codec.encodeJson(codec.decodeJson(json), json.size());
     if (!restored.equals(json)) {
       throw new PinlogException(
           ErrorCode.LOGIC_FAILED,

@@ -24,7 +24,7 @@ public final class StateComparison {
     try {
       view =
           LargeStack.callWithRetry(
-              () -> UserCode.callLogic(() -> baseline.getDefinition().encodeView(state)));
+              () -> UserCode.callLogic(() -> baseline.getDefinition().encodeView(state, 0)));
     } catch (PinlogException e) {
       rethrowIfTransient(e);
       // The baseline has no query result to preserve, and the other release may be its fix.

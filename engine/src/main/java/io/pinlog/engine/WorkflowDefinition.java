@@ -374,12 +374,12 @@ public final class WorkflowDefinition {
   record View(Codec codec, ByteString json) {}
 
   @SuppressWarnings("ReferenceEquality") // The state itself is encoded with its declared type.
-  View encodeView(Object state) throws ReflectiveOperationException {
+  View encodeView(Object state, long measuredBytes) throws ReflectiveOperationException {
     Object copy = requireNonNull(getStateCodec().normalizeValue(state, null));
     Object view = createLogic().createView(copy);
     Codec codec =
         view == copy ? getStateCodec() : codecs.getStateCodec(codecs.resolveType(view.getClass()));
-    return new View(codec, codec.encodeJson(view));
+    return new View(codec, codec.encodeJson(view, view == copy ? measuredBytes : 0));
   }
 
   Codecs getCodecs() {

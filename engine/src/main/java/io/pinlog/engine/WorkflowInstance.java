@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * Interrupting the calling thread aborts the logic with {@code LOGIC_FAILED}.
  */
 public final class WorkflowInstance {
+  private static final int MAX_CACHED_VIEW_BYTES = 64 << 10;
+
   private final StreamProgress progress;
   private final @Nullable WorkflowDefinition definition;
 
@@ -35,6 +37,7 @@ public final class WorkflowInstance {
   private final @Nullable Object state;
 
   private final long measuredStateBytes;
+  private volatile @Nullable ByteString cachedView;
 
   WorkflowInstance(
       StreamProgress progress, @Nullable WorkflowDefinition definition, @Nullable Object state) {
@@ -233,13 +236,28 @@ public final class WorkflowInstance {
 
   /** Returns the logic's view of the state, as canonical JSON. */
   public ByteString getStateJson() {
+    ByteString json = cachedView;
+    if (json == null) {
+      json = encodeView();
+      cachedView = json.size() <= MAX_CACHED_VIEW_BYTES ? json : null;
+    }
+    return json;
+  }
+
+  /** Returns the size of the view that {@link #getStateJson} has retained. */
+  public int getCachedViewBytes() {
+    ByteString json = cachedView;
+    return json == null ? 0 : json.size();
+  }
+
+  private ByteString encodeView() {
     try {
       WorkflowDefinition workflow = getDefinition();
       Object current = state;
       return current == null
           ? ByteString.copyFromUtf8("null")
           : LargeStack.callWithRetry(
-              () -> UserCode.callLogic(() -> workflow.encodeView(current).json()));
+              () -> UserCode.callLogic(() -> workflow.encodeView(current, measuredStateBytes).json()));
     } catch (PinlogException e) {
       throw UserCode.addLocation(getStreamId(), getNextPosition() - 1, e);
     }
@@ -247,7 +265,7 @@ public final class WorkflowInstance {
 
   /** Throws {@code LOGIC_FAILED} if the state does not survive encoding and decoding. */
   public Snapshot createSnapshot() {
-    return Snapshots.createSnapshot(progress, getDefinition(), state);
+    return Snapshots.createSnapshot(progress, getDefinition(), state, measuredStateBytes);
   }
 
   /** Returns this instance with its {@link #getMeasuredStateBytes}, if the state can be encoded. */

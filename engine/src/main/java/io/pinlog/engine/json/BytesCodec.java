@@ -27,7 +27,7 @@ final class BytesCodec extends Codec {
   }
 
   @Override
-  public Object normalizeValue(@Nullable Object value, @Nullable Set<Object> reused) {
+  Object copyValue(@Nullable Object value, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
     return ((byte[]) requireValue(value)).clone();
   }
 

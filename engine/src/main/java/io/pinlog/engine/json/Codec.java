@@ -27,22 +27,27 @@ public abstract class Codec {
 
   /** Returns canonical UTF-8 JSON, or throws {@link JsonException}. */
   public final ByteString encodeJson(@Nullable Object value) {
-    return ByteString.copyFromUtf8(formatJson(value));
+    return encodeJson(value, 0);
+  }
+
+  /** {@code measuredBytes} is the result of {@link #measureJson} for a similar value, or 0. */
+  public final ByteString encodeJson(@Nullable Object value, long measuredBytes) {
+    JsonWriter writer = JsonWriter.createWriter(measuredBytes);
+    writeValue(value, writer);
+    return writer.toByteString();
   }
 
   /**
    * Throws what {@link #encodeJson} would. Returns the approximate size, without building the text.
    */
   public final long measureJson(@Nullable Object value) {
-    JsonWriter writer = new JsonWriter(/* discarding= */ true);
+    JsonWriter writer = JsonWriter.createDiscardingWriter();
     writeValue(value, writer);
     return writer.getDiscardedLength();
   }
 
   final String formatJson(@Nullable Object value) {
-    JsonWriter writer = new JsonWriter(/* discarding= */ false);
-    writeValue(value, writer);
-    return writer.toString();
+    return encodeJson(value).toStringUtf8();
   }
 
   /**
@@ -53,16 +58,43 @@ public abstract class Codec {
    * @param reused null to copy every mutable object. Otherwise the caller owns {@code value}, and
    *     this identity set collects the objects that are kept instead of copied.
    */
-  public @Nullable Object normalizeValue(@Nullable Object value, @Nullable Set<Object> reused) {
+  public final @Nullable Object normalizeValue(@Nullable Object value, @Nullable Set<Object> reused) {
+    return copyValue(value, reused, null);
+  }
+
+  /**
+   * Like {@link #normalizeValue} without reuse. Later copies share the result's large collections.
+   *
+   * @param previous an earlier result, from which {@code value} is probably derived
+   */
+  public final @Nullable Object shareValue(@Nullable Object value, @Nullable Object previous) {
+    return isImmutable() ? value : copyValue(value, null, Sharing.create(previous));
+  }
+
+  /** Asks a copy to use a {@link SharedCollection} for each large collection. */
+  record Sharing(@Nullable Object previous) {
+    private static final Sharing WITHOUT_PREVIOUS = new Sharing(null);
+
+    static Sharing create(@Nullable Object previous) {
+      return previous == null ? WITHOUT_PREVIOUS : new Sharing(previous);
+    }
+
+    /** Returns the request for the elements of a collection, which have no earlier version. */
+    static @Nullable Sharing forElements(@Nullable Sharing sharing) {
+      return sharing == null ? null : WITHOUT_PREVIOUS;
+    }
+  }
+
+  @Nullable Object copyValue(@Nullable Object value, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
     return value;
   }
 
   /**
-   * Throws {@link JsonException} if a copy of the normalized {@code value} differs from it, as when
+   * Throws {@link JsonException} if {@code copy} differs from the normalized {@code value}, as when
    * a record's constructor changes a list in place. Execution copies more often than replay does.
    */
-  public final void checkCopy(@Nullable Object value) {
-    if (!isImmutable() && !haveSameJson(value, normalizeValue(value, null))) {
+  public final void checkCopy(@Nullable Object value, @Nullable Object copy) {
+    if (!haveSameJson(value, copy)) {
       throw new JsonException(
           "a record's constructor changes each copy; expected it to leave its own result unchanged");
     }
@@ -75,7 +107,13 @@ public abstract class Codec {
   }
 
   boolean haveSameContent(Object left, Object right) {
-    return formatJson(left).equals(formatJson(right));
+    return encodeJson(left).equals(encodeJson(right));
+  }
+
+  /** Reads neither value, because each read may miss the CPU cache. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean isSameInstance(@Nullable Object left, @Nullable Object right) {
+    return left == right;
   }
 
   final boolean haveSameElements(Collection<?> left, Collection<?> right) {

@@ -2,6 +2,7 @@ package io.pinlog.engine.json;
 
 import com.fasterxml.jackson.core.JsonToken;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
@@ -53,35 +54,69 @@ final class CollectionCodec extends Codec {
   void writeValue(@Nullable Object value, JsonWriter writer) {
     Collection<?> values = (Collection<?>) requireValue(value);
     writer.openContainer('[');
-    for (Object item : isSet ? copyCollection(values) : values) {
-      element.writeValue(item, writer);
+    ChunkedArray chunks = findChunks(values);
+    if (chunks != null) {
+      chunks.writeItems(writer);
+    } else {
+      for (Object item : listItems(values)) {
+        element.writeValue(item, writer);
+      }
     }
     writer.closeContainer(']');
   }
 
   @Override
-  public Object normalizeValue(@Nullable Object value, @Nullable Set<Object> reused) {
+  Object copyValue(@Nullable Object value, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
     Collection<?> values = (Collection<?>) requireValue(value);
-    if (element.isImmutable()) {
-      boolean isNormalized =
-          isSet
-              ? values instanceof OwnedSet set && order.equals(set.comparator())
-              : values instanceof OwnedList;
-      return isNormalized && reused != null && reused.add(values) ? values : copyCollection(values);
+    ChunkedArray chunks = findChunks(values);
+    if (element.isImmutable() && reused != null && isNormalized(values) && reused.add(values)) {
+      return values;
+    } else if (chunks != null) {
+      return createShared(chunks.copyArray());
+    } else if (SharedCollection.isWorthSharing(values.size(), sharing)
+        && (!isSet || element.isImmutable())) {
+      return createShared(
+          ChunkedArray.fromItems(
+              element, listItems(values).toArray(), SharedCollection.findOrigin(values, sharing)));
+    } else if (element.isImmutable()) {
+      return copyCollection(values);
     }
     Collection<@Nullable Object> copy = createCollection();
     for (Object item : values) {
-      copy.add(element.normalizeValue(item, reused));
+      copy.add(element.copyValue(item, reused, Sharing.forElements(sharing)));
     }
     return copy;
   }
 
+  private boolean isNormalized(Collection<?> values) {
+    return isSet
+        ? (values instanceof OwnedSet || values instanceof SharedSet)
+            && order.equals(((TreeSet<?>) values).comparator())
+        : values instanceof OwnedList || values instanceof SharedList;
+  }
+
+  private @Nullable ChunkedArray findChunks(Object values) {
+    return SharedCollection.findChunks(values, element);
+  }
+
+  private Collection<?> createShared(ChunkedArray chunks) {
+    return isSet ? new SharedSet(order, chunks) : new SharedList(chunks);
+  }
+
+  /** Returns the elements in the order of their JSON, for reading only. */
+  private Collection<?> listItems(Collection<?> values) {
+    ChunkedArray chunks = findChunks(values);
+    if (chunks != null) {
+      return Arrays.asList(chunks.peekItems());
+    }
+    return isSet && !(element.isImmutable() && isNormalized(values))
+        ? copyCollection(values)
+        : values;
+  }
+
   @Override
   boolean haveSameContent(Object left, Object right) {
-    return isSet
-        ? element.haveSameElements(
-            copyCollection((Collection<?>) left), copyCollection((Collection<?>) right))
-        : element.haveSameElements((Collection<?>) left, (Collection<?>) right);
+    return SharedCollection.haveSameItems(left, right, element, values -> listItems((Collection<?>) values));
   }
 
   private Collection<@Nullable Object> createCollection() {

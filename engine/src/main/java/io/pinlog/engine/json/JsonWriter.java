@@ -1,29 +1,53 @@
 package io.pinlog.engine.json;
 
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import java.util.Arrays;
 import java.util.HexFormat;
+import org.jspecify.annotations.Nullable;
 
-/** Writes canonical JSON text. Digests cover the output, so the escaping rules are frozen. */
+/** Writes canonical JSON as UTF-8. Digests cover the output, so the escaping rules are frozen. */
 final class JsonWriter {
   static final int MAX_DEPTH = 200;
 
   /** A measured length also estimates heap use, and the shortest value is an object there. */
   private static final int MIN_VALUE_LENGTH = 12;
 
-  private final StringBuilder text;
+  private static final int MIN_CAPACITY = 64;
+  private static final int MAX_INITIAL_CAPACITY = 1 << 20;
+  private static final int MAX_CAPACITY = Integer.MAX_VALUE - 8;
+  private static final byte[] NO_BYTES = {};
+
   private final boolean discarding;
+  private byte[] bytes;
+  private int length;
   private long discardedLength;
   private int depth;
+  private int maxDepth;
   private boolean needsComma;
 
-  /** A {@code discarding} writer produces no text. It only checks the nesting depth. */
-  JsonWriter(boolean discarding) {
+  private JsonWriter(boolean discarding, byte[] bytes) {
     this.discarding = discarding;
-    this.text = new StringBuilder(discarding ? 0 : 64);
+    this.bytes = bytes;
+  }
+
+  static JsonWriter createWriter(long expectedBytes) {
+    return new JsonWriter(
+        false, new byte[(int) Math.min(Math.max(expectedBytes, MIN_CAPACITY), MAX_INITIAL_CAPACITY)]);
+  }
+
+  /** The result produces no text. It only checks the nesting depth, and estimates the length. */
+  static JsonWriter createDiscardingWriter() {
+    return new JsonWriter(true, NO_BYTES);
   }
 
   /** Counts a scalar that is not formatted. */
   void discardScalar(Object value) {
     discardedLength += MIN_VALUE_LENGTH + (value instanceof String string ? string.length() : 0L);
+  }
+
+  void discardLength(long measuredLength) {
+    discardedLength += measuredLength;
   }
 
   long getDiscardedLength() {
@@ -34,16 +58,38 @@ final class JsonWriter {
     return discarding;
   }
 
+  /** Returns whether values with {@code innerDepth} fit here, and then counts them as written. */
+  boolean tryNest(int innerDepth) {
+    if (depth + innerDepth > MAX_DEPTH) {
+      return false;
+    }
+    maxDepth = Math.max(maxDepth, depth + innerDepth);
+    return true;
+  }
+
+  /** Returns the argument of {@link #finishDepthCount}. */
+  int startDepthCount() {
+    int outerMaxDepth = maxDepth;
+    maxDepth = depth;
+    return outerMaxDepth;
+  }
+
+  /** Returns the nesting depth of the values since {@link #startDepthCount}. */
+  int finishDepthCount(int outerMaxDepth) {
+    int innerDepth = maxDepth - depth;
+    maxDepth = Math.max(maxDepth, outerMaxDepth);
+    return innerDepth;
+  }
+
   void openContainer(char bracket) {
-    if (++depth > MAX_DEPTH) {
+    if (!tryNest(1)) {
       throw new JsonException("expected a nesting depth of at most " + MAX_DEPTH + ", found more");
     }
-    if (discarding) {
-      return;
+    depth++;
+    if (!discarding) {
+      startMembers();
+      writeByte(bracket);
     }
-    writeSeparator();
-    text.append(bracket);
-    needsComma = false;
   }
 
   void closeContainer(char bracket) {
@@ -52,33 +98,59 @@ final class JsonWriter {
       discardedLength += MIN_VALUE_LENGTH;
       return;
     }
-    text.append(bracket);
+    writeByte(bracket);
     needsComma = true;
   }
 
   void writeName(String name) {
-    if (discarding) {
-      discardScalar(name);
-      return;
-    }
     writeString(name);
-    text.append(':');
-    needsComma = false;
+    if (!discarding) {
+      writeByte(':');
+      needsComma = false;
+    }
   }
 
   /** Like {@link #writeName}, with the text that it has produced earlier. */
-  void writeEncodedName(String quotedNameAndColon) {
-    writeLiteral(quotedNameAndColon);
+  void writeEncodedName(byte[] quotedNameAndColon, int charCount) {
+    if (discarding) {
+      discardedLength += charCount + 3L;
+      return;
+    }
+    writeEncoded(quotedNameAndColon);
     needsComma = false;
   }
 
+  /** Writes one or more members of a container. */
+  void writeEncoded(byte[] json) {
+    writeSeparator();
+    ensureCapacity(json.length);
+    System.arraycopy(json, 0, bytes, length, json.length);
+    length += json.length;
+  }
+
+  /** Returns the index at which the text of the next member starts. */
+  int startMembers() {
+    writeSeparator();
+    needsComma = false;
+    return length;
+  }
+
+  /** Returns null if the text from {@code startIndex} has more than {@code maxBytes}. */
+  byte @Nullable [] copyBytes(int startIndex, int maxBytes) {
+    return length - startIndex > maxBytes ? null : Arrays.copyOfRange(bytes, startIndex, length);
+  }
+
+  /** {@code literal} must be ASCII. */
   void writeLiteral(String literal) {
     if (discarding) {
       discardedLength += literal.length() + 3L;
       return;
     }
     writeSeparator();
-    text.append(literal);
+    ensureCapacity(literal.length());
+    for (int index = 0; index < literal.length(); index++) {
+      bytes[length++] = (byte) literal.charAt(index);
+    }
   }
 
   void writeString(String value) {
@@ -87,37 +159,74 @@ final class JsonWriter {
       return;
     }
     writeSeparator();
-    text.append('"');
-    int unwrittenIndex = 0;
+    ensureCapacity(value.length() + 2L);
+    byte[] output = bytes;
+    output[length++] = '"';
     int index = 0;
+    for (int offset = length; index < value.length(); index++) {
+      char unit = value.charAt(index);
+      if (unit < ' ' || unit >= 0x80 || unit == '"' || unit == '\\') {
+        break;
+      }
+      output[offset + index] = (byte) unit;
+    }
+    length += index;
     while (index < value.length()) {
       int codePoint = value.codePointAt(index);
-      boolean isDelimiter = codePoint == '"' || codePoint == '\\';
-      boolean isUnpairedSurrogate =
-          codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE;
-      if (isDelimiter || codePoint < ' ' || isUnpairedSurrogate) {
-        text.append(value, unwrittenIndex, index).append('\\');
-        if (isDelimiter) {
-          text.append((char) codePoint);
-        } else {
-          text.append('u').append(HexFormat.of().toHexDigits((char) codePoint));
-        }
-        unwrittenIndex = index + 1;
-      }
+      writeCodePoint(codePoint);
       index += Character.charCount(codePoint);
     }
-    text.append(value, unwrittenIndex, index).append('"');
+    writeByte('"');
+  }
+
+  private void writeCodePoint(int codePoint) {
+    boolean isUnpairedSurrogate =
+        codePoint >= Character.MIN_SURROGATE && codePoint <= Character.MAX_SURROGATE;
+    if (codePoint == '"' || codePoint == '\\') {
+      writeByte('\\');
+      writeByte(codePoint);
+    } else if (codePoint < ' ' || isUnpairedSurrogate) {
+      writeByte('\\');
+      writeByte('u');
+      for (int shift = 12; shift >= 0; shift -= 4) {
+        writeByte(HexFormat.of().toLowHexDigit(codePoint >> shift));
+      }
+    } else if (codePoint < 0x80) {
+      writeByte(codePoint);
+    } else {
+      int continuationCount = codePoint < 0x800 ? 1 : codePoint < 0x10000 ? 2 : 3;
+      writeByte((0xff80 >> continuationCount) | (codePoint >> (6 * continuationCount)));
+      for (int shift = 6 * (continuationCount - 1); shift >= 0; shift -= 6) {
+        writeByte(0x80 | ((codePoint >> shift) & 0x3f));
+      }
+    }
   }
 
   private void writeSeparator() {
     if (needsComma) {
-      text.append(',');
+      writeByte(',');
     }
     needsComma = true;
   }
 
-  @Override
-  public String toString() {
-    return text.toString();
+  private void writeByte(int value) {
+    ensureCapacity(1);
+    bytes[length++] = (byte) value;
+  }
+
+  private void ensureCapacity(long addedBytes) {
+    if (length + addedBytes > MAX_CAPACITY) {
+      throw new OutOfMemoryError("The JSON text exceeds " + MAX_CAPACITY + " bytes");
+    } else if (length + addedBytes > bytes.length) {
+      long capacity = Math.max(length + addedBytes + MIN_CAPACITY, 2L * length);
+      bytes = Arrays.copyOf(bytes, (int) Math.min(capacity, MAX_CAPACITY));
+    }
+  }
+
+  /** The writer must not be used afterwards. */
+  ByteString toByteString() {
+    return length < bytes.length - bytes.length / 4
+        ? ByteString.copyFrom(bytes, 0, length)
+        : UnsafeByteOperations.unsafeWrap(bytes, 0, length);
   }
 }

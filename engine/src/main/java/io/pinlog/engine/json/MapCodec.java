@@ -1,6 +1,8 @@
 package io.pinlog.engine.json;
 
 import com.fasterxml.jackson.core.JsonToken;
+import java.util.Arrays;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -12,11 +14,13 @@ import org.jspecify.annotations.Nullable;
 final class MapCodec extends Codec {
   private final ScalarCodec keyCodec;
   private final Codec valueCodec;
+  private final EntryCodec entryCodec;
   private final Comparator<@Nullable Object> order;
 
   MapCodec(ScalarCodec keyCodec, Codec valueCodec) {
     this.keyCodec = keyCodec;
     this.valueCodec = valueCodec;
+    this.entryCodec = new EntryCodec(keyCodec, valueCodec);
     this.order = new ValueOrder(keyCodec);
   }
 
@@ -44,33 +48,61 @@ final class MapCodec extends Codec {
   @Override
   void writeValue(@Nullable Object value, JsonWriter writer) {
     writer.openContainer('{');
-    for (Map.Entry<?, ?> entry : copyMap((Map<?, ?>) requireValue(value)).entrySet()) {
-      writer.writeName(keyCodec.formatText(entry.getKey()));
-      valueCodec.writeValue(entry.getValue(), writer);
+    ChunkedArray chunks = SharedCollection.findChunks(value, entryCodec);
+    if (chunks != null) {
+      chunks.writeItems(writer);
+    } else {
+      for (Object entry : listEntries(requireValue(value))) {
+        entryCodec.writeValue(entry, writer);
+      }
     }
     writer.closeContainer('}');
   }
 
   @Override
-  public Object normalizeValue(@Nullable Object value, @Nullable Set<Object> reused) {
+  Object copyValue(@Nullable Object value, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
     Map<?, ?> entries = (Map<?, ?>) requireValue(value);
-    if (valueCodec.isImmutable()) {
-      boolean isNormalized = entries instanceof TreeMap<?, ?> map && order.equals(map.comparator());
-      return isNormalized && reused != null && reused.add(entries) ? entries : copyMap(entries);
+    ChunkedArray chunks = SharedCollection.findChunks(entries, entryCodec);
+    if (valueCodec.isImmutable() && reused != null && isSorted(entries) && reused.add(entries)) {
+      return entries;
+    } else if (chunks != null) {
+      return new SharedMap(order, chunks.copyArray());
+    } else if (SharedCollection.isWorthSharing(entries.size(), sharing)) {
+      // The entries of a tree change with it.
+      @Nullable Object[] items = listEntries(entries).toArray();
+      for (int index = 0; index < items.length && valueCodec.isImmutable(); index++) {
+        Map.Entry<?, ?> entry = EntryCodec.asEntry(items[index]);
+        items[index] = EntryCodec.createEntry(entry.getKey(), entry.getValue());
+      }
+      return new SharedMap(
+          order,
+          ChunkedArray.fromItems(entryCodec, items, SharedCollection.findOrigin(entries, sharing)));
     }
     Map<Object, @Nullable Object> copy = copyMap(entries);
-    for (Map.Entry<Object, @Nullable Object> entry : copy.entrySet()) {
-      entry.setValue(valueCodec.normalizeValue(entry.getValue(), reused));
+    if (!valueCodec.isImmutable()) {
+      for (Map.Entry<Object, @Nullable Object> entry : copy.entrySet()) {
+        entry.setValue(valueCodec.copyValue(entry.getValue(), reused, Sharing.forElements(sharing)));
+      }
     }
     return copy;
   }
 
+  private boolean isSorted(Map<?, ?> entries) {
+    return entries instanceof TreeMap<?, ?> map && order.equals(map.comparator());
+  }
+
+  /** Returns the entries in key order, for reading only. */
+  private Collection<?> listEntries(Object value) {
+    ChunkedArray chunks = SharedCollection.findChunks(value, entryCodec);
+    Map<?, ?> entries = (Map<?, ?>) value;
+    return chunks != null
+        ? Arrays.asList(chunks.peekItems())
+        : (isSorted(entries) ? entries : copyMap(entries)).entrySet();
+  }
+
   @Override
   boolean haveSameContent(Object left, Object right) {
-    Map<?, ?> leftEntries = copyMap((Map<?, ?>) left);
-    Map<?, ?> rightEntries = copyMap((Map<?, ?>) right);
-    return keyCodec.haveSameElements(leftEntries.keySet(), rightEntries.keySet())
-        && valueCodec.haveSameElements(leftEntries.values(), rightEntries.values());
+    return SharedCollection.haveSameItems(left, right, entryCodec, this::listEntries);
   }
 
   private Map<Object, @Nullable Object> copyMap(Map<?, ?> entries) {

@@ -28,8 +28,8 @@ final class NullableCodec extends Codec {
   }
 
   @Override
-  public @Nullable Object normalizeValue(@Nullable Object value, @Nullable Set<Object> reused) {
-    return value == null ? null : delegate.normalizeValue(value, reused);
+  @Nullable Object copyValue(@Nullable Object value, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
+    return value == null ? null : delegate.copyValue(value, reused, sharing);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.pinlog.engine.json;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonToken;
 import java.lang.reflect.Constructor;
@@ -29,16 +28,13 @@ final class ObjectCodec extends Codec {
   private record Property(
       int index,
       String name,
-      String encodedName,
       byte[] encodedNameBytes,
       Field field,
       Codec codec) {
     static Property createForField(int index, Field field, Codec codec) {
-      JsonWriter writer = new JsonWriter(/* discarding= */ false);
+      JsonWriter writer = JsonWriter.createWriter(0);
       writer.writeName(field.getName());
-      String encodedName = writer.toString();
-      return new Property(
-          index, field.getName(), encodedName, encodedName.getBytes(UTF_8), field, codec);
+      return new Property(index, field.getName(), writer.toByteString().toByteArray(), field, codec);
     }
 
     @Nullable Object getValue(Object owner) {
@@ -58,6 +54,9 @@ final class ObjectCodec extends Codec {
 
   /** The order of the fields in the last text. It is only a prediction, so races are harmless. */
   private final @Nullable Property[] predictedProperties;
+
+  /** The fields that the constructor has replaced with copies, so that sharing them is wasted. */
+  private final boolean[] areReplaced;
 
   /** False until the fields are resolved, so a recursive type counts as mutable. */
   private boolean immutable;
@@ -85,6 +84,7 @@ final class ObjectCodec extends Codec {
           type.getName() + " must be a record or have a constructor without parameters", e);
     }
     constructor.setAccessible(true);
+    areReplaced = new boolean[fields.size()];
     predictedProperties = new Property[fields.size() + 1];
   }
 
@@ -170,7 +170,7 @@ final class ObjectCodec extends Codec {
           && OptionalCodec.unwrapValue(fieldValue) == null) {
         continue;
       }
-      writer.writeEncodedName(property.encodedName());
+      writer.writeEncodedName(property.encodedNameBytes(), property.name().length() + 3);
       try {
         property.codec().writeValue(fieldValue, writer);
       } catch (JsonException e) {
@@ -181,7 +181,7 @@ final class ObjectCodec extends Codec {
   }
 
   @Override
-  public Object normalizeValue(@Nullable Object value, @Nullable Set<Object> reused) {
+  Object copyValue(@Nullable Object value, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
     Object owner = requireExactType(value);
     if (immutable) {
       return owner;
@@ -190,21 +190,33 @@ final class ObjectCodec extends Codec {
     for (Property property : properties) {
       try {
         values[property.index()] =
-            property.codec().normalizeValue(property.getValue(owner), reused);
+            property.codec().copyValue(property.getValue(owner), reused, selectSharing(property, sharing));
       } catch (JsonException e) {
         throw e.prependPath(property.name());
       }
     }
     Object copy = createInstance(values);
     for (Property property : properties) {
+      Object stored = property.getValue(copy);
+      if (!property.codec().isImmutable() && !isSameInstance(values[property.index()], stored)) {
+        areReplaced[property.index()] = true;
+      }
       // Execution copies more often than replay does, so a copy must not change anything.
-      if (!Objects.deepEquals(values[property.index()], property.getValue(copy))) {
+      if (!Objects.deepEquals(values[property.index()], stored)) {
         throw new JsonException(
             "the constructor of %s changes field %s of a copy"
                 .formatted(type.getName(), property.name()));
       }
     }
     return copy;
+  }
+
+  private @Nullable Sharing selectSharing(Property property, @Nullable Sharing sharing) {
+    if (sharing == null || property.codec().isImmutable() || areReplaced[property.index()]) {
+      return null;
+    }
+    Object previous = sharing.previous();
+    return Sharing.create(type.isInstance(previous) ? property.getValue(previous) : null);
   }
 
   @Override

@@ -31,8 +31,17 @@ final class OptionalCodec extends Codec {
   }
 
   @Override
-  public Object normalizeValue(@Nullable Object value, @Nullable Set<Object> reused) {
-    return Optional.ofNullable(content.normalizeValue(unwrapValue(value), reused));
+  Object copyValue(@Nullable Object value, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
+    Sharing inner =
+        sharing != null && sharing.previous() instanceof Optional<?> previous
+            ? Sharing.create(previous.orElse(null))
+            : sharing;
+    return Optional.ofNullable(content.copyValue(unwrapValue(value), reused, inner));
+  }
+
+  @Override
+  boolean haveSameContent(Object left, Object right) {
+    return content.haveSameJson(unwrapValue(left), unwrapValue(right));
   }
 
   @Override

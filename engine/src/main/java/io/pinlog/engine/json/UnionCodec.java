@@ -65,8 +65,15 @@ final class UnionCodec extends Codec {
   }
 
   @Override
-  public @Nullable Object normalizeValue(@Nullable Object value, @Nullable Set<Object> reused) {
-    return requireNonNull(codecsByName.get(getVariantName(value))).normalizeValue(value, reused);
+  @Nullable Object copyValue(@Nullable Object value, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
+    return requireNonNull(codecsByName.get(getVariantName(value))).copyValue(value, reused, sharing);
+  }
+
+  @Override
+  boolean haveSameContent(Object left, Object right) {
+    String name = getVariantName(left);
+    return name.equals(getVariantName(right))
+        && requireNonNull(codecsByName.get(name)).haveSameContent(left, right);
   }
 
   private String getVariantName(@Nullable Object value) {

@@ -176,7 +176,7 @@ final class CachedStream {
   int estimateWeight() {
     long weight = BASE_WEIGHT + 2L * streamId.length();
     for (HydratedState state : states) {
-      weight += estimateWeight(state);
+      weight += estimateWeight(state) + state.getInstance().getCachedViewBytes();
     }
     return Math.clamp(weight, 1, Integer.MAX_VALUE);
   }
