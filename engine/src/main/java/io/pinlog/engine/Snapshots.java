@@ -22,12 +22,16 @@ final class Snapshots {
   private Snapshots() {}
 
   static Snapshot createSnapshot(
-      StreamProgress progress, WorkflowDefinition definition, @Nullable Object state, long measuredBytes) {
+      StreamProgress progress,
+      WorkflowDefinition definition,
+      @Nullable Object state,
+      long measuredBytes) {
     long position = progress.nextPosition() - 1;
     Codec codec = definition.getStateCodec();
     ByteString json;
     try {
-      json = UserCode.callLogic(() -> checkRoundTrip(codec, codec.encodeJson(state, measuredBytes)));
+      json =
+          UserCode.callLogic(() -> checkRoundTrip(codec, codec.encodeJson(state, measuredBytes)));
     } catch (PinlogException e) {
       throw UserCode.addLocation(progress.streamId(), position, e);
     }

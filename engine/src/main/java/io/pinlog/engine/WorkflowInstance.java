@@ -257,7 +257,9 @@ public final class WorkflowInstance {
       return current == null
           ? ByteString.copyFromUtf8("null")
           : LargeStack.callWithRetry(
-              () -> UserCode.callLogic(() -> workflow.encodeView(current, measuredStateBytes).json()));
+              () ->
+                  UserCode.callLogic(
+                      () -> workflow.encodeView(current, measuredStateBytes).json()));
     } catch (PinlogException e) {
       throw UserCode.addLocation(getStreamId(), getNextPosition() - 1, e);
     }

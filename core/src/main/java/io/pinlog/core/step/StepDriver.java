@@ -277,7 +277,8 @@ public final class StepDriver {
         case OWNER -> acquirer.setOwner(reader.parseBody(StringValue.parser()).getValue());
         case RESPONSE -> finishCall(reader.getId(), reader.parseBody(Response.parser()));
         case ANSWER ->
-            answers.add(new Answer(reader.getId(), wrapSignal(reader.parseBody(SignalResponse.parser()))));
+            answers.add(
+                new Answer(reader.getId(), wrapSignal(reader.parseBody(SignalResponse.parser()))));
         case GUARDED_RESPONSE ->
             answers.add(new Answer(reader.getId(), reader.parseBody(Response.parser())));
         case HEAD_CHECK -> {

@@ -27,7 +27,8 @@ final class BytesCodec extends Codec {
   }
 
   @Override
-  Object copyValue(@Nullable Object value, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
+  Object copyValue(
+      @Nullable Object value, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
     return ((byte[]) requireValue(value)).clone();
   }
 

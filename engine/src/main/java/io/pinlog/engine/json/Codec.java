@@ -58,7 +58,8 @@ public abstract class Codec {
    * @param reused null to copy every mutable object. Otherwise the caller owns {@code value}, and
    *     this identity set collects the objects that are kept instead of copied.
    */
-  public final @Nullable Object normalizeValue(@Nullable Object value, @Nullable Set<Object> reused) {
+  public final @Nullable Object normalizeValue(
+      @Nullable Object value, @Nullable Set<Object> reused) {
     return copyValue(value, reused, null);
   }
 
@@ -85,7 +86,8 @@ public abstract class Codec {
     }
   }
 
-  @Nullable Object copyValue(@Nullable Object value, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
+  @Nullable Object copyValue(
+      @Nullable Object value, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
     return value;
   }
 

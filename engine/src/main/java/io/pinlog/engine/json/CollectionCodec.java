@@ -66,7 +66,8 @@ final class CollectionCodec extends Codec {
   }
 
   @Override
-  Object copyValue(@Nullable Object value, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
+  Object copyValue(
+      @Nullable Object value, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
     Collection<?> values = (Collection<?>) requireValue(value);
     ChunkedArray chunks = findChunks(values);
     if (element.isImmutable() && reused != null && isNormalized(values) && reused.add(values)) {
@@ -116,7 +117,8 @@ final class CollectionCodec extends Codec {
 
   @Override
   boolean haveSameContent(Object left, Object right) {
-    return SharedCollection.haveSameItems(left, right, element, values -> listItems((Collection<?>) values));
+    return SharedCollection.haveSameItems(
+        left, right, element, values -> listItems((Collection<?>) values));
   }
 
   private Collection<@Nullable Object> createCollection() {

@@ -38,7 +38,8 @@ final class EntryCodec extends Codec {
   }
 
   @Override
-  Object copyValue(@Nullable Object entry, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
+  Object copyValue(
+      @Nullable Object entry, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
     return createEntry(
         asEntry(entry).getKey(), valueCodec.copyValue(asEntry(entry).getValue(), reused, sharing));
   }

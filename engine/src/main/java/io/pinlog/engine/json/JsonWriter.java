@@ -33,7 +33,8 @@ final class JsonWriter {
 
   static JsonWriter createWriter(long expectedBytes) {
     return new JsonWriter(
-        false, new byte[(int) Math.min(Math.max(expectedBytes, MIN_CAPACITY), MAX_INITIAL_CAPACITY)]);
+        false,
+        new byte[(int) Math.min(Math.max(expectedBytes, MIN_CAPACITY), MAX_INITIAL_CAPACITY)]);
   }
 
   /** The result produces no text. It only checks the nesting depth, and estimates the length. */

@@ -60,7 +60,8 @@ final class MapCodec extends Codec {
   }
 
   @Override
-  Object copyValue(@Nullable Object value, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
+  Object copyValue(
+      @Nullable Object value, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
     Map<?, ?> entries = (Map<?, ?>) requireValue(value);
     ChunkedArray chunks = SharedCollection.findChunks(entries, entryCodec);
     if (valueCodec.isImmutable() && reused != null && isSorted(entries) && reused.add(entries)) {
@@ -81,7 +82,8 @@ final class MapCodec extends Codec {
     Map<Object, @Nullable Object> copy = copyMap(entries);
     if (!valueCodec.isImmutable()) {
       for (Map.Entry<Object, @Nullable Object> entry : copy.entrySet()) {
-        entry.setValue(valueCodec.copyValue(entry.getValue(), reused, Sharing.forElements(sharing)));
+        entry.setValue(
+            valueCodec.copyValue(entry.getValue(), reused, Sharing.forElements(sharing)));
       }
     }
     return copy;

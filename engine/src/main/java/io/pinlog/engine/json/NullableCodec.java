@@ -28,7 +28,8 @@ final class NullableCodec extends Codec {
   }
 
   @Override
-  @Nullable Object copyValue(@Nullable Object value, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
+  @Nullable Object copyValue(
+      @Nullable Object value, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
     return value == null ? null : delegate.copyValue(value, reused, sharing);
   }
 

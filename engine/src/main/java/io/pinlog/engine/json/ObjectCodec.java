@@ -1,6 +1,5 @@
 package io.pinlog.engine.json;
 
-
 import com.fasterxml.jackson.core.JsonToken;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -26,15 +25,12 @@ import org.jspecify.annotations.Nullable;
 final class ObjectCodec extends Codec {
   @SuppressWarnings("ArrayRecordComponent") // The bytes are never compared or modified.
   private record Property(
-      int index,
-      String name,
-      byte[] encodedNameBytes,
-      Field field,
-      Codec codec) {
+      int index, String name, byte[] encodedNameBytes, Field field, Codec codec) {
     static Property createForField(int index, Field field, Codec codec) {
       JsonWriter writer = JsonWriter.createWriter(0);
       writer.writeName(field.getName());
-      return new Property(index, field.getName(), writer.toByteString().toByteArray(), field, codec);
+      return new Property(
+          index, field.getName(), writer.toByteString().toByteArray(), field, codec);
     }
 
     @Nullable Object getValue(Object owner) {
@@ -181,7 +177,8 @@ final class ObjectCodec extends Codec {
   }
 
   @Override
-  Object copyValue(@Nullable Object value, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
+  Object copyValue(
+      @Nullable Object value, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
     Object owner = requireExactType(value);
     if (immutable) {
       return owner;
@@ -190,7 +187,9 @@ final class ObjectCodec extends Codec {
     for (Property property : properties) {
       try {
         values[property.index()] =
-            property.codec().copyValue(property.getValue(owner), reused, selectSharing(property, sharing));
+            property
+                .codec()
+                .copyValue(property.getValue(owner), reused, selectSharing(property, sharing));
       } catch (JsonException e) {
         throw e.prependPath(property.name());
       }

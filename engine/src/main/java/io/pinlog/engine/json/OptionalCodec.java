@@ -31,7 +31,8 @@ final class OptionalCodec extends Codec {
   }
 
   @Override
-  Object copyValue(@Nullable Object value, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
+  Object copyValue(
+      @Nullable Object value, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
     Sharing inner =
         sharing != null && sharing.previous() instanceof Optional<?> previous
             ? Sharing.create(previous.orElse(null))

@@ -5,8 +5,8 @@ import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.function.Function;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +17,9 @@ import org.jspecify.annotations.Nullable;
  * which then does everything. So casts, iterators and views behave as with a plain copy.
  */
 interface SharedCollection {
-  /** False on a JDK with a new method, which would see a collection that is not inflated as empty. */
+  /**
+   * False on a JDK with a new method, which would see a collection that is not inflated as empty.
+   */
   boolean IS_SUPPORTED =
       Stream.of(SharedList.class, SharedMap.class, SharedSet.class)
           .allMatch(SharedCollection::overridesEveryMethod);
@@ -55,7 +57,8 @@ interface SharedCollection {
 
   /** Returns the chunks of which {@code value} probably has most elements. */
   static @Nullable ChunkedArray findOrigin(Object value, Codec.@Nullable Sharing sharing) {
-    Object origin = value instanceof SharedCollection || sharing == null ? value : sharing.previous();
+    Object origin =
+        value instanceof SharedCollection || sharing == null ? value : sharing.previous();
     return origin instanceof SharedCollection shared ? shared.getLastChunks() : null;
   }
 

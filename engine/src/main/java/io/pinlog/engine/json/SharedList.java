@@ -15,7 +15,12 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** A list that shares its unchanged elements with its copies. See {@link SharedCollection}. */
-@SuppressWarnings({"NullAway", "serial", "MissingOverride", "UngroupedOverloads"}) // It mirrors its superclass of JDK 21.
+@SuppressWarnings({
+  "NullAway",
+  "serial",
+  "MissingOverride",
+  "UngroupedOverloads"
+}) // It mirrors its superclass of JDK 21.
 final class SharedList extends ArrayList<Object> implements SharedCollection {
   private final ChunkedArray chunks;
   private volatile boolean isInflated;

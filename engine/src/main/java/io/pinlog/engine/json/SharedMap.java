@@ -19,7 +19,12 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** A map that shares its unchanged entries with its copies. See {@link SharedCollection}. */
-@SuppressWarnings({"NullAway", "serial", "MissingOverride", "UngroupedOverloads"}) // It mirrors its superclass of JDK 21.
+@SuppressWarnings({
+  "NullAway",
+  "serial",
+  "MissingOverride",
+  "UngroupedOverloads"
+}) // It mirrors its superclass of JDK 21.
 final class SharedMap extends TreeMap<Object, Object> implements SharedCollection {
   private final ChunkedArray chunks;
   private volatile boolean isInflated;
@@ -92,7 +97,8 @@ final class SharedMap extends TreeMap<Object, Object> implements SharedCollectio
   }
 
   private int searchKey(Object key) {
-    return chunks.searchItem(entry -> comparator().compare(key, EntryCodec.asEntry(entry).getKey()));
+    return chunks.searchItem(
+        entry -> comparator().compare(key, EntryCodec.asEntry(entry).getKey()));
   }
 
   @Override
@@ -151,7 +157,8 @@ final class SharedMap extends TreeMap<Object, Object> implements SharedCollectio
       return super.computeIfAbsent(key, function);
     }
     Object old = get(key);
-    Object value = old != null ? old : computeValue(key, null, (other, none) -> function.apply(key));
+    Object value =
+        old != null ? old : computeValue(key, null, (other, none) -> function.apply(key));
     if (old == null && value != null) {
       put(key, value);
     }
@@ -346,7 +353,8 @@ final class SharedMap extends TreeMap<Object, Object> implements SharedCollectio
   }
 
   @Override
-  public NavigableMap<Object, Object> subMap(Object from, boolean includesFrom, Object to, boolean includesTo) {
+  public NavigableMap<Object, Object> subMap(
+      Object from, boolean includesFrom, Object to, boolean includesTo) {
     inflateCollection();
     return super.subMap(from, includesFrom, to, includesTo);
   }

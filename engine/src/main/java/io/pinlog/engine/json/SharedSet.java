@@ -11,8 +11,16 @@ import java.util.Spliterator;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
-/** A set of immutable elements, which shares the unchanged ones with its copies. See {@link SharedCollection}. */
-@SuppressWarnings({"NullAway", "serial", "MissingOverride", "UngroupedOverloads"}) // It mirrors its superclass of JDK 21.
+/**
+ * A set of immutable elements, which shares the unchanged ones with its copies. See {@link
+ * SharedCollection}.
+ */
+@SuppressWarnings({
+  "NullAway",
+  "serial",
+  "MissingOverride",
+  "UngroupedOverloads"
+}) // It mirrors its superclass of JDK 21.
 final class SharedSet extends TreeSet<Object> implements SharedCollection {
   private final ChunkedArray chunks;
   private volatile boolean isInflated;
@@ -147,7 +155,8 @@ final class SharedSet extends TreeSet<Object> implements SharedCollection {
   }
 
   @Override
-  public NavigableSet<Object> subSet(Object from, boolean includesFrom, Object to, boolean includesTo) {
+  public NavigableSet<Object> subSet(
+      Object from, boolean includesFrom, Object to, boolean includesTo) {
     inflateCollection();
     return super.subSet(from, includesFrom, to, includesTo);
   }

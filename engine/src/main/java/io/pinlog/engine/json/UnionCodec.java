@@ -65,8 +65,10 @@ final class UnionCodec extends Codec {
   }
 
   @Override
-  @Nullable Object copyValue(@Nullable Object value, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
-    return requireNonNull(codecsByName.get(getVariantName(value))).copyValue(value, reused, sharing);
+  @Nullable Object copyValue(
+      @Nullable Object value, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
+    return requireNonNull(codecsByName.get(getVariantName(value)))
+        .copyValue(value, reused, sharing);
   }
 
   @Override

@@ -66,11 +66,14 @@ class SharedCollectionTest {
         Stream.of(type.getMethods())
             .filter(method -> method.getDeclaringClass() != Object.class)
             .filter(method -> PARAMETER_TYPES.containsAll(List.of(method.getParameterTypes())))
-            .filter(method -> !Set.of("clear", "retainAll", "replaceAll").contains(method.getName()))
+            .filter(
+                method -> !Set.of("clear", "retainAll", "replaceAll").contains(method.getName()))
             .sorted(Comparator.comparing(Method::toString))
             .toList();
     List<Method> frequent =
-        methods.stream().filter(method -> SINGLE_ELEMENT_METHODS.contains(method.getName())).toList();
+        methods.stream()
+            .filter(method -> SINGLE_ELEMENT_METHODS.contains(method.getName()))
+            .toList();
     Method insertion =
         type == TreeMap.class
             ? type.getMethod("put", Object.class, Object.class)
@@ -86,7 +89,8 @@ class SharedCollectionTest {
       Object found = requireNonNull(codec.normalizeValue(shared, null));
       for (int count = random.nextInt(8); count > 0; count--) {
         List<Method> choices = random.nextInt(8) == 0 ? methods : frequent;
-        int size = expected instanceof Map<?, ?> map ? map.size() : ((Collection<?>) expected).size();
+        int size =
+            expected instanceof Map<?, ?> map ? map.size() : ((Collection<?>) expected).size();
         Method method =
             random.nextInt(200) > size ? insertion : choices.get(random.nextInt(choices.size()));
         long seed = random.nextLong();

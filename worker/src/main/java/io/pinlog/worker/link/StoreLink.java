@@ -73,7 +73,8 @@ public final class StoreLink {
   public record AppendOutcome(long logIndex, boolean duplicate, boolean answered) {}
 
   /** {@code request} is null for the check of a head. */
-  private record PendingAppend(@Nullable Request request, CompletableFuture<AppendOutcome> outcome) {}
+  private record PendingAppend(
+      @Nullable Request request, CompletableFuture<AppendOutcome> outcome) {}
 
   private final Consumer<ByteBuffer> sender;
   private final RequestExecutor cluster;

@@ -73,7 +73,9 @@ final class StandbyReplayer {
             partition,
             streamId,
             new Operation.Action<>(
-                session -> attachState(session, state), /* isRead= */ false, new CompletableFuture<Boolean>()));
+                session -> attachState(session, state),
+                /* isRead= */ false,
+                new CompletableFuture<Boolean>()));
       } else if (isUnstorable) {
         unstorableIds.accept(streamId);
       }

@@ -276,14 +276,20 @@ public final class StreamService {
    */
   public CompletableFuture<Optional<TaskContext>> prepareTask(OwnedPartition partition, Task task) {
     return submitAction(
-        partition, task.getStreamId(), /* isRead= */ true, session -> StreamActions.prepareTask(session, task));
+        partition,
+        task.getStreamId(),
+        /* isRead= */ true,
+        session -> StreamActions.prepareTask(session, task));
   }
 
   /** The result is the first due timers in firing order; none if the stream is parked. */
   public CompletableFuture<List<PendingTask>> listDueTimers(
       OwnedPartition partition, String streamId, long timeMs, int maxCount) {
     return submitAction(
-        partition, streamId, /* isRead= */ true, session -> StreamActions.listDueTimers(session, timeMs, maxCount));
+        partition,
+        streamId,
+        /* isRead= */ true,
+        session -> StreamActions.listDueTimers(session, timeMs, maxCount));
   }
 
   /**

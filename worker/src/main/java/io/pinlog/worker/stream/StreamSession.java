@@ -73,6 +73,7 @@ final class StreamSession {
 
   /** Null unless the batch has queries that an append or a check may answer. */
   @Nullable GuardedQueries queries;
+
   private final int slot;
   final OwnedPartition partition;
 
@@ -393,14 +394,15 @@ final class StreamSession {
 
   /** Sends an append without waiting. The operation's next action must be {@link #finishAppend}. */
   void startAppend(
-      List<StreamRecord> records, ByteString headSnapshots, List<StoreLink.Answer> answers, @Nullable WorkflowInstance nextInstance) {
+      List<StreamRecord> records,
+      ByteString headSnapshots,
+      List<StoreLink.Answer> answers,
+      @Nullable WorkflowInstance nextInstance) {
     StreamHead nextHead = stream.computeNextHead(records);
     List<StoreLink.GuardedResponse> responses =
         queries == null ? List.of() : queries.computeResponses(this, nextHead, nextInstance);
     AppendRequest request =
-        describeHead().addAllRecords(records)
-            .setHeadSnapshots(headSnapshots)
-            .build();
+        describeHead().addAllRecords(records).setHeadSnapshots(headSnapshots).build();
     pendingAppend =
         new PendingAppend(
             records,
