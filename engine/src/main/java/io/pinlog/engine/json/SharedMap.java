@@ -33,7 +33,7 @@ final class SharedMap extends TreeMap<Object, Object> implements SharedCollectio
   private int changeCount;
 
   /** {@code chunks} has the entries of an {@link EntryCodec}, sorted by {@code order}. */
-  SharedMap(Comparator<Object> order, ChunkedArray chunks) {
+  SharedMap(Comparator<@Nullable Object> order, ChunkedArray chunks) {
     super(order);
     this.chunks = chunks;
   }

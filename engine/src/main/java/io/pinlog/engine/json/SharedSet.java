@@ -19,14 +19,14 @@ import org.jspecify.annotations.Nullable;
   "NullAway",
   "serial",
   "MissingOverride",
-  "UngroupedOverloads"
+  "UngroupedOverloads", "DoNotCallSuggester"
 }) // It mirrors its superclass of JDK 21.
 final class SharedSet extends TreeSet<Object> implements SharedCollection {
   private final ChunkedArray chunks;
   private volatile boolean isInflated;
 
   /** {@code chunks} is sorted by {@code order}. */
-  SharedSet(Comparator<Object> order, ChunkedArray chunks) {
+  SharedSet(Comparator<@Nullable Object> order, ChunkedArray chunks) {
     super(order);
     this.chunks = chunks;
   }
