@@ -282,6 +282,7 @@ public final class StepDriver {
         case GUARDED_RESPONSE ->
             answers.add(new Answer(reader.getId(), reader.parseBody(Response.parser())));
         case HEAD_CHECK -> {
+          isAwaited |= !answers.isEmpty();
           addCheck(new Append(reader.getId(), List.copyOf(answers)), reader, workByGroupId);
           answers.clear();
         }

@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
   "NullAway",
   "serial",
   "MissingOverride",
-  "UngroupedOverloads", "DoNotCallSuggester"
+  "UngroupedOverloads",
+  "DoNotCallSuggester"
 }) // It mirrors its superclass of JDK 21.
 final class SharedSet extends TreeSet<Object> implements SharedCollection {
   private final ChunkedArray chunks;

@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoreLink {
   /** With this much output, the store can start on it while the worker executes the rest. */
-  private static final int EARLY_FLUSH_BYTES = 128 << 10;
+  private static final int EARLY_FLUSH_BYTES = 1 << 20;
 
   /** A deposed leader's backlog would only load its successor, which refuses it as stale. */
   private static final int MAX_REROUTED_REQUESTS = 64;

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StepExecutor implements Executor {
   private static final long SLICE_NANOS = 2_000_000;
+  private static final int MAX_FINAL_DELAY_SLICES = 4;
   private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
 
   private final WorkerEnvironment environment;
@@ -53,8 +54,8 @@ public final class StepExecutor implements Executor {
   }
 
   /**
-   * Runs {@code task} once no other is queued, or after a time slice. One flush then serves the
-   * tasks that a batch starts, and those that these start.
+   * Runs {@code task} once no other is queued, or after a few time slices. One flush then serves
+   * the tasks that a batch starts, and those that these start.
    */
   public void executeLast(Runnable task) {
     finalTasks.add(task);
@@ -92,11 +93,13 @@ public final class StepExecutor implements Executor {
     draining = true;
     starting.set(false);
     threadCount.incrementAndGet();
+    int sliceCount = 0;
     try {
       for (Runnable task = pollTask(); task != null; task = pollTask()) {
         task.run();
         if (environment.getNanoTime() - sliceStartNanos > SLICE_NANOS) {
-          Runnable finalTask = finalTasks.poll();
+          Runnable finalTask =
+              ++sliceCount % MAX_FINAL_DELAY_SLICES == 0 ? finalTasks.poll() : null;
           if (finalTask != null) {
             finalTask.run();
           }
