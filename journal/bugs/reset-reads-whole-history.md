@@ -12,12 +12,14 @@ The search for the target, the replay and the plan all run in the stream's queue
 
 ## Fix
 
-Not fixed. Running them outside of the queue cut the wait to under 0.2 s in one run, but was undone. Signals that were acknowledged during the read then preceded the reset: `--to` and `--exact` discarded them, and a model tester showed that `--undo-signal` discarded such a signal in place of the intended one. Another attempt must fix the target when the reset starts, and keep the later signals.
+`ResetPlans` reads a long history outside of the queue, and catches up until 256 records remain. The target is fixed when the reset starts, and every later input is reapplied. A reset that would lose one fails instead.
+
+A first attempt only moved the reading, and was undone. Signals that were acknowledged during the read then preceded the reset: `--to` and `--exact` discarded them, and `--undo-signal` discarded such a signal in place of the intended one.
 
 ## Cost
 
-None.
+Those signals are first decided on the state that the reset replaces, like the later signals of any undo. A history of 257 to 10,000 records is read once more, for its size.
 
 ## Test
 
-`verification/known-issues/handoff/reset-reads-whole-history.py`, which is expected to fail.
+`ConcurrentResetTest`.

@@ -71,6 +71,7 @@ public final class ResetPlanner {
   private WorkflowInstance instance;
   private boolean completed;
   private StreamStatus storedStatus = StreamStatus.STREAM_OPEN;
+  private long firstConcurrentPosition = Long.MAX_VALUE;
   private StreamRecord lastRecord = StreamRecord.getDefaultInstance();
 
   /** {@code instance} is the workflow after the record at the position of {@code target}. */
@@ -101,6 +102,14 @@ public final class ResetPlanner {
             .setReason(request.getReason());
   }
 
+  /**
+   * The records from {@code position} on were appended after the reset had started, so it discards
+   * none of their inputs, whatever its target.
+   */
+  public void setFirstConcurrentPosition(long position) {
+    firstConcurrentPosition = position;
+  }
+
   /** Must get every record of the history, in order. */
   public void addRecord(StreamRecord record) {
     lastRecord = record;
@@ -110,6 +119,9 @@ public final class ResetPlanner {
       restoredTasks.addTargetTasks(storedTasks.listTasks());
     } else if (record.getPosition() > target.position()) {
       checkKnownKinds(record);
+      if (record.hasPin() || record.getKind() == RecordKind.CANCELLED) {
+        requireNotConcurrent(record, "cannot repeat");
+      }
       RestoredTask task = restoredTasks.findLinkedTask(record.getTaskId());
       RestoredTask childLink =
           Tasks.isRefusedStart(record)
@@ -259,7 +271,19 @@ public final class ResetPlanner {
     }
   }
 
+  private void requireNotConcurrent(StreamRecord record, String problem) {
+    if (record.getPosition() >= firstConcurrentPosition) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Stream %s: the restored state %s the %s record at position %d, which was stored while the reset read the history; nothing was reset"
+              .formatted(request.getStreamId(), problem, record.getKind(), record.getPosition()));
+    }
+  }
+
   private boolean isReapplied(StreamRecord record) {
+    if (record.getPosition() >= firstConcurrentPosition) {
+      return true;
+    }
     if (request.getExact() || target.undonePositions().contains(record.getPosition())) {
       return false;
     }
@@ -315,6 +339,9 @@ public final class ResetPlanner {
                     failure.getCode(),
                     failure.getMessage()));
       }
+    }
+    if (isSignal) {
+      requireNotConcurrent(record, "rejects");
     }
     if (isSignal && summary.getRejectedPositionsCount() < MAX_LISTED_COUNT) {
       summary.addRejectedPositions(record.getPosition());

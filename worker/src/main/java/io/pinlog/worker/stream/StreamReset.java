@@ -1,5 +1,6 @@
 package io.pinlog.worker.stream;
 
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.Deployments;
@@ -49,24 +50,26 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Appends the {@code RESET} record of one stream, which may be closed or parked. Blocks. */
-final class StreamReset implements ResetPlanner.InputExecutor {
+final class StreamReset {
   private static final Logger LOG = LoggerFactory.getLogger(StreamReset.class);
   private static final int PAGE_TASK_COUNT = 1000;
 
   private final StreamSession session;
   private final ResetWorkflowRequest request;
-
+  private final ResetPlans plans;
   private final StoreClient store;
   private final LogicWatchdog watchdog;
 
-  StreamReset(StreamSession session, ResetWorkflowRequest request) {
+  StreamReset(StreamSession session, ResetWorkflowRequest request, ResetPlans plans) {
+    this.plans = plans;
     this.session = session;
     this.request = request;
     store = session.services.store();
     watchdog = session.services.watchdog();
   }
 
-  ResetWorkflowResponse resetStream(OwnedPartition partition) {
+  /** Returns nothing if {@link ResetPlans#readHistory} must run first. */
+  Optional<ResetWorkflowResponse> resetStream(OwnedPartition partition) {
     StreamActions.requireRecords(session);
     FindRecordResponse found =
         Futures.await(
@@ -76,26 +79,27 @@ final class StreamReset implements ResetPlanner.InputExecutor {
                     .setRequestId(request.getRequestId())
                     .build()));
     if (found.hasRecord()) {
-      return createOriginalResponse(found.getRecord());
+      return Optional.of(createOriginalResponse(found.getRecord()));
     }
     session.checkHead(found.getOwnership(), found.getNextPosition());
     StreamActions.requireNoQuarantine(session);
     StateChangeChecks.checkProjectors(partition, session, RecordKind.RESET);
 
-    ResetTarget target = ResetTarget.findTarget(request, scanHistory().iterator());
-    int version = target.pin().getLogicVersion();
-    VersionAssignment assignment =
-        Deployments.findAssignment(session.getDeployment(), session.streamType, version);
-    if (assignment == null || assignment.getRetiring()) {
+    if (plans.beginTurn(session.getDeployment(), session.getHead().getNextPosition())) {
+      return Optional.empty();
+    }
+    VersionAssignment assignment = plans.findAssignment();
+    if (assignment == null) {
+      int version = plans.getTarget().pin().getLogicVersion();
       throw new PinlogException(session.createUnservedFailure("logic version " + version));
     }
     WorkflowInstance previous = findPreviousInstance();
     long timeMs = session.getTimeMs();
-    ResetPlanner plan = planReset(target, assignment.getRelease());
+    ResetPlanner plan = plans.takePlanner(assignment.getRelease());
     StreamRecord record = watchdog.runLogic(() -> plan.createRecord(previous, timeMs));
     RequestValidator.validateRecord(session.streamId, record);
     if (!assignment.getShadowRelease().isEmpty()) {
-      checkShadow(target, assignment, record);
+      checkShadow(assignment, record);
     }
     record = addFinishedEffects(record, plan.listDiscardedTasks());
     if (!request.getDryRun()) {
@@ -104,7 +108,7 @@ final class StreamReset implements ResetPlanner.InputExecutor {
         ReplacedStates.cacheStates(session, previous, record, assignment);
       }
     }
-    return ResetWorkflowResponse.newBuilder().setRecord(record).build();
+    return Optional.of(ResetWorkflowResponse.newBuilder().setRecord(record).build());
   }
 
   private ResetWorkflowResponse createOriginalResponse(StreamRecord stored) {
@@ -145,10 +149,6 @@ final class StreamReset implements ResetPlanner.InputExecutor {
     }
   }
 
-  private Stream<StreamRecord> scanHistory() {
-    return store.scanRecords(session.streamId, 0).limit(session.getHead().getNextPosition());
-  }
-
   private @Nullable WorkflowInstance findPreviousInstance() {
     try {
       WorkflowInstance instance = StreamActions.replayInstance(session);
@@ -163,79 +163,11 @@ final class StreamReset implements ResetPlanner.InputExecutor {
     }
   }
 
-  private ResetPlanner planReset(ResetTarget target, ByteString release) {
-    StreamHead targetHead =
-        StreamHead.newBuilder()
-            .setStreamId(session.streamId)
-            .setNextPosition(target.position() + 1)
-            .setPin(target.pin())
-            .setPinPosition(target.pinPosition())
-            .build();
-    HydratedState empty =
-        new HydratedState(release, WorkflowInstance.createEmpty(session.streamId), 0);
-    WorkflowInstance restored =
-        session
-            .services
-            .replayer()
-            .resumeRehydration(empty, targetHead)
-            .replayToHead()
-            .getInstance();
-    ResetPlanner planner = new ResetPlanner(request, target, restored, this);
-    scanHistory().forEach(planner::addRecord);
-    return planner;
-  }
-
-  /** Only the receiver's partition has the reason of a refusal, until the receiver is deleted. */
-  private StreamRecord addRefusalReason(StreamRecord input) {
-    RefusedSignal refused = input.getRefusedSignal();
-    DeliveryId id =
-        Deliveries.parseId(
-            session.streamId, input.getTaskId().substring(Tasks.SIGNAL_ID_PREFIX.length()));
-    Decision signal = refused.getDecision();
-    Failure stored =
-        Futures.await(
-                store.getDelivery(
-                    Deliveries.createDelivery(
-                        id, signal.getName(), signal.getPayload(), input.getTimeMs())))
-            .getFailure();
-    return stored.getMessage().equals(refused.getFailure().getMessage())
-        ? input.toBuilder().setRefusedSignal(refused.toBuilder().setFailure(stored)).build()
-        : input;
-  }
-
-  @Override
-  public StreamRecord resolveRefusal(WorkflowInstance instance, StreamRecord input) {
-    StreamRecord completed = addRefusalReason(input);
-    return watchdog.runLogic(() -> instance.resolveRefusal(completed));
-  }
-
-  @Override
-  public StepResult reapplyInput(WorkflowInstance instance, StreamRecord stored) {
-    try {
-      StreamRecord input =
-          stored.hasDeliveredPayload()
-              ? stored
-              : InputConversion.convertInput(
-                  stored,
-                  instance,
-                  null,
-                  session.getDeployment(),
-                  session.services.releases(),
-                  session.runner);
-      return watchdog.runLogic(() -> instance.reapplyInput(input));
-    } catch (PinlogException e) {
-      if (e.isRetryable()) {
-        throw e;
-      }
-      return new StepResult.Refused(e.getFailure());
-    }
-  }
-
   /**
    * No replay recomputes the record, so a rollback could not undo a difference between releases.
    */
-  private void checkShadow(ResetTarget target, VersionAssignment assignment, StreamRecord record) {
-    ResetPlanner plan = planReset(target, assignment.getShadowRelease());
+  private void checkShadow(VersionAssignment assignment, StreamRecord record) {
+    ResetPlanner plan = plans.takePlanner(assignment.getShadowRelease());
     if (!Mismatches.isSameStep(
         watchdog.runLogic(() -> plan.createRecord(null, record.getTimeMs())), record)) {
       throw new PinlogException(

@@ -192,11 +192,21 @@ public final class StreamService {
 
   public CompletableFuture<ResetWorkflowResponse> resetWorkflow(
       OwnedPartition partition, ResetWorkflowRequest request) {
+    return continueReset(partition, request, new ResetPlans(scheduler.services, request));
+  }
 
+  private CompletableFuture<ResetWorkflowResponse> continueReset(
+      OwnedPartition partition, ResetWorkflowRequest request, ResetPlans plans) {
     return submitAction(
-        partition,
-        request.getStreamId(),
-        session -> new StreamReset(session, request).resetStream(partition));
+            partition,
+            request.getStreamId(),
+            session -> new StreamReset(session, request, plans).resetStream(partition))
+        .thenCompose(
+            response ->
+                response.isPresent()
+                    ? CompletableFuture.completedFuture(response.get())
+                    : CompletableFuture.runAsync(plans::readHistory, Thread::startVirtualThread)
+                        .thenCompose(_ -> continueReset(partition, request, plans)));
   }
 
   /** Deletes a pending timer or effect without an event for the logic. */
