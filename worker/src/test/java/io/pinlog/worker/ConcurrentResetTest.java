@@ -1,17 +1,17 @@
 package io.pinlog.worker;
 
-import io.pinlog.api.v1.ResetWorkflowResponse;
-import io.pinlog.api.v1.StreamStatus;
-import io.pinlog.api.v1.ErrorCode;
-import java.util.ArrayList;
-import java.util.List;
 import static io.pinlog.client.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ResetWorkflowRequest;
+import io.pinlog.api.v1.ResetWorkflowResponse;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamStatus;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -98,7 +98,9 @@ class ConcurrentResetTest extends WorkerTestBase {
         List.of(
             ResetWorkflowRequest.newBuilder().setUndoSignal("Withdraw"),
             ResetWorkflowRequest.newBuilder().setToPosition(LONG_DEPOSIT_COUNT - 1),
-            ResetWorkflowRequest.newBuilder().setToPosition(LONG_DEPOSIT_COUNT - 1).setExact(true))) {
+            ResetWorkflowRequest.newBuilder()
+                .setToPosition(LONG_DEPOSIT_COUNT - 1)
+                .setExact(true))) {
       StreamRecord record =
           await(
                   resetLongHistory(

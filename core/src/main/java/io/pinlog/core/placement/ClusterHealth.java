@@ -9,6 +9,7 @@ import io.pinlog.api.v1.ClusterStatus;
 import io.pinlog.api.v1.Degradation;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.GroupStatus;
+import io.pinlog.api.v1.NodeResources;
 import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.ReplicaReport;
 import java.util.Comparator;
@@ -23,7 +24,9 @@ public final class ClusterHealth {
 
   public static ClusterStatus summarizeStatus(ClusterMap map, List<NodeStatus> nodes) {
     Map<Integer, Map<Long, ReplicaReport>> reports = new HashMap<>();
+    Map<Long, NodeResources> resources = new HashMap<>();
     for (NodeStatus node : nodes) {
+      resources.put(node.getNode().getNodeId(), node.getResources());
       for (ReplicaReport report : node.getReplicasList()) {
         reports
             .computeIfAbsent(report.getGroupId(), _ -> new HashMap<>())
@@ -41,7 +44,9 @@ public final class ClusterHealth {
             .collect(toSet());
     boolean available = !groups.isEmpty() && groups.stream().allMatch(GroupStatus::getAvailable);
     boolean rebalancing =
-        !PlacementPlanner.planUpdates(map, ClusterObservation.createHealthy(map)).isEmpty();
+        !PlacementPlanner.planUpdates(
+                map, ClusterObservation.createHealthy(map, ClusterResources.fromReports(resources)))
+            .isEmpty();
     return ClusterStatus.newBuilder()
         .setClusterId(map.getClusterId())
         .setMapVersion(map.getVersion())

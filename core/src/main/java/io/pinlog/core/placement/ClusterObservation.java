@@ -29,15 +29,16 @@ public record ClusterObservation(
     Map<Integer, Integer> extraWeights,
     Set<SplitTarget> deferredSplits,
     Set<SlotRange> oversizedSlots,
-    boolean membershipStable) {
+    boolean membershipStable,
+    ClusterResources resources) {
 
   /** Returns the observation of a cluster in which every node and group is healthy. */
-  public static ClusterObservation createHealthy(ClusterMap map) {
+  public static ClusterObservation createHealthy(ClusterMap map, ClusterResources resources) {
     Set<Long> nodeIds =
         map.getNodesList().stream().map(NodeInfo::getNodeId).collect(Collectors.toSet());
     Set<Integer> groupIds =
         map.getGroupsList().stream().map(GroupInfo::getGroupId).collect(Collectors.toSet());
     return new ClusterObservation(
-        nodeIds, nodeIds, Set.of(), groupIds, Map.of(), Set.of(), Set.of(), true);
+        nodeIds, nodeIds, Set.of(), groupIds, Map.of(), Set.of(), Set.of(), true, resources);
   }
 }

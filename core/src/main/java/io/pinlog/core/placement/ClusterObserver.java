@@ -6,6 +6,7 @@ import io.pinlog.api.v1.ClusterMapUpdate;
 import io.pinlog.api.v1.GroupReport;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.NodeReport;
+import io.pinlog.api.v1.NodeResources;
 import io.pinlog.api.v1.SplitTarget;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -61,6 +62,7 @@ public final class ClusterObserver {
     Map<Long, Long> unreachable = new HashMap<>();
     Map<Long, Long> accepting = new HashMap<>();
     List<GroupReport> groups = new ArrayList<>();
+    Map<Long, NodeResources> resources = new HashMap<>();
     for (NodeInfo node : map.getNodesList()) {
       long id = node.getNodeId();
       if (!node.getDraining()) {
@@ -72,6 +74,7 @@ public final class ClusterObserver {
         continue;
       }
       reachableIds.add(id);
+      resources.put(id, report.getResources());
       groups.addAll(report.getLedGroupsList());
       if (report.getAcceptsReplicas()) {
         accepting.put(id, acceptingSinceMs.getOrDefault(id, nowMs));
@@ -104,7 +107,8 @@ public final class ClusterObserver {
             .filter(GroupReport::hasOversizedSlots)
             .map(GroupReport::getOversizedSlots)
             .collect(Collectors.toSet()),
-        nowMs - membershipChangeMs >= STABLE_DELAY_MS);
+        nowMs - membershipChangeMs >= STABLE_DELAY_MS,
+        ClusterResources.fromReports(resources));
   }
 
   /** Returns {@code map} with the updates that {@link PlacementPlanner} plans for it. */

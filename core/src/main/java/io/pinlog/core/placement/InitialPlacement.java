@@ -85,7 +85,8 @@ public final class InitialPlacement {
 
   /** With unequal zones, the planner would otherwise move replicas right after initialization. */
   private static void balanceGroups(ClusterMap.Builder map) {
-    ClusterObservation observation = ClusterObservation.createHealthy(map.build());
+    ClusterObservation observation =
+        ClusterObservation.createHealthy(map.build(), ClusterResources.UNIFORM);
     List<GroupAssignment> assignments;
     do {
       assignments =

@@ -4,12 +4,14 @@ import io.pinlog.api.Slots;
 import io.pinlog.core.placement.PlacementModel.Group;
 import io.pinlog.core.placement.PlacementModel.Node;
 import java.util.ArrayDeque;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 
 /**
@@ -25,18 +27,24 @@ final class LeaderAssignment {
   private LeaderAssignment() {}
 
   static void balanceLeaders(PlacementModel model, Predicate<Group> changeable) {
-    long minWeight =
-        model.nodes.values().stream()
-            .filter(node -> node.target)
-            .mapToLong(node -> node.leaderWeight)
-            .min()
-            .orElse(0);
+    // For each capacity, the node that would be the best target.
+    Map<Integer, Node> lightestNodes = new HashMap<>();
+    model.nodes.values().stream()
+        .filter(node -> node.target)
+        .forEach(
+            node ->
+                lightestNodes.merge(
+                    node.capacityPercent,
+                    node,
+                    BinaryOperator.minBy(Comparator.comparingLong(other -> other.leaderWeight))));
     int changedSlotCount = 0;
     for (Group group : model.groups) {
       if (changedSlotCount < MAX_CHANGED_SLOT_COUNT && changeable.test(group)) {
         Node leader = group.replicas.getFirst();
         // Moves change the leaders too, so a node is balanced once its moves have ended.
-        if (leader.operationCount == 0 && leader.leaderWeight - minWeight > group.weight) {
+        if (leader.operationCount == 0
+            && lightestNodes.values().stream()
+                .anyMatch(node -> leader.shouldPassLeadership(group.weight, node))) {
           for (Map.Entry<Group, Node> link : findChain(group, changeable).entrySet()) {
             model.selectLeader(link.getKey(), link.getValue()::equals);
             changedSlotCount += Slots.countSlots(link.getKey().info.getSlots());
@@ -59,7 +67,7 @@ final class LeaderAssignment {
             || incomingGroups.putIfAbsent(node, group) != null) {
           continue;
         }
-        if (source.leaderWeight - node.leaderWeight > first.weight) {
+        if (source.shouldPassLeadership(first.weight, node)) {
           return traceChain(source, node, incomingGroups);
         }
         node.groups.stream()

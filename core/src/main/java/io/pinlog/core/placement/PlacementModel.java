@@ -56,6 +56,14 @@ final class PlacementModel {
     long replicaWeight;
     long leaderWeight;
 
+    /** Its CPU capacity, relative to the median node's. */
+    int capacityPercent;
+
+    long usableBytes;
+
+    /** The size of its replicas once every move has ended. */
+    long storedBytes;
+
     /** The part of {@link #replicaWeight} that does not depend on load. */
     long baseWeight;
 
@@ -81,6 +89,23 @@ final class PlacementModel {
                       group.weight > 2 * group.baseWeight && equals(group.replicas.getFirst()));
     }
 
+    boolean exceedsDiskPercent(long addedBytes, int percent) {
+      return storedBytes + addedBytes > usableBytes / 100 * percent;
+    }
+
+    boolean hasRoomFor(Group group) {
+      return !exceedsDiskPercent(group.storedBytes, ClusterResources.MAX_TARGET_DISK_PERCENT);
+    }
+
+    /**
+     * Returns whether moving a leadership of {@code weight} to {@code other} lowers the sum of each
+     * node's squared leader weight divided by its capacity.
+     */
+    boolean shouldPassLeadership(long weight, Node other) {
+      return (2 * leaderWeight - weight) * other.capacityPercent
+          > (2 * other.leaderWeight + weight) * capacityPercent;
+    }
+
     boolean exceedsZoneMean(long addedWeight) {
       return (replicaWeight + addedWeight) * zone.retainedNodeCount > zone.replicaWeight;
     }
@@ -90,12 +115,14 @@ final class PlacementModel {
     final GroupInfo info;
     final long baseWeight;
     final long weight;
+    final long storedBytes;
 
     /** The first is the preferred leader. Excludes nodes that the map lacks. */
     final List<Node> replicas = new ArrayList<>();
 
-    private Group(GroupInfo info, long baseWeight) {
+    private Group(GroupInfo info, long baseWeight, long storedBytes) {
       this.info = info;
+      this.storedBytes = storedBytes;
       this.baseWeight = baseWeight;
       this.weight = baseWeight * (1L + info.getExtraWeight());
     }
@@ -115,12 +142,15 @@ final class PlacementModel {
   final int replicationFactor;
 
   /** Only the nodes that are {@code available} and not vacating receive replicas. */
-  PlacementModel(ClusterMap map, LongPredicate available, LongPredicate failed) {
+  PlacementModel(
+      ClusterMap map, LongPredicate available, LongPredicate failed, ClusterResources resources) {
     replicationFactor = map.getReplicationFactor();
     for (NodeInfo info : map.getNodesList()) {
       long id = info.getNodeId();
       Zone zone = zones.computeIfAbsent(info.getZone(), _ -> new Zone());
       Node node = new Node(id, nodes.size(), zone, info.getDraining() || failed.test(id));
+      node.capacityPercent = resources.capacityPercents().getOrDefault(id, 100);
+      node.usableBytes = resources.usableBytes().getOrDefault(id, Long.MAX_VALUE);
       zone.retainedNodeCount += node.vacating ? 0 : 1;
       nodes.put(id, node);
     }
@@ -131,7 +161,11 @@ final class PlacementModel {
             .min()
             .orElse(1);
     for (GroupInfo info : map.getGroupsList()) {
-      Group group = new Group(info, Math.max(minSlotCount, Slots.countSlots(info.getSlots())));
+      Group group =
+          new Group(
+              info,
+              Math.max(minSlotCount, Slots.countSlots(info.getSlots())),
+              resources.storedBytes().getOrDefault(info.getGroupId(), 0L));
       for (long id : info.getReplicaNodeIdsList()) {
         Node node = nodes.get(id);
         if (node != null) {
@@ -159,11 +193,14 @@ final class PlacementModel {
     updateNode(node, () -> node.operationCount++);
   }
 
-  /** Prefers the replica with the lowest leader weight among those that pass {@code filter}. */
+  /**
+   * Prefers the replica with the lowest leader weight per capacity among those that pass {@code
+   * filter}.
+   */
   void selectLeader(Group group, Predicate<Node> filter) {
     group.replicas.stream()
         .filter(filter)
-        .min(Comparator.comparingLong(node -> node.leaderWeight))
+        .min(Comparator.comparingLong(node -> 100 * node.leaderWeight / node.capacityPercent))
         .ifPresent(
             leader ->
                 changeReplicas(
@@ -183,6 +220,7 @@ final class PlacementModel {
     for (Node node : group.replicas) {
       updateNode(node, () -> node.replicaWeight += weight);
       node.zone.replicaWeight += weight;
+      node.storedBytes += sign * group.storedBytes;
       node.baseWeight += sign * group.baseWeight;
       if (sign > 0) {
         node.groups.add(group);

@@ -54,7 +54,10 @@ public final class PlacementPlanner {
     this.observation = observation;
     this.model =
         new PlacementModel(
-            map, observation.availableNodeIds()::contains, observation.failedNodeIds()::contains);
+            map,
+            observation.availableNodeIds()::contains,
+            observation.failedNodeIds()::contains,
+            observation.resources());
   }
 
   /** Returns the updates to apply to {@code map}, in order. */
@@ -86,6 +89,7 @@ public final class PlacementPlanner {
         && observation.membershipStable()
         && !outage) {
       model.groups.forEach(this::spreadOverZones);
+      model.nodes.values().forEach(this::relieveDisk);
       // Vacating fills the nodes of low weight, so balancing meanwhile would move replicas twice.
       if (!moveInProgress
           || model.nodes.values().stream()
@@ -159,6 +163,31 @@ public final class PlacementPlanner {
     }
   }
 
+  /** Balancing never reverses this move, because it fills no disk as far. */
+  private void relieveDisk(Node source) {
+    if (source.vacating || !source.exceedsDiskPercent(0, ClusterResources.MAX_DISK_PERCENT)) {
+      return;
+    }
+    for (Group group :
+        source.groups.stream()
+            .filter(Group::isPartition)
+            .sorted(Comparator.comparingLong(candidate -> -candidate.storedBytes))
+            .toList()) {
+      if (source.exceedsDiskPercent(0, ClusterResources.MAX_DISK_PERCENT)
+          && isSettled(group)
+          && hasCapacity(group)) {
+        TargetSelector selector = new TargetSelector(model, group, source);
+        selector
+            .selectTarget(
+                target ->
+                    target.hasRoomFor(group)
+                        && selector.countReplicas(target.zone)
+                            <= selector.countReplicas(source.zone))
+            .ifPresent(target -> startMove(group, source, target));
+      }
+    }
+  }
+
   private void balanceReplicas(boolean newPeersAllowed) {
     List<Node> nodes =
         model.nodes.values().stream()
@@ -187,6 +216,7 @@ public final class PlacementPlanner {
                               || source.isLoadConcentrated())
                           && selector.countReplicas(target.zone)
                               <= selector.countReplicas(source.zone)
+                          && target.hasRoomFor(group)
                           && selector.countExcessPeers(target) == 0)
               .filter(target -> newPeersAllowed || selector.countNewPeers(target) == 0)
               .ifPresent(target -> startMove(group, source, target));

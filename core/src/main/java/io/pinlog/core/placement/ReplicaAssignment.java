@@ -35,7 +35,8 @@ final class ReplicaAssignment {
                       .distinct()
                       .toList()));
     }
-    PlacementModel model = new PlacementModel(inherited.build(), _ -> true, _ -> false);
+    PlacementModel model =
+        new PlacementModel(inherited.build(), _ -> true, _ -> false, ClusterResources.UNIFORM);
     model.groups.forEach(group -> addMissingReplicas(model, group));
     model.replaceVacatingLeaders();
     for (int i = 0; i < map.getGroupsCount(); i++) {

@@ -12,7 +12,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Selects the node for one new replica of a group. In order, it prefers a zone that the group uses
- * least, staying within the peer limit, a node below its zone's mean weight, and few new peers.
+ * least, room on its disk, staying within the peer limit, a node below its zone's mean weight, and
+ * few new peers.
  */
 final class TargetSelector {
   /** 12 peers with three replicas. */
@@ -46,12 +47,21 @@ final class TargetSelector {
   Optional<Node> selectTarget(Predicate<Node> filter) {
     List<Zone> zones = listLeastUsedZones();
     return Stream.concat(
-            zones.stream().flatMap(zone -> zone.targets.stream().limit(ZONE_CANDIDATE_COUNT)),
+            zones.stream()
+                .flatMap(
+                    zone ->
+                        Stream.concat(
+                                zone.targets.stream().limit(ZONE_CANDIDATE_COUNT),
+                                zone.targets.stream()
+                                    .filter(node -> node.hasRoomFor(group))
+                                    .limit(ZONE_CANDIDATE_COUNT))
+                            .distinct()),
             otherReplicas.stream().flatMap(node -> node.peers.keySet().stream()))
         .filter(node -> node.target && zones.contains(node.zone) && !group.replicas.contains(node))
         .filter(filter)
         .min(
-            Comparator.comparingInt(this::countExcessPeers)
+            Comparator.comparing((Node node) -> !node.hasRoomFor(group))
+                .thenComparingInt(this::countExcessPeers)
                 .thenComparingLong(
                     node -> node.exceedsZoneMean(group.weight) ? node.replicaWeight : -1)
                 .thenComparingInt(this::countNewPeers)

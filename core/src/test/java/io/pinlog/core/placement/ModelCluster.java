@@ -12,6 +12,7 @@ import io.pinlog.api.v1.DrainNode;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.InitializeCluster;
 import io.pinlog.api.v1.NodeInfo;
+import io.pinlog.api.v1.NodeResources;
 import io.pinlog.api.v1.RemoveNode;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.SplitOrigin;
@@ -43,6 +44,8 @@ final class ModelCluster {
   private final SplittableRandom random;
   private final int zoneCount;
   private long lastNodeId;
+  final Map<Long, Long> cpuCapacities = new HashMap<>();
+  final Map<Long, Long> usableBytes = new HashMap<>();
 
   ModelCluster(int nodeCount, int zoneCount, int replicationFactor, long seed) {
     this.random = new SplittableRandom(seed);
@@ -179,8 +182,29 @@ final class ModelCluster {
     listCompletions(group).forEach(update -> applyUpdate(update.toBuilder()));
   }
 
+  /** Each slot stores 1,000 bytes. */
+  NodeResources reportResources(long nodeId) {
+    NodeResources.Builder report =
+        NodeResources.newBuilder()
+            .setCpuCapacity(cpuCapacities.getOrDefault(nodeId, 0L))
+            .setUsableBytes(usableBytes.getOrDefault(nodeId, 0L));
+    if (!usableBytes.isEmpty()) {
+      map.getGroupsList().stream()
+          .filter(group -> group.getReplicaNodeIdsList().contains(nodeId))
+          .forEach(
+              group ->
+                  report.putStoredBytesByGroup(
+                      group.getGroupId(), 1_000L * Slots.countSlots(group.getSlots())));
+    }
+    return report.build();
+  }
+
   ClusterObservation createObservation() {
-    ClusterObservation healthy = ClusterObservation.createHealthy(map);
+    Map<Long, NodeResources> reports = new HashMap<>();
+    map.getNodesList()
+        .forEach(node -> reports.put(node.getNodeId(), reportResources(node.getNodeId())));
+    ClusterObservation healthy =
+        ClusterObservation.createHealthy(map, ClusterResources.fromReports(reports));
     Set<Long> reachableIds = new HashSet<>(healthy.reachableNodeIds());
     reachableIds.removeAll(unreachableIds);
     return new ClusterObservation(
@@ -191,6 +215,7 @@ final class ModelCluster {
         Map.of(),
         Set.of(),
         oversizedSlots,
-        true);
+        true,
+        healthy.resources());
   }
 }

@@ -15,6 +15,7 @@ import io.pinlog.api.v1.RemoveNode;
 import io.pinlog.api.v1.SlotRange;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.LongStream;
@@ -44,6 +45,53 @@ final class PlacementPlannerTest {
       assertBalanced(cluster);
       assertThat((double) cluster.moveCount).isLessThan(1.1 * minMoveCount);
     }
+  }
+
+  @Test
+  void leadersFollowTheMeasuredCapacityButNotItsNoise() {
+    ModelCluster cluster = new ModelCluster(3, 3, 3, 1);
+    cluster.applyUpdate(
+        ClusterMapUpdate.newBuilder()
+            .setChangeSettings(PlacementSettings.newBuilder().setPartitionCount(64)));
+    cluster.runUntilConverged();
+    List<Long> nodeIds = cluster.map.getNodesList().stream().map(NodeInfo::getNodeId).toList();
+
+    cluster.cpuCapacities.putAll(
+        Map.of(nodeIds.get(0), 700L, nodeIds.get(1), 1_000L, nodeIds.get(2), 1_500L));
+    assertThat(PlacementPlanner.planUpdates(cluster.map, cluster.createObservation())).isEmpty();
+
+    cluster.cpuCapacities.putAll(Map.of(nodeIds.get(0), 500L, nodeIds.get(2), 2_000L));
+    cluster.runUntilConverged();
+    for (int index = 0; index < 3; index++) {
+      long nodeId = nodeIds.get(index);
+      assertThat(cluster.map.getGroupsList())
+          .filteredOn(group -> group.getReplicaNodeIds(0) == nodeId)
+          .hasSizeBetween(65 * (1 << index) / 7 - 1, 65 * (1 << index) / 7 + 1);
+    }
+  }
+
+  @Test
+  void replicasLeaveASmallDiskAndBalancingDoesNotReturnThem() {
+    ModelCluster cluster = new ModelCluster(3, 3, 3, 1);
+    cluster.growTo(48);
+    long meanBytes = 3_000L * Slots.COUNT / 48;
+    cluster
+        .map
+        .getNodesList()
+        .forEach(node -> cluster.usableBytes.put(node.getNodeId(), 2 * meanBytes));
+    long smallId = cluster.map.getNodes(7).getNodeId();
+    cluster.usableBytes.put(smallId, meanBytes * 6 / 10);
+    cluster.moveCount = 0;
+
+    cluster.runUntilConverged();
+
+    assertThat(
+            cluster.reportResources(smallId).getStoredBytesByGroupMap().values().stream()
+                .mapToLong(bytes -> bytes)
+                .sum())
+        .isBetween(meanBytes / 4, meanBytes * 48 / 100);
+    assertThat(cluster.moveCount).isLessThanOrEqualTo(10);
+    cluster.assertReplicasAreSpread();
   }
 
   @Test

@@ -42,6 +42,7 @@ final class GossipService {
   private final PeerTransport transport;
   private final GroupTable groups;
   private final DiskSupervisor disk;
+  private final ResourceMonitor resources;
   private final LeadershipManager leadership;
   private final LongSupplier clockMs;
   private final ControlTree tree;
@@ -54,6 +55,7 @@ final class GossipService {
       Membership membership,
       GroupTable groups,
       DiskSupervisor disk,
+      ResourceMonitor resources,
       LeadershipManager leadership,
       PeerTransport transport,
       LongSupplier clockMs) {
@@ -61,6 +63,7 @@ final class GossipService {
     this.transport = transport;
     this.groups = groups;
     this.disk = disk;
+    this.resources = resources;
     this.leadership = leadership;
     this.clockMs = clockMs;
     this.tree = new ControlTree(membership.getNodeId(), transport::sendGossip);
@@ -136,6 +139,7 @@ final class GossipService {
     NodeReport.Builder report =
         NodeReport.newBuilder()
             .setNodeId(membership.getNodeId())
+            .setResources(resources.getResources())
             .setAcceptsReplicas(
                 membership.isLeadershipEligible() && !disk.getDiskStatus().getFull());
     Map<Integer, Long> commandCounts = new HashMap<>();

@@ -2,6 +2,7 @@ package io.pinlog.server.cluster;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import com.google.common.collect.Maps;
 import com.google.common.io.Closer;
 import com.google.protobuf.ByteString;
 import io.netty.channel.ChannelPipeline;
@@ -94,6 +95,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   private final DivergenceMonitor divergence;
   private final LogRetention logRetention;
   private final GossipService gossip;
+  private final ResourceMonitor resources;
   private final StatusReporter statuses;
   private final ControlPlane controlPlane;
   private final LeadershipManager leadership;
@@ -181,8 +183,13 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     scrubs.addTarget(new LogScrubTarget(log.getScrubber()));
     scrubs.addTarget((_, report) -> report.addAllRepairs(directory.repairNodeFiles()));
     leadership = new LeadershipManager(membership, groups, transport, host, threads, getClockMs());
+    resources =
+        new ResourceMonitor(
+            () -> Map.copyOf(Maps.transformValues(replicas.getStores(), stores::getStoredBytes)),
+            disk::getDiskStatus);
     gossip =
-        new GossipService(membership, groups, disk, leadership, transport, NodeRuntime::getClockMs);
+        new GossipService(
+            membership, groups, disk, resources, leadership, transport, NodeRuntime::getClockMs);
     statuses =
         new StatusReporter(
             () -> readClusterTime().getContradicted(),
@@ -190,6 +197,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
             groups,
             control,
             disk,
+            resources,
             leadership);
     controlPlane =
         new ControlPlane(
@@ -428,6 +436,8 @@ final class NodeRuntime implements ClusterNode, PeerListener {
         MapSynchronizer.INTERVAL,
         new MapSynchronizer(membership, transport, maps, gossip)::synchronizeMap);
     gossip.startTasks(threads);
+    threads.repeatWhileActive(
+        "Measuring resources", Duration.ofSeconds(1), resources::updateResources);
     threads.repeatInBackground(
         "Comparing writes", DivergenceMonitor.INTERVAL, divergence::compareWrites);
     threads.repeatInBackground("Committing map changes", Duration.ZERO, committer::commitChanges);

@@ -37,6 +37,7 @@ final class StatusReporter {
   private final GroupTable groups;
   private final ControlClient control;
   private final DiskSupervisor disk;
+  private final ResourceMonitor resources;
   private final LeadershipManager leadership;
   private final BooleanSupplier clockContradicted;
 
@@ -46,12 +47,14 @@ final class StatusReporter {
       GroupTable groups,
       ControlClient control,
       DiskSupervisor disk,
+      ResourceMonitor resources,
       LeadershipManager leadership) {
     this.clockContradicted = clockContradicted;
     this.membership = membership;
     this.groups = groups;
     this.control = control;
     this.disk = disk;
+    this.resources = resources;
     this.leadership = leadership;
   }
 
@@ -108,6 +111,7 @@ final class StatusReporter {
         .setLeadershipEligible(membership.isLeadershipEligible())
         .setDegradation(leadership.getReport().getDegradation())
         .setPeerRoundTripMs(leadership.getReport().getRoundTripMs())
+        .setResources(resources.getResources())
         .setFetchingReleases(disk.isFetchingReleases())
         .setClockContradicted(clockContradicted.getAsBoolean())
         .addAllAwaitedReleaseSources(disk.getAwaitedReleaseSources())

@@ -153,6 +153,11 @@ public final class RunEnvironment {
         throttledNanos.get());
   }
 
+  /** Returns the size of the runs of {@code store}, which this environment has opened. */
+  public long getStoredBytes(HistoryStore store) {
+    return RunFile.sumSizes(((RunStore) store).files.getManifest().runs().all);
+  }
+
   /** Returns the estimated size of each stream type's records in the runs of all stores. */
   public Map<String, Long> estimateBytesByType() {
     Map<String, Long> totals = new HashMap<>();
