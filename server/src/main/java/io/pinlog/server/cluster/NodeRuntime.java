@@ -180,6 +180,14 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     ScrubService scrubs = closer.register(disk.getScrubService());
     divergence =
         new DivergenceMonitor(membership.getNodeId(), disk, scrubs, transport::getHeartbeats);
+    threads.runOnLoop(
+        () ->
+            host.addEventListener(
+                event -> {
+                  if (event.kind() == ReplicaEvent.Kind.IMPORT_COMPLETED) {
+                    scrubs.onStateImported(event.groupId());
+                  }
+                }));
     scrubs.addTarget(new LogScrubTarget(log.getScrubber()));
     scrubs.addTarget((_, report) -> report.addAllRepairs(directory.repairNodeFiles()));
     leadership = new LeadershipManager(membership, groups, transport, host, threads, getClockMs());

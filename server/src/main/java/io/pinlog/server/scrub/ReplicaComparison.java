@@ -13,18 +13,16 @@ import java.util.Optional;
  * Decides which replicas of a group to rebuild.
  *
  * <p>A replica with valid checksums is rebuilt only if a majority of all voters agree on another
- * hash. A corrupt one is also rebuilt if every voter has a result and the intact ones agree. In
- * both cases the group keeps a quorum while the rebuilt replicas recover.
+ * hash. A corrupt one is also rebuilt if there are intact ones and they agree. A replica keeps
+ * voting while it is rebuilt.
  */
 final class ReplicaComparison {
   private final int voterCount;
-  private final int resultCount;
   private final Map<ByteString, Integer> hashCounts = new HashMap<>();
 
   /** All {@code results} are of one log index. */
   ReplicaComparison(int voterCount, Collection<ReplicaScrubResult> results) {
     this.voterCount = voterCount;
-    this.resultCount = results.size();
     results.stream()
         .filter(ReplicaScrubResult::hasHash)
         .forEach(result -> hashCounts.merge(result.getHash(), 1, Integer::sum));
@@ -41,8 +39,7 @@ final class ReplicaComparison {
     Optional<ByteString> majorityHash = findMajorityHash();
     ScrubVerdict.Builder verdict = ScrubVerdict.newBuilder();
     if (result.hasCorruption()) {
-      verdict.setRebuild(
-          majorityHash.isPresent() || (resultCount == voterCount && hashCounts.size() == 1));
+      verdict.setRebuild(majorityHash.isPresent() || hashCounts.size() == 1);
       verdict.setProblem(
           (verdict.getRebuild()
                   ? "is corrupt: "

@@ -79,6 +79,11 @@ public final class ScrubService implements Closeable {
     targets.add(target);
   }
 
+  /** A finding about a state ends when a peer's state replaces it. */
+  public void onStateImported(int groupId) {
+    findings.recordProblem(groupId, "", /* isRebuilt= */ false, /* divergent= */ false);
+  }
+
   public ScrubStatus getStatus() {
     return findings.createStatus(scrubbedBytes.get());
   }
