@@ -13,6 +13,7 @@
     <module>raft</module>
     <module>core</module>
     <module>storage</module>
+    <module>object-store</module>
     <module>client</module>
     <module>server</module>
     <module>sdk</module>
@@ -97,6 +98,7 @@
       <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-testkit</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-worker</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-local-cluster</artifactId><version>${project.version}</version></dependency>
+      <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-object-store</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-backup</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-test-support</artifactId><version>${project.version}</version></dependency>
       <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-importer</artifactId><version>${project.version}</version></dependency>

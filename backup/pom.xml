@@ -13,6 +13,7 @@
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-api</artifactId></dependency>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-client</artifactId></dependency>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-core</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-object-store</artifactId></dependency>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-storage</artifactId></dependency>
     <dependency><groupId>com.google.guava</groupId><artifactId>guava</artifactId></dependency>
     <dependency><groupId>com.google.protobuf</groupId><artifactId>protobuf-java</artifactId></dependency>

@@ -56,7 +56,7 @@ Builds with `forgetsDeletedStreams` read archives too. Otherwise one erasure on 
 
 Rows change while they are paged, and a replay cannot repair a fuzzy copy, because `findRow` needs past values.
 A pinned view of the store would keep deleted data on disk if the command died. So each page comes with the checkpoint, a copy counts only if all are equal, and the worker pauses the projection under a lease.
-The rows are copied before the cut is chosen, so no cursor passes it.
+The rows were copied before the cut was chosen, so no cursor passed it. [Layers](backup.md) replaced all this: they hold the rows at the cut, and pause nothing.
 
 ## Prepared statements
 

@@ -14,6 +14,7 @@
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-client</artifactId></dependency>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-core</artifactId></dependency>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-raft</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-object-store</artifactId></dependency>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-storage</artifactId></dependency>
     <dependency><groupId>com.auth0</groupId><artifactId>java-jwt</artifactId></dependency>
     <dependency><groupId>com.fasterxml.jackson.core</groupId><artifactId>jackson-core</artifactId></dependency>

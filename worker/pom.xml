@@ -13,8 +13,8 @@
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-api</artifactId></dependency>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-client</artifactId></dependency>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-engine</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-object-store</artifactId></dependency>
     <dependency><groupId>com.github.ben-manes.caffeine</groupId><artifactId>caffeine</artifactId></dependency>
-    <dependency><groupId>com.github.davidmoten</groupId><artifactId>aws-lightweight-client-java</artifactId></dependency>
     <dependency><groupId>com.google.guava</groupId><artifactId>guava</artifactId></dependency>
     <dependency><groupId>com.google.protobuf</groupId><artifactId>protobuf-java</artifactId></dependency>
     <!-- The driver's annotations, without which javac warns. -->

@@ -20,9 +20,9 @@ import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.api.v1.MetadataCommand;
 import io.pinlog.api.v1.MetadataEntry;
 import io.pinlog.api.v1.PartitionBackup;
+import io.pinlog.api.v1.PartitionIndex;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RestoreCommand;
-import io.pinlog.api.v1.RowsBackup;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StoredCatalog;
 import io.pinlog.client.ClusterClient;
@@ -34,7 +34,9 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
@@ -58,13 +60,15 @@ public final class BackupRestorer {
 
   private final PinlogClient client;
   private final ClusterReader reader;
-  private final BackupDirectory directory;
+  private final BackupLocation location;
+  private final BackupVerifier verifier;
   private final BackupManifest manifest;
 
-  public BackupRestorer(PinlogClient client, BackupDirectory directory, BackupManifest manifest) {
+  public BackupRestorer(PinlogClient client, BackupLocation location, BackupManifest manifest) {
     this.client = client;
     this.reader = new ClusterReader(client);
-    this.directory = directory;
+    this.location = location;
+    verifier = new BackupVerifier(location);
     this.manifest = manifest;
   }
 
@@ -72,16 +76,21 @@ public final class BackupRestorer {
     if (resumeAfterActivation(progress)) {
       return;
     }
-    checkTarget();
-    progress.accept("Verifying the files of backup " + manifest.getNumber());
-    directory.verifyFiles(manifest);
-    // The verification can take long.
-    List<PartitionBackup> partitions = checkTarget();
     checkTargetLevel();
-    for (PartitionBackup partition : partitions) {
-      directory.readCommands(
-          partition.getCatalogFile(),
-          command -> checkImportBuckets(command.getActivate().getCatalog(), partition.getSlots()));
+    Map<GroupInfo, PartitionBackup> backups = checkTarget();
+    progress.accept("Verifying the files of backup " + manifest.getNumber());
+    verifier.checkFiles(BackupVerifier.listFiles(manifest), Instant.MIN);
+    List<PartitionBackup> partitions = List.copyOf(backups.values());
+    Parallel.runAll(
+        partitions,
+        partition ->
+            checkImportBuckets(readActivation(partition).getCatalog(), partition.getSlots()));
+    List<PartitionRestore> staged =
+        BackupLocation.hasLayers(manifest) ? stageLayers(backups, progress) : List.of();
+    // Both can take long.
+    if (!List.copyOf(checkTarget().values()).equals(partitions)) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT, "A partition has split during the restore; repeat it");
     }
     // In sequence, so that of two concurrent restores, one fails before it has changed anything.
     for (PartitionBackup partition : partitions) {
@@ -90,29 +99,73 @@ public final class BackupRestorer {
     }
     restoreTokens(progress);
     progress.accept("Restoring records");
-    Parallel.runAll(
-        partitions,
-        partition -> {
-          for (BackupFile file : partition.getRecordFilesList()) {
-            executeFile(partition, file);
-          }
-          executeFile(partition, partition.getStateFile());
-          for (RowsBackup rows : partition.getRowsList()) {
-            executeFile(partition, rows.getFile());
-          }
-        });
+    if (staged.isEmpty()) {
+      Parallel.runAll(partitions, this::loadFiles);
+    } else {
+      Parallel.runConcurrently(staged, PartitionRestore::adoptState);
+    }
     // After the records, which can take longer than a node keeps an unreferenced JAR.
     progress.accept("Restoring releases");
     ReleaseClient releases = new ReleaseClient(client);
     for (BackupFile file : manifest.getReleaseFilesList()) {
       Futures.<@Nullable Void>await(
-          releases.replicateRelease(await(releases.uploadRelease(directory.readBytes(file)))));
+          releases.replicateRelease(await(releases.uploadRelease(location.readFile(file)))));
     }
     restoreMetadata();
     TokenRevocations.spreadRevocations(client);
     progress.accept("Activating partitions");
     Parallel.runAll(partitions, this::activatePartition);
     restoreCallerToken(progress);
+  }
+
+  /** The nodes verify each piece that they load, and the cluster stays empty meanwhile. */
+  private List<PartitionRestore> stageLayers(
+      Map<GroupInfo, PartitionBackup> backups, Consumer<String> progress) {
+    NodeRequests nodes = new NodeRequests(client, progress);
+    List<PartitionRestore> restores =
+        Parallel.mapAll(
+            List.copyOf(backups.entrySet()),
+            backup -> {
+              PartitionIndex index = verifier.readIndex(backup.getValue());
+              verifier.checkPieces(LayerChains.listLayers(index), Instant.MAX);
+              return new PartitionRestore(
+                  nodes,
+                  location,
+                  manifest.getBackupId(),
+                  backup.getKey(),
+                  LayerChains.listStagedPieces(index, backup.getKey().getSlots()));
+            });
+    progress.accept("Loading the backup on the nodes");
+    try {
+      Parallel.runConcurrently(restores, PartitionRestore::stageState);
+    } catch (PinlogException e) {
+      if (e.getCode() == ErrorCode.INVALID_ARGUMENT) {
+        // A damaged backup cannot be resumed.
+        Parallel.runConcurrently(restores, PartitionRestore::discardState);
+      }
+      throw e;
+    }
+    return restores;
+  }
+
+  private void loadFiles(PartitionBackup partition) throws IOException {
+    for (BackupFile file : partition.getRecordFilesList()) {
+      executeFile(partition, file);
+    }
+    executeFile(partition, partition.getStateFile());
+  }
+
+  /** Returns the catalog and the log index of the partition's cut. */
+  private BackupResponse readActivation(PartitionBackup partition) throws IOException {
+    if (partition.hasIndexFile()) {
+      return verifier.readIndex(partition).getActivation();
+    }
+    BackupResponse.Builder activation = BackupResponse.newBuilder();
+    CommandFiles.readCommands(
+        location,
+        partition.getCatalogFile(),
+        command -> activation.mergeFrom(command.getActivate()));
+    return activation.build();
   }
 
   private void checkTargetLevel() {
@@ -141,17 +194,10 @@ public final class BackupRestorer {
   }
 
   private void activatePartition(PartitionBackup partition) throws IOException {
-    directory.readCommands(
-        partition.getCatalogFile(),
-        command -> {
-          RestoreCommand.Builder activation = command.toBuilder();
-          activation
-              .getActivateBuilder()
-              .setLogIndexOffset(
-                  chooseLogIndexOffset(
-                      command.getActivate().getLogIndex(), System.currentTimeMillis()));
-          executeCommand(partition, activation.build());
-        });
+    BackupResponse.Builder activation = readActivation(partition).toBuilder();
+    activation.setLogIndexOffset(
+        chooseLogIndexOffset(activation.getLogIndex(), System.currentTimeMillis()));
+    executeCommand(partition, RestoreCommand.newBuilder().setActivate(activation).build());
   }
 
   /**
@@ -171,10 +217,11 @@ public final class BackupRestorer {
    * Accepts an empty cluster, or one with an unfinished restore of this backup. Returns the backup
    * of each of its partitions.
    */
-  private List<PartitionBackup> checkTarget() {
+  private Map<GroupInfo, PartitionBackup> checkTarget() {
     List<GroupInfo> partitions = await(new ClusterClient(client).listPartitions());
-    List<PartitionBackup> backups =
-        partitions.stream().map(partition -> selectBackup(partition, partitions.size())).toList();
+    Map<GroupInfo, PartitionBackup> backups = new LinkedHashMap<>();
+    partitions.forEach(
+        partition -> backups.put(partition, selectBackup(partition, partitions.size())));
     List<StoredCatalog> catalogs =
         reader.readCatalogs(partitions).stream()
             .map(BackupResponse::getCatalog)
@@ -293,7 +340,8 @@ public final class BackupRestorer {
 
   private void restoreMetadata() throws IOException {
     List<MetadataEntry> entries = new ArrayList<>();
-    directory.readCommands(
+    CommandFiles.readCommands(
+        location,
         manifest.getMetadataFile(),
         command -> entries.addAll(command.getWriteMetadata().getEntriesList()));
     entries.removeIf(
@@ -357,7 +405,7 @@ public final class BackupRestorer {
   }
 
   private void executeFile(PartitionBackup partition, BackupFile file) throws IOException {
-    directory.readCommands(file, command -> executeCommand(partition, command));
+    CommandFiles.readCommands(location, file, command -> executeCommand(partition, command));
   }
 
   private void executeCommand(PartitionBackup partition, RestoreCommand command) {

@@ -15,30 +15,23 @@ import io.pinlog.api.v1.MetadataEntry;
 import io.pinlog.api.v1.MetadataResponse;
 import io.pinlog.api.v1.ReadChangesRequest;
 import io.pinlog.api.v1.ReadChangesResponse;
-import io.pinlog.api.v1.ReadRowsQuery;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.RestoreBatch;
-import io.pinlog.api.v1.RowsResponse;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.SubscriptionCursor;
 import io.pinlog.api.v1.TableEntry;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.StoreClient;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The blocking, linearizable reads that a backup consists of. Thread-safe. */
 final class ClusterReader {
   private static final int PAGE_RECORD_COUNT = 10_000;
-
-  /** A backup does not wait for a worker that is down, and therefore stores nothing. */
-  private static final long PAUSE_TIMEOUT_MS = 1000;
 
   private final RequestExecutor executor;
   private final StoreClient store;
@@ -50,13 +43,19 @@ final class ClusterReader {
 
   /** Returns each partition's catalog and log index. */
   List<BackupResponse> readCatalogs(List<GroupInfo> partitions) {
-    return Parallel.mapAll(
-        partitions,
-        partition ->
-            executeQuery(
-                    targetPartition(partition),
-                    BackupQuery.newBuilder().setGetCatalog(Empty.getDefaultInstance()))
-                .getBackup());
+    return Parallel.mapAll(partitions, partition -> readCatalog(targetPartition(partition)));
+  }
+
+  /** Also works while the partition splits. */
+  boolean isRestoring(GroupInfo partition) {
+    return readCatalog(Request.newBuilder().setGroupId(partition.getGroupId()))
+        .getCatalog()
+        .getRestoring();
+  }
+
+  private BackupResponse readCatalog(Request.Builder target) {
+    return executeQuery(target, BackupQuery.newBuilder().setGetCatalog(Empty.getDefaultInstance()))
+        .getBackup();
   }
 
   static boolean isTokenEntry(MetadataEntry entry) {
@@ -97,23 +96,6 @@ final class ClusterReader {
         partition,
         BackupQuery.newBuilder().setGetCatalog(Empty.getDefaultInstance())::setReadWorkerState,
         page -> pageConsumer.accept(page.getWorkerState()));
-  }
-
-  RowsResponse readRows(GroupInfo partition, ReadRowsQuery.Builder query) {
-    return executeQuery(targetPartition(partition), BackupQuery.newBuilder().setReadRows(query))
-        .getBackup()
-        .getRows();
-  }
-
-  /** Asks the worker to store no page for {@code duration}. A failure only costs an attempt. */
-  void pauseProjection(GroupInfo partition, String name, Duration duration) {
-    Request.Builder request = targetPartition(partition);
-    request.getProjectionBuilder().setName(name).setPauseMs(duration.toMillis());
-    await(
-        executor
-            .execute(request.build())
-            .handle((_, _) -> true)
-            .completeOnTimeout(true, PAUSE_TIMEOUT_MS, TimeUnit.MILLISECONDS));
   }
 
   /** A partition may have applied an entry of a level that this client's node has not learned. */

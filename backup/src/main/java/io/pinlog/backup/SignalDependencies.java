@@ -1,62 +1,60 @@
 package io.pinlog.backup;
 
-import io.pinlog.api.Deliveries;
-import io.pinlog.api.TaskKind;
-import io.pinlog.api.Tasks;
-import io.pinlog.api.v1.RecordKind;
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
+import io.pinlog.api.SignalEvents;
+import io.pinlog.api.v1.SignalEvent;
 import io.pinlog.api.v1.StreamChange;
-import io.pinlog.api.v1.StreamRecord;
-import io.pinlog.api.v1.Task;
 import java.util.HashMap;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a cut, one log index for each partition, that is consistent for signals between workflows.
- * Such a signal leaves three records, each of which depends on the one before: the sender's
- * decision, the receiver's step, and the sender's confirmation.
+ * Such a signal has three stages, each of which depends on the one before: the sender's decision,
+ * the receiver's step or refusal, and the sender's confirmation.
  */
 final class SignalDependencies {
+  /** Tells at which log indexes a partition can be cut. */
+  interface CutPoints {
+    long findIndexBelow(int groupId, long logIndex);
+  }
+
   private record Location(int groupId, long logIndex) {
     boolean isIncluded(Map<Integer, Long> cut) {
       return logIndex <= cut.getOrDefault(groupId, 0L);
     }
   }
 
-  // Keyed by the request ID with which the signal is delivered.
-  private final Map<String, Location> decisions = new HashMap<>();
-  private final Map<String, Location> deliveries = new HashMap<>();
-  private final Map<String, Location> confirmations = new HashMap<>();
+  private final CutPoints cutPoints;
 
-  synchronized void addChange(int groupId, StreamChange change) {
-    StreamRecord record = change.getRecord();
-    Location location = new Location(groupId, record.getLogIndex());
-    if (record.getKind() == RecordKind.SIGNAL || record.hasDeliveryId()) {
-      deliveries.put(record.getRequestId(), location);
-    } else if (isMatchedWithReceiver(TaskKind.findByOutcome(record.getKind()))) {
-      confirmations.put(
-          Tasks.createIdempotencyKey(change.getStreamId(), record.getRequestId()), location);
-    } else if (record.getKind() == RecordKind.RESET) {
-      Deliveries.listCancelledIds(change.getStreamId(), record)
-          .forEach(id -> confirmations.put(Deliveries.createRequestId(id), location));
-    }
-    Tasks.deriveChanges(
-        change.getStreamId(),
-        record,
-        new Tasks.Listener() {
-          @Override
-          public void putTask(Task task) {
-            if (isMatchedWithReceiver(TaskKind.getKind(task))) {
-              decisions.put(Tasks.createIdempotencyKey(task), location);
-            }
-          }
+  // Keyed by the request ID with which the signal is delivered. A refusal can precede a delivery.
+  private final ListMultimap<String, Location> decisions = ArrayListMultimap.create();
+  private final ListMultimap<String, Location> deliveries = ArrayListMultimap.create();
+  private final ListMultimap<String, Location> confirmations = ArrayListMultimap.create();
 
-          @Override
-          public void deleteTask(String taskId) {}
+  /** Cuts at any log index. */
+  SignalDependencies() {
+    this((_, logIndex) -> logIndex - 1);
+  }
 
-          @Override
-          public void deleteTasks(TaskKind kind) {}
-        });
+  SignalDependencies(CutPoints cutPoints) {
+    this.cutPoints = cutPoints;
+  }
+
+  void addChange(int groupId, StreamChange change) {
+    SignalEvents.listEvents(change).forEach(event -> addEvent(groupId, event));
+  }
+
+  synchronized void addEvent(int groupId, SignalEvent event) {
+    ListMultimap<String, Location> locations =
+        switch (event.getStage()) {
+          case DECIDED -> decisions;
+          case DELIVERED -> deliveries;
+          case CONFIRMED -> confirmations;
+          case UNRECOGNIZED ->
+              throw new IllegalArgumentException("Unknown signal stage " + event.getStageValue());
+        };
+    locations.put(event.getRequestId(), new Location(groupId, event.getLogIndex()));
   }
 
   /**
@@ -74,20 +72,19 @@ final class SignalDependencies {
     return cut;
   }
 
-  private static void excludeDependents(
+  private void excludeDependents(
       Map<Integer, Long> cut,
-      Map<String, Location> dependents,
-      Map<String, Location> dependencies) {
+      ListMultimap<String, Location> dependents,
+      ListMultimap<String, Location> dependencies) {
     dependencies.forEach(
         (requestId, dependency) -> {
-          Location dependent = dependents.get(requestId);
-          if (dependent != null && dependent.isIncluded(cut) && !dependency.isIncluded(cut)) {
-            cut.put(dependent.groupId(), dependent.logIndex() - 1);
+          for (Location dependent : dependents.get(requestId)) {
+            if (dependent.isIncluded(cut) && !dependency.isIncluded(cut)) {
+              cut.put(
+                  dependent.groupId(),
+                  cutPoints.findIndexBelow(dependent.groupId(), dependent.logIndex()));
+            }
           }
         });
-  }
-
-  private static boolean isMatchedWithReceiver(@Nullable TaskKind kind) {
-    return kind != null && kind.getOnRestore() == TaskKind.OnRestore.MATCH_RECEIVER;
   }
 }

@@ -13,10 +13,6 @@ class PathArgumentTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "backup create s3://backups/pinlog",
-        "backup verify S3://backups/pinlog",
-        "backup restore gs://backups/pinlog",
-        "backup create file:///backups",
         "stream export claim/1 --output s3://exports/claim",
         "cluster start --data-dir s3://data",
         "deploy https://127.0.0.1/app.jar"

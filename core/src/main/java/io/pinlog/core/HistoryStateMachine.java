@@ -129,6 +129,9 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
   /** Converts the stored state, before the commands of the entry that raises the feature level. */
   protected void onFeatureLevelRaised(HistoryTransaction transaction, int oldLevel, int newLevel) {}
 
+  /** Follows the commands of an entry. It may commit {@code current}, or replace the state. */
+  protected void finishEntry(HistoryTransaction current, ByteString currentDescriptor) {}
+
   /** Writes the state that commands have changed only in memory. */
   protected void prepareCommit(HistoryTransaction transaction) {}
 
@@ -183,7 +186,13 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
     }
     appliedIndex = index;
     writeHashes.addEntry(index, hasher.takeHash());
-    if (current.getSizeBytes() > MAX_TRANSACTION_BYTES) {
+    try {
+      finishEntry(current, descriptor);
+    } catch (RuntimeException e) {
+      storageFailure = e;
+      throw e;
+    }
+    if (transaction != null && current.getSizeBytes() > MAX_TRANSACTION_BYTES) {
       finishBatch();
     }
     if (batch.getMarkerId() != 0) {
@@ -416,7 +425,8 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
     }
   }
 
-  private void reloadState() {
+  /** Must follow each replacement of the store's state. */
+  protected final void reloadState() {
     Marker marker = expectedMarker;
     if (marker != null) {
       // The new state may follow the marker's entry.

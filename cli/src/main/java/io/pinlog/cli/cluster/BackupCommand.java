@@ -1,17 +1,17 @@
 package io.pinlog.cli.cluster;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.google.auto.service.AutoService;
-import io.pinlog.api.v1.BackupFile;
 import io.pinlog.api.v1.BackupManifest;
 import io.pinlog.api.v1.PartitionBackup;
-import io.pinlog.backup.BackupDirectory;
+import io.pinlog.backup.BackupLocation;
 import io.pinlog.backup.BackupRestorer;
+import io.pinlog.backup.BackupVerifier;
 import io.pinlog.backup.BackupWriter;
 import io.pinlog.cli.ClientCommand;
 import io.pinlog.cli.TopLevelCommand;
 import io.pinlog.client.PinlogClient;
 import java.io.IOException;
-import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Locale;
@@ -51,7 +51,7 @@ public final class BackupCommand implements TopLevelCommand {
           manifest.getPartitionsCount(),
           manifest.getPartitionsList().stream().mapToLong(PartitionBackup::getRecordCount).sum(),
           manifest.getReleaseFilesCount(),
-          BackupDirectory.listFiles(manifest).stream().mapToLong(BackupFile::getSizeBytes).sum());
+          BackupVerifier.sumSizes(manifest));
     }
 
     String formatText(String action) {
@@ -69,9 +69,18 @@ public final class BackupCommand implements TopLevelCommand {
     }
   }
 
+  /** The traffic of one {@code create}, in the nodes and in the command. */
+  record CreationJson(@JsonUnwrapped Summary summary, long readBytes, long writtenBytes) {}
+
+  private static BackupLocation openLocation(String text) {
+    return text.matches("(?s)[A-Za-z][A-Za-z0-9+.-]*://.*")
+        ? new BackupLocation(text, System.getenv())
+        : new BackupLocation(Path.of(text));
+  }
+
   static final class Selection {
-    @Parameters(paramLabel = "DIRECTORY", description = "Written by `pinlog backup create`.")
-    private Path path = Path.of("");
+    @Parameters(paramLabel = "LOCATION", description = "As in `pinlog backup create`.")
+    private String location = "";
 
     @Option(
         names = "--number",
@@ -83,18 +92,22 @@ public final class BackupCommand implements TopLevelCommand {
   @Command(
       name = "create",
       description =
-          "Add a backup to a directory. It copies only the records and releases that the directory lacks.")
+          "Add a backup to a location. It copies only what changed since the previous one. Repeat it to resume.")
   static final class Create extends ClientCommand {
-    @Parameters(paramLabel = "DIRECTORY", description = "Created if it does not exist.")
-    private Path path = Path.of("");
+    @Parameters(
+        paramLabel = "LOCATION",
+        description = "s3://BUCKET/PREFIX, or a directory, which is created if it does not exist.")
+    private String location = "";
 
     @Override
     protected void runCommand(PinlogClient client) throws IOException, InterruptedException {
-      BackupDirectory directory = new BackupDirectory(path);
-      try (FileChannel _ = directory.lockDirectory()) {
-        Summary summary = new Summary(new BackupWriter(client, directory).writeBackup(loadToken()));
-        printResult(summary, summary.formatText("Created"));
-      }
+      BackupWriter.Result result =
+          new BackupWriter(client, openLocation(location))
+              .writeBackup(loadToken(), this::printProgress);
+      Summary summary = new Summary(result.manifest());
+      printResult(
+          new CreationJson(summary, result.readBytes(), result.writtenBytes()),
+          summary.formatText("Created"));
     }
   }
 
@@ -104,9 +117,9 @@ public final class BackupCommand implements TopLevelCommand {
 
     @Override
     public Integer call() throws IOException {
-      BackupDirectory directory = new BackupDirectory(selection.path);
-      BackupManifest manifest = directory.readManifest(selection.number);
-      directory.verifyFiles(manifest);
+      BackupLocation location = openLocation(selection.location);
+      BackupManifest manifest = location.readManifest(selection.number);
+      new BackupVerifier(location).verifyBackup(manifest);
       System.out.println(new Summary(manifest).formatText("Verified"));
       return 0;
     }
@@ -120,9 +133,9 @@ public final class BackupCommand implements TopLevelCommand {
 
     @Override
     protected void runCommand(PinlogClient client) throws IOException {
-      BackupDirectory directory = new BackupDirectory(selection.path);
-      BackupManifest manifest = directory.readManifest(selection.number);
-      new BackupRestorer(client, directory, manifest).restoreBackup(this::printProgress);
+      BackupLocation location = openLocation(selection.location);
+      BackupManifest manifest = location.readManifest(selection.number);
+      new BackupRestorer(client, location, manifest).restoreBackup(this::printProgress);
       Summary summary = new Summary(manifest);
       printResult(summary, summary.formatText("Restored"));
     }

@@ -38,6 +38,12 @@ public interface HistoryStore extends AutoCloseable {
   /** Starts making the last commit durable. */
   void requestFlush();
 
+  /**
+   * Announces that the last commit has added to {@link BackupMarkerTable}, so that the store can
+   * keep later writes apart. No transaction may be open.
+   */
+  default void markBackupBoundary() {}
+
   /** Opens the last commit as chunks for {@link #importState}. */
   StateExport exportState();
 

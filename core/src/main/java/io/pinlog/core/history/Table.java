@@ -34,7 +34,7 @@ public enum Table {
    */
   DUE_TASKS(16, Split.SLOT_AFTER_LONG, Backup.DERIVED, Deletion.CUSTOM),
   TASKS(17, Split.SLOT_FIRST, Backup.CUSTOM, Deletion.CUSTOM),
-  SNAPSHOTS(18, Split.SLOT_FIRST, Backup.DROPPED, Deletion.STREAM_PREFIX),
+  SNAPSHOTS(18, Split.SLOT_FIRST, Backup.CUSTOM, Deletion.STREAM_PREFIX),
   VALUES(19, Split.SLOT_AFTER_STRING, Backup.CUSTOM, Deletion.CUSTOM),
   FINE_VERSION_COUNTS(20, Split.SLOT_FIRST, Backup.DERIVED, Deletion.CUSTOM),
   /** A restore fences every owner, so no handoff of the original cluster is repeated. */
@@ -90,6 +90,8 @@ public enum Table {
   REFUSAL_QUOTAS(85, Split.SHARED, Backup.DROPPED, Deletion.NONE),
   /** A backup has the metadata group's revocations. */
   REVOKED_TOKENS(86, Split.SHARED, Backup.DROPPED, Deletion.NONE),
+  /** See {@link BackupMarkerTable}. */
+  BACKUP_MARKERS(108, Split.SHARED, Backup.DROPPED, Deletion.NONE),
   ;
 
   /** Where a key has the slot that selects its half. */
@@ -103,6 +105,10 @@ public enum Table {
     SHARED
   }
 
+  /**
+   * From feature level 4, a backup copies every table that is not {@link #DROPPED}. The other
+   * constants describe a backup of level 3.
+   */
   public enum Backup {
     /** Every backup copies all entries, and a restore stores them unchanged. */
     COPIED,
@@ -167,6 +173,11 @@ public enum Table {
   public boolean isRestoredAt(int featureLevel) {
     return (backup == Backup.COPIED || backup == Backup.FULL_ONLY)
         && (id < FIRST_FOURTH_LEVEL_ID || featureLevel >= FeatureLevels.FOURTH_LEVEL);
+  }
+
+  /** Returns whether a backup of feature level 4 copies the entries. It holds the catalog apart. */
+  public boolean isInLayers() {
+    return backup != Backup.DROPPED && this != CATALOG;
   }
 
   public static @Nullable Table findTable(int tableId) {

@@ -50,11 +50,6 @@ final class KeyedRows {
       Slots.checkPartitionSlots(
           context.slots, Slots.createRange(fragment.getSlot(), fragment.getSlot() + 1));
     }
-    storeRows(context, command);
-  }
-
-  /** Stores the checkpoint, and the fragments that belong to the partition. */
-  static void storeRows(CommandContext context, WriteRowsCommand command) {
     String projection = command.getProjection();
     if (findSharedCheckpoint(context.transaction, projection) == null) {
       context.transaction.deleteValue(
@@ -70,9 +65,6 @@ final class KeyedRows {
             .toByteString());
     RowLayout layout = new RowLayout(projection, command.getRows(), context.slots);
     for (RowFragment fragment : command.getFragmentsList()) {
-      if (!Slots.containsSlot(context.slots, fragment.getSlot())) {
-        continue;
-      }
       if (fragment.hasValue()) {
         context.transaction.putValue(layout.table, layout.encodeKey(fragment), fragment.getValue());
       } else {
@@ -96,7 +88,7 @@ final class KeyedRows {
     };
   }
 
-  static RowsResponse readRows(HistoryReader reader, SlotRange slots, ReadRowsQuery read) {
+  private static RowsResponse readRows(HistoryReader reader, SlotRange slots, ReadRowsQuery read) {
     RowsResponse.Builder response = RowsResponse.newBuilder();
     response.setCheckpoint(readCheckpoint(reader, slots, read.getProjection()));
     RowLayout layout = new RowLayout(read.getProjection(), read.getRows(), slots);

@@ -48,6 +48,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
 
   private final SlotRange initialSlots;
   private final ImportHandler importHandler;
+  private final PartitionBackups backups;
 
   /** Belongs to the log entry at {@code entryIndex}. */
   private final Set<String> raisedStreamTypes = new HashSet<>();
@@ -74,12 +75,22 @@ public final class PartitionStateMachine extends HistoryStateMachine {
     this.initialSlots = slots;
     this.appliedSlots = slots;
     this.importHandler = importHandler;
+    backups = new PartitionBackups(store);
     try (HistoryView view = store.openView()) {
       onStateReplaced(view);
     } catch (CorruptDataException e) {
       // The first command reads the catalog again, and its exception starts the repair.
       appliedCatalog = null;
     }
+  }
+
+  public PartitionBackups getBackups() {
+    return backups;
+  }
+
+  /** Thread-safe. */
+  public StoredCatalog getCatalog() {
+    return committedCatalog.getStored();
   }
 
   @Override
@@ -202,6 +213,22 @@ public final class PartitionStateMachine extends HistoryStateMachine {
   }
 
   @Override
+  protected void finishEntry(HistoryTransaction current, ByteString descriptor) {
+    switch (backups.takeEntryAction()) {
+      case NONE -> {}
+      case MARK_BOUNDARY -> {
+        finishBatch();
+        backups.markBoundary();
+      }
+      case ADOPT_STATE -> {
+        prepareCommit(current);
+        backups.adoptState(current, getAppliedIndex(), descriptor);
+        reloadState();
+      }
+    }
+  }
+
+  @Override
   protected void prepareCommit(HistoryTransaction transaction) {
     if (unsavedCatalog != null) {
       unsavedCatalog.saveCatalog(transaction);
@@ -220,10 +247,12 @@ public final class PartitionStateMachine extends HistoryStateMachine {
     if (appliedCatalog != null) {
       committedCatalog = appliedCatalog;
     }
+    backups.onCommit();
   }
 
   @Override
   protected void onStateReplaced(HistoryView view) {
+    backups.onStateReplaced();
     entryIndex = 0;
     unsavedCatalog = null;
     appliedSlots = readSlots(view);
@@ -248,12 +277,13 @@ public final class PartitionStateMachine extends HistoryStateMachine {
       request = request.toBuilder().setStoreCommand(StoreCommand.getDefaultInstance()).build();
     }
     validateRequest(context.slots, request);
-    if (!request.hasRestoreCommand()) {
+    if (!request.hasRestoreCommand() && !request.hasBackupRequest()) {
       Restore.checkNotRestoring(context.getCatalog());
     }
     return switch (request.getOperationCase()) {
       case STORE_COMMAND -> applyStoreCommand(context, request);
       case RESTORE_COMMAND -> Restore.applyCommand(context, request.getRestoreCommand());
+      case BACKUP_REQUEST -> backups.applyCommand(context, request.getBackupRequest());
       case IMPORT_COMMAND ->
           importHandler.applyCommand(
               new PartitionImportContext(context), request.getImportCommand());
@@ -306,6 +336,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
       case REFUSE_DELIVERY -> {
         Delivery delivery = command.getRefuseDelivery();
         StreamKey receiver = resolveStream(slots, request, delivery.getReceiverId());
+        backups.noteRefusal(context, receiver, delivery);
         response.setDelivery(DeliveryOutcomes.refuseDelivery(context, receiver, delivery));
       }
       case WITHDRAW_REFUSAL -> {
@@ -419,28 +450,14 @@ public final class PartitionStateMachine extends HistoryStateMachine {
     if (query.hasReadWorkerState()) {
       return WorkerStateBackup.readPage(view, readSlots(view), query.getReadWorkerState());
     }
-    Catalog catalog = loadCatalog(view);
     return switch (query.getOperationCase()) {
-      case GET_CATALOG ->
-          BackupResponse.newBuilder()
-              .setCatalog(catalog.getStored())
-              .setLogIndex(catalog.toLogIndex(view.getAppliedIndex()))
-              .setLastDeletionIndex(DeletionNotices.getLastDeletionIndex(view))
-              .build();
-      case READ_ROWS ->
-          BackupResponse.newBuilder()
-              .setRows(KeyedRows.readRows(view, readSlots(view), query.getReadRows()))
-              .build();
+      case GET_CATALOG -> CutHold.describeView(view);
       case READ_DELETION_ENTRIES ->
           TableBackup.readEntries(
               view, Table.listTables(Table.Backup.FULL_ONLY), query.getReadDeletionEntries());
       case READ_IMPORT_ENTRIES -> {
-        // Every backup begins with this query, and no restore sends it.
-        if (query.getClientFeatureLevel() < FeatureLevels.THIRD_LEVEL) {
-          throw createRefusal(
-              ErrorCode.UNKNOWN_VERSION,
-              "Expected `pinlog backup create` of release 0.3.0 or later, found an older one, whose backup would be incomplete");
-        }
+        // Every backup of level 3 begins with this query, and no restore sends it.
+        TableBackup.checkCommand(view, query.getClientFeatureLevel());
         yield TableBackup.readEntries(
             view, Table.listTables(Table.Backup.COPIED), query.getReadImportEntries());
       }

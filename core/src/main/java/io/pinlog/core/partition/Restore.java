@@ -2,8 +2,6 @@ package io.pinlog.core.partition;
 
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
-import io.pinlog.api.FeatureLevels;
-import io.pinlog.api.RowFragments;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.BackupResponse;
@@ -98,10 +96,6 @@ final class Restore {
         .filter(entry -> included.test(Table.getSlot(entry.getTableId(), entry.getKey())))
         .forEach(entry -> TableBackup.restoreEntry(context, entry));
     WorkerStateBackup.loadBatch(context, batch);
-    if (batch.hasRows() && context.featureLevel >= FeatureLevels.FOURTH_LEVEL) {
-      RowFragments.validateCommand(batch.getRows());
-      KeyedRows.storeRows(context, batch.getRows());
-    }
   }
 
   private static void loadRecord(CommandContext context, StreamChange change) {

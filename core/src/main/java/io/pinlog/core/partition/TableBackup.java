@@ -5,11 +5,13 @@ import static io.pinlog.core.partition.Refusals.createRefusal;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Parser;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BackupResponse;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.StoredRetention;
 import io.pinlog.api.v1.TableEntry;
+import io.pinlog.core.StoredFeatureLevel;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.Table;
 import io.pinlog.core.imports.ImportBackup;
@@ -21,6 +23,17 @@ final class TableBackup {
   private static final int MAX_PAGE_BYTES = 1 << 20;
 
   private TableBackup() {}
+
+  /** Refuses a command whose backup would be incomplete. */
+  static void checkCommand(HistoryReader reader, int clientFeatureLevel) {
+    int level = Math.max(FeatureLevels.THIRD_LEVEL, StoredFeatureLevel.readLevel(reader));
+    if (clientFeatureLevel < level) {
+      throw createRefusal(
+          ErrorCode.UNKNOWN_VERSION,
+          "Expected `pinlog backup create` of release %s or later, found an older one, whose backup would be incomplete",
+          level == FeatureLevels.THIRD_LEVEL ? "0.3.0" : "0.4.0");
+    }
+  }
 
   /** Reads a page of {@code tables}, which are in order of ID. */
   static BackupResponse readEntries(HistoryReader reader, List<Table> tables, TableEntry start) {

@@ -113,7 +113,7 @@ class DeliveryOutcomesTest extends PartitionFixture {
             .addAllImportEntries(
                 queryBackup(
                         BackupQuery.newBuilder()
-                            .setClientFeatureLevel(FeatureLevels.THIRD_LEVEL)
+                            .setClientFeatureLevel(FeatureLevels.FOURTH_LEVEL)
                             .setReadImportEntries(TableEntry.getDefaultInstance()))
                     .getImportEntriesList());
 

@@ -7,6 +7,7 @@ import io.pinlog.api.v1.ClusterRequest;
 import io.pinlog.api.v1.ClusterTime;
 import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.NodeStatus;
+import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.server.group.LocalGroup;
 import io.pinlog.server.leadership.WarmUp;
@@ -51,6 +52,9 @@ public interface ClusterNode extends AutoCloseable {
 
   /** The future never fails: an error is a failure response. */
   CompletableFuture<Response> handleRequest(ClusterRequest request);
+
+  /** Like {@link #handleRequest}, for a {@code backup_request}. */
+  CompletableFuture<Response> handleBackupRequest(Request request);
 
   /** Returns the groups, including the metadata group, in which this node is a serving leader. */
   List<LedGroup> getLedGroups();

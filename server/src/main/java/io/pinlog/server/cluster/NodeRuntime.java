@@ -19,12 +19,15 @@ import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.PeerHeartbeat;
+import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.HostEnvironment;
 import io.pinlog.core.replica.ReplicaEvent;
 import io.pinlog.core.replica.ReplicaOptions;
 import io.pinlog.core.replica.host.ReplicaHost;
+import io.pinlog.server.backup.BackupService;
+import io.pinlog.server.backup.StagingArea;
 import io.pinlog.server.disk.DiskMonitor;
 import io.pinlog.server.disk.DiskUsageTracker;
 import io.pinlog.server.disk.LogRetention;
@@ -98,6 +101,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   private final ResourceMonitor resources;
   private final StatusReporter statuses;
   private final ControlPlane controlPlane;
+  private final BackupService backups;
   private final LeadershipManager leadership;
   private final RestartTokens restartTokens;
   private long logIndexSum;
@@ -149,6 +153,8 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     host.addEventListener(NodeRuntime::logEvent);
     restartTokens = new RestartTokens(directory.getRestartFile(), host, threads);
     restartTokens.loadTokens();
+    StagingArea staging = new StagingArea(directory, stores);
+    closer.register(staging::close);
     ReplicaManager replicas =
         new ReplicaManager(
             membership,
@@ -156,9 +162,13 @@ final class NodeRuntime implements ClusterNode, PeerListener {
             host,
             groups,
             groupId ->
-                stores.openStore(
-                    directory.getGroupDirectory(groupId), hasPeerReplicas(membership)));
+                stores.openStore(directory.getGroupDirectory(groupId), hasPeerReplicas(membership)),
+            groupId -> (backupId, consumer) -> staging.useStore(groupId, backupId, consumer));
     closer.register(replicas::close);
+    backups =
+        new BackupService(
+            membership, groups, staging, config.memoryBytes(), threads.getControlExecutor());
+    closer.register(backups::close);
 
     ControlClient control = new ControlClient(dialer);
     MapCommitter committer = new MapCommitter(membership, groups);
@@ -277,6 +287,11 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   @Override
   public CompletableFuture<Response> handleRequest(ClusterRequest request) {
     return controlPlane.handleClusterRequest(request);
+  }
+
+  @Override
+  public CompletableFuture<Response> handleBackupRequest(Request request) {
+    return backups.handleRequest(request);
   }
 
   @Override
@@ -446,6 +461,8 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     gossip.startTasks(threads);
     threads.repeatWhileActive(
         "Measuring resources", Duration.ofSeconds(1), resources::updateResources);
+    threads.repeatWhileActive(
+        "Releasing the resources of backups", IDLE_CONTROL_INTERVAL, backups::releaseResources);
     threads.repeatInBackground(
         "Comparing writes", DivergenceMonitor.INTERVAL, divergence::compareWrites);
     threads.repeatInBackground("Committing map changes", Duration.ZERO, committer::commitChanges);

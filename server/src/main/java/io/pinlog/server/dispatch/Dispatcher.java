@@ -160,7 +160,7 @@ public final class Dispatcher {
               CHECK_MAPPING,
               AWAIT ->
               dispatch.addWorkerCall(request, workerCalls);
-          case CLUSTER, BLOB, TOKEN, FAN_OUT -> dispatch.executeOnNode(request);
+          case CLUSTER, BLOB, TOKEN, FAN_OUT, BACKUP_REQUEST -> dispatch.executeOnNode(request);
           case OPERATION_NOT_SET ->
               throw new PinlogException(
                   ErrorCode.INVALID_ARGUMENT, "The request has no operation that this node knows");
@@ -252,6 +252,7 @@ public final class Dispatcher {
             switch (request.getOperationCase()) {
               case CLUSTER -> node.handleRequest(request.getCluster());
               case TOKEN -> access.handleTokenRequest(request.getToken());
+              case BACKUP_REQUEST -> node.handleBackupRequest(request);
               case FAN_OUT -> relay.handleRequest(request.getFanOut());
               default -> releases.handleRequest(request.getBlob());
             };

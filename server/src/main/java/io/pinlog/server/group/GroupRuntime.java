@@ -307,7 +307,7 @@ public final class GroupRuntime implements LocalGroup {
     }
   }
 
-  private Response convertError(Throwable error) {
+  public Response convertError(Throwable error) {
     Throwable cause = error instanceof CompletionException ? error.getCause() : error;
     if (cause instanceof RejectedExecutionException) {
       return createNotLeaderResponse();

@@ -15,6 +15,7 @@ import io.pinlog.core.GroupStateMachine;
 import io.pinlog.core.history.HistoryStore;
 import io.pinlog.core.metadata.MetadataStateMachine;
 import io.pinlog.core.partition.PartitionStateMachine;
+import io.pinlog.core.partition.StagedState;
 import io.pinlog.core.placement.InitialPlacement;
 import io.pinlog.core.placement.PartitionSplits;
 import io.pinlog.core.placement.SplitDriver;
@@ -54,6 +55,7 @@ public final class ReplicaManager implements AutoCloseable, SplitHandler {
   private final ReplicaHost host;
   private final GroupTable groups;
   private final IntFunction<HistoryStore> storeOpener;
+  private final IntFunction<StagedState> stagedStates;
   private final Map<Integer, HistoryStore> stores = new HashMap<>();
 
   public ReplicaManager(
@@ -61,12 +63,14 @@ public final class ReplicaManager implements AutoCloseable, SplitHandler {
       NodeThreads threads,
       ReplicaHost host,
       GroupTable groups,
-      IntFunction<HistoryStore> storeOpener) {
+      IntFunction<HistoryStore> storeOpener,
+      IntFunction<StagedState> stagedStates) {
     this.membership = membership;
     this.threads = threads;
     this.host = host;
     this.groups = groups;
     this.storeOpener = storeOpener;
+    this.stagedStates = stagedStates;
   }
 
   /** Also opens the replicas that are only in the log: a map alone never authorizes a deletion. */
@@ -232,6 +236,9 @@ public final class ReplicaManager implements AutoCloseable, SplitHandler {
             : new PartitionStateMachine(store, initialSlots);
     AtomicBoolean isLeader = new AtomicBoolean();
     Executor applyExecutor = task -> threads.getApplyExecutor(isLeader.get()).execute(task);
+    if (stateMachine instanceof PartitionStateMachine partition) {
+      partition.getBackups().setStagedState(stagedStates.apply(groupId));
+    }
     Replica<List<Response>> replica =
         threads.callOnLoop(
             () -> host.bootstrapReplica(groupId, origin, stateMachine, applyExecutor));

@@ -86,7 +86,19 @@ public final class DataDirectory implements Closeable {
 
   /** Returns the groups that have a directory, whether or not their replica is open. */
   public List<Integer> listGroupIds() throws IOException {
-    Path groups = path.resolve("groups");
+    return listGroupIds(path.resolve("groups"));
+  }
+
+  /** Returns the directory in which a restore builds the state of a replica. */
+  public Path getStagingDirectory(int groupId) {
+    return path.resolve("staging").resolve(Integer.toString(groupId));
+  }
+
+  public List<Integer> listStagedGroupIds() throws IOException {
+    return listGroupIds(path.resolve("staging"));
+  }
+
+  private static List<Integer> listGroupIds(Path groups) throws IOException {
     return Files.notExists(groups)
         ? List.of()
         : MoreFiles.listFiles(groups).stream()

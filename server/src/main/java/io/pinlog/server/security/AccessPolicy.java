@@ -58,7 +58,8 @@ final class AccessPolicy {
           };
       case METADATA_COMMAND -> getPermission(request.getMetadataCommand());
       case METADATA_QUERY -> getPermission(request.getMetadataQuery());
-      case IMPORT_COMMAND, CHECK_MAPPING, BACKUP_QUERY, RESTORE_COMMAND -> forCluster(ROLE_ADMIN);
+      case IMPORT_COMMAND, CHECK_MAPPING, BACKUP_QUERY, BACKUP_REQUEST, RESTORE_COMMAND ->
+          forCluster(ROLE_ADMIN);
       case IMPORT_QUERY -> forCluster(ROLE_READ);
       case WORKFLOW -> getPermission(request.getWorkflow());
       case DELIVERY -> getPermission(request.getDelivery());
@@ -240,7 +241,6 @@ final class AccessPolicy {
       case GET_ROW, LIST_ROWS, MERGE_ROWS, OPERATION_NOT_SET ->
           forProjection(ROLE_READ, request.getName());
       case REBUILD -> forProjection(ROLE_DEPLOY, request.getName());
-      case PAUSE_MS -> forCluster(ROLE_ADMIN);
       default -> NODE_ONLY;
     };
   }

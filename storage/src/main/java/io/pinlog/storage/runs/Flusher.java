@@ -1,5 +1,6 @@
 package io.pinlog.storage.runs;
 
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.storage.runs.file.Cursor;
 import io.pinlog.storage.runs.file.Manifest;
 import io.pinlog.storage.runs.file.MergingCursor;
@@ -62,9 +63,11 @@ final class Flusher {
         RunWriter writer = new RunWriter(store.files, kind, layout.hashSeed, origin);
         try {
           writer.copyEntries(openCursor(kind, content), filter, Long.MAX_VALUE);
+          SlotRange slots = store.files.getManifest().slots();
           runs.addAll(
-              writer.finishRun(
-                  store.files.getManifest().slots(), content.minLogIndex(), content.maxLogIndex()));
+              kind == RunKind.STATE
+                  ? writer.finishRun(slots, 0, frozen.appliedIndex())
+                  : writer.finishRun(slots, content.minLogIndex(), content.maxLogIndex()));
         } finally {
           writer.discardRun();
         }

@@ -7,9 +7,7 @@ import io.pinlog.storage.runs.file.Cursor;
 import io.pinlog.storage.runs.file.Manifest;
 import io.pinlog.storage.runs.file.RequestIds;
 import io.pinlog.storage.runs.file.RunKeys;
-import io.pinlog.storage.runs.file.RunKind;
 import java.io.IOException;
-import java.util.List;
 
 /**
  * Omits the chunks of deleted streams from a merge of records. An item of a requests run does not
@@ -53,18 +51,7 @@ final class LiveChunkFilter {
     if (pairCount == 0) {
       return;
     }
-    RunWriter writer =
-        new RunWriter(store.files, RunKind.REQUESTS, manifest.hashSeed(), RunOrigin.MERGE);
-    try {
-      writer.copyEntries(
-          RequestIds.sortItems(pairs, pairCount, store.files.environment.options.getEntryBytes()),
-          new EntryFilter(List.of(), manifest.hashSeed(), null),
-          Long.MAX_VALUE);
-      store.installMergedRuns(
-          List.of(), writer.finishRun(manifest.slots(), Long.MAX_VALUE, 0), null);
-    } finally {
-      writer.discardRun();
-    }
+    RunWriter.installRequestIds(store, manifest.hashSeed(), manifest.slots(), pairs, pairCount);
     pairCount = 0;
   }
 

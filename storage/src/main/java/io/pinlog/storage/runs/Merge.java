@@ -161,7 +161,7 @@ final class Merge {
         Slots.createRange(
             inputs.stream().mapToInt(run -> run.info.slots().getStart()).min().orElseThrow(),
             inputs.stream().mapToInt(run -> run.info.slots().getEnd()).max().orElseThrow());
-    List<RunFile> bounding = inputs;
+    List<RunFile> bounding = kind == RunKind.STATE ? List.of(inputs.getLast()) : inputs;
     return new DividingWriter(
         store.files,
         kind,

@@ -50,7 +50,7 @@ final class MergePlan {
   private final Map<RunKind, DueMerge> dueMerges = new EnumMap<>(RunKind.class);
 
   MergePlan(Manifest manifest, StoreOptions options) {
-    this(manifest, options, Map.of(), Set.of());
+    this(manifest, options, Map.of(), Set.of(), MergeBoundaries.NONE);
   }
 
   /**
@@ -63,14 +63,20 @@ final class MergePlan {
       Manifest manifest,
       StoreOptions options,
       Map<RunFile, Long> garbageBytes,
-      Set<RunFile> purgedRuns) {
+      Set<RunFile> purgedRuns,
+      MergeBoundaries boundaries) {
     this.options = options;
     this.garbageBytes = garbageBytes;
     totalGarbageBytes = sumGarbageBytes(manifest.runs().all);
     int excessCount = 0;
     for (RunKind kind : RunKind.ALL) {
       List<RunFile> runs = manifest.runs().getRuns(kind);
-      List<RunFile> tier = findDueRuns(kind, runs);
+      List<RunFile> tier =
+          boundaries.divideRuns(runs).reversed().stream()
+              .map(segment -> findDueRuns(kind, segment))
+              .filter(due -> !due.isEmpty())
+              .findFirst()
+              .orElse(List.of());
       excessCount =
           Math.max(excessCount, countGroups(tier) - 3 * getFanIn(kind) - THROTTLE_RUN_COUNT);
       if (tier.isEmpty()) {
@@ -86,6 +92,9 @@ final class MergePlan {
       }
       DueMerge due = new DueMerge(tier, (double) countGroups(tier) / getFanIn(kind));
       DueMerge reclamation = planReclamation(kind, runs);
+      if (kind == RunKind.STATE) {
+        reclamation = new DueMerge(boundaries.limitPrefix(reclamation.runs), reclamation.urgency);
+      }
       due = reclamation.urgency > due.urgency ? reclamation : due;
       boolean purgingState = kind == RunKind.STATE && runs.stream().anyMatch(purgedRuns::contains);
       dueMerges.put(kind, purgingState ? new DueMerge(runs, due.urgency) : due);

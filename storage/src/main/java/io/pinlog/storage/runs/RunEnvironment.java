@@ -115,6 +115,7 @@ public final class RunEnvironment {
   public HistoryStore openStore(RunDirectory directory, boolean repairable) {
     try {
       RunStore store = new RunStore(new StoreFiles(this, directory, repairable));
+      store.loadBoundaries();
       stores.add(store);
       transferEventCount.incrementAndGet();
       onRunsChanged(store);

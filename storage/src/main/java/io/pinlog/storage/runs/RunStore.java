@@ -120,6 +120,16 @@ final class RunStore implements HistoryStore {
   }
 
   @Override
+  public void markBackupBoundary() {
+    loadBoundaries();
+    state.freezeMemtable();
+  }
+
+  void loadBoundaries() {
+    files.setBoundaries(MergeBoundaries.readBoundaries(this));
+  }
+
+  @Override
   public StateExport exportState() {
     abortTransaction();
     state.freezeMemtable();
@@ -272,6 +282,7 @@ final class RunStore implements HistoryStore {
         }
         state.replaceState(manifest);
         discardStagedRuns();
+        loadBoundaries();
         backgroundCorruption = null;
       }
     }

@@ -60,6 +60,22 @@ final class RunWriter {
     sectionHashCount = 2 * blockBytes;
   }
 
+  /** Adds the newest run of request IDs, from {@code pairCount} unsorted hashes and locations. */
+  static void installRequestIds(
+      RunStore store, long hashSeed, SlotRange slots, long[] pairs, int pairCount)
+      throws IOException {
+    RunWriter writer = new RunWriter(store.files, RunKind.REQUESTS, hashSeed, RunOrigin.MERGE);
+    try {
+      writer.copyEntries(
+          RequestIds.sortItems(pairs, pairCount, store.files.environment.options.getEntryBytes()),
+          new EntryFilter(List.of(), hashSeed, null),
+          Long.MAX_VALUE);
+      store.installMergedRuns(List.of(), writer.finishRun(slots, Long.MAX_VALUE, 0), null);
+    } finally {
+      writer.discardRun();
+    }
+  }
+
   /** Returns the size of the entries read, which is below {@code maxBytes} after the last one. */
   long copyEntries(Cursor entries, EntryFilter filter, long maxBytes) throws IOException {
     return filter.copyEntries(entries, maxBytes, this::addEntry);

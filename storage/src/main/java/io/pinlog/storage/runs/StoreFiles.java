@@ -50,6 +50,7 @@ final class StoreFiles {
   private volatile MergePlan mergePlan;
   private Map<RunFile, Long> garbageBytes = Map.of();
   private @Nullable StorePurge purge;
+  private MergeBoundaries boundaries = MergeBoundaries.NONE;
 
   /** Only the store's writer uses it. */
   private @Nullable StagedRuns staged;
@@ -134,6 +135,11 @@ final class StoreFiles {
     updateMergePlan();
   }
 
+  synchronized void setBoundaries(MergeBoundaries next) {
+    boundaries = next;
+    updateMergePlan();
+  }
+
   synchronized void updateMergePlan() {
     if (purge != null) {
       purge.startIfDurable(manifest);
@@ -143,7 +149,8 @@ final class StoreFiles {
             manifest,
             environment.options,
             garbageBytes,
-            purge == null ? Set.of() : purge.getRunsToRewrite());
+            purge == null ? Set.of() : purge.getRunsToRewrite(),
+            boundaries);
   }
 
   /** Makes {@code next} durable. The content of its runs must already be. */

@@ -36,7 +36,7 @@ public final class ChecksummedFile {
       try (LogFile file = uncached ? directory.openUncachedFile(name) : directory.openFile(name)) {
         ByteBuffer buffer = ByteBuffer.allocate(Math.toIntExact(file.getSize()));
         file.readBytes(buffer, 0);
-        return decodeContent(buffer.array());
+        return decodeContent(buffer.array(), formatVersion, toString());
       }
     } catch (UnreadableSectorException e) {
       throw new CorruptDataException("Cannot read " + this + ": " + e.getMessage(), e);
@@ -47,10 +47,7 @@ public final class ChecksummedFile {
 
   /** The content is durable when this method returns. */
   public void saveContent(byte[] content) {
-    byte[] bytes = new byte[HEADER_BYTES + content.length];
-    ByteBuffer buffer = ByteBuffer.wrap(bytes);
-    buffer.putInt(Integer.BYTES, formatVersion).put(HEADER_BYTES, content);
-    buffer.putInt(0, computeChecksum(bytes));
+    ByteBuffer buffer = ByteBuffer.wrap(encodeContent(content, formatVersion));
     String temporaryName = name + ".tmp";
     try {
       if (directory.listFiles().contains(temporaryName)) {
@@ -79,11 +76,21 @@ public final class ChecksummedFile {
     return bytes.length < HEADER_BYTES ? 0 : ByteBuffer.wrap(bytes).getInt(Integer.BYTES);
   }
 
-  /** Returns the content of the file's {@code bytes}, for a reader without write access. */
-  public byte[] decodeContent(byte[] bytes) throws IOException {
+  /** Returns the bytes of a file that holds {@code content}. */
+  public static byte[] encodeContent(byte[] content, int formatVersion) {
+    byte[] bytes = new byte[HEADER_BYTES + content.length];
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    buffer.putInt(Integer.BYTES, formatVersion).put(HEADER_BYTES, content);
+    buffer.putInt(0, computeChecksum(bytes));
+    return bytes;
+  }
+
+  /** Returns the content of a file's {@code bytes}. {@code source} names it in an error. */
+  public static byte[] decodeContent(byte[] bytes, int formatVersion, String source)
+      throws IOException {
     ByteBuffer buffer = ByteBuffer.wrap(bytes);
     if (bytes.length < HEADER_BYTES || buffer.getInt() != computeChecksum(bytes)) {
-      throw new CorruptDataException("Checksum mismatch in " + this);
+      throw new CorruptDataException("Checksum mismatch in " + source);
     }
     int version = buffer.getInt();
     if (version != formatVersion) {

@@ -2,7 +2,6 @@ package io.pinlog.worker.archive;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.google.common.base.Preconditions;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
@@ -12,20 +11,17 @@ import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ArchiveLocation;
 import io.pinlog.api.v1.ArchivePart;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.objectstore.ObjectStore;
+import io.pinlog.objectstore.ObjectStores;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.net.URI;
-import java.nio.file.FileSystemException;
-import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -48,8 +44,6 @@ public final class Archive {
   private static final int MAX_UPLOAD_COUNT = 3;
   private static final String MARKER_NAME = "pinlog-archive";
   private static final String MARKER = "Pinlog archive, format version " + FORMAT_VERSION;
-  private static final Pattern S3_URL =
-      Pattern.compile("(?i:s3)://([a-z0-9][a-z0-9.-]+)((?:/[\\w-][\\w.-]*)*)/?");
 
   private interface StoreCall<T> {
     T call() throws IOException;
@@ -63,11 +57,7 @@ public final class Archive {
   public Archive(String url, String clusterId, Map<String, String> variables) {
     this.url = url;
     this.clusterId = clusterId;
-    Matcher s3 = S3_URL.matcher(url);
-    store =
-        s3.matches()
-            ? new S3Store(s3.group(1), (s3.group(2) + "/").substring(1), variables)
-            : new DirectoryStore(parseDirectory(url));
+    store = ObjectStores.openStore(url, variables);
   }
 
   public static Archive openLocation(ArchiveLocation location) {
@@ -76,7 +66,7 @@ public final class Archive {
 
   /** Returns whether both URLs name one directory, or one bucket and prefix. */
   public boolean hasSameLocation(String otherUrl) {
-    return parseLocation(url).equals(parseLocation(otherUrl));
+    return ObjectStores.parseLocation(url).equals(ObjectStores.parseLocation(otherUrl));
   }
 
   /** Marks the location as an archive, unless it is one. */
@@ -271,8 +261,7 @@ public final class Archive {
     try {
       return call.call();
     } catch (IOException e) {
-      throw createError(
-          e instanceof FileSystemException ? e.toString() : String.valueOf(e.getMessage()), e);
+      throw createError(ObjectStores.describeError(e), e);
     }
   }
 
@@ -293,25 +282,5 @@ public final class Archive {
       output.write(content);
     }
     return compressed.toByteArray();
-  }
-
-  /** Returns the same value for every spelling of {@code url}. */
-  public static String parseLocation(String url) {
-    Matcher s3 = S3_URL.matcher(url);
-    return s3.matches() ? s3.group(1) + s3.group(2) : parseDirectory(url).toString();
-  }
-
-  private static Path parseDirectory(String url) {
-    try {
-      URI uri = URI.create(url);
-      Preconditions.checkArgument("file".equalsIgnoreCase(uri.getScheme()));
-      return Path.of(uri).normalize();
-    } catch (IllegalArgumentException e) {
-      throw new PinlogException(
-          ErrorCode.INVALID_ARGUMENT,
-          "Expected an archive URL of the form file:///DIRECTORY or s3://BUCKET/PREFIX, found \"%.200s\""
-              .formatted(url),
-          e);
-    }
   }
 }

@@ -45,8 +45,6 @@ final class RowProjectionRunner extends ProjectionRunner {
   /** How long a status waits for a build that has just gone live to pass the previous one. */
   private static final Duration SWITCH_TIMEOUT = Duration.ofSeconds(10);
 
-  private static final long MAX_PAUSE_MS = 60_000;
-
   private final long startNanos = context.getEnvironment().getNanoTime();
   private final RowTables tables;
 
@@ -65,9 +63,6 @@ final class RowProjectionRunner extends ProjectionRunner {
   /** Maps a stored build to its advanced copy, from which a read computes the lag. */
   private volatile Map<ProjectionBuild, ProjectionBuild> scannedBuilds = Map.of();
 
-  /** Until then, a backup is copying the rows. */
-  private volatile long resumeNanos = startNanos;
-
   RowProjectionRunner(
       WorkerContext context, OwnedApplication ownership, ProjectionManifest manifest) {
     super(context, ownership, manifest);
@@ -78,12 +73,6 @@ final class RowProjectionRunner extends ProjectionRunner {
   ProjectionResponse handleRequest(ProjectionRequest request) {
     if (request.hasRebuild()) {
       throw createError(ErrorCode.INVALID_ARGUMENT, "has keyed rows, and no tables to replace");
-    } else if (request.hasPauseMs()) {
-      resumeNanos =
-          context.getEnvironment().getNanoTime()
-              + Math.clamp(request.getPauseMs(), 0, MAX_PAUSE_MS) * 1_000_000;
-      loop.wakeUp();
-      return ProjectionResponse.getDefaultInstance();
     }
     // The watermark is read before the rows, so the rows can only be ahead of it.
     ProjectionCheckpoint current = assignBuilds(tables.readCheckpoint());
@@ -231,7 +220,7 @@ final class RowProjectionRunner extends ProjectionRunner {
 
   @Override
   void advanceBuild(Role role) {
-    if (isPaused() || (role == Role.PENDING && !hasPendingBuild(checkpoint))) {
+    if (role == Role.PENDING && !hasPendingBuild(checkpoint)) {
       return;
     }
     ProjectionCheckpoint.Builder next = checkpoint.toBuilder();
@@ -291,10 +280,6 @@ final class RowProjectionRunner extends ProjectionRunner {
     }
   }
 
-  private boolean isPaused() {
-    return resumeNanos - context.getEnvironment().getNanoTime() > 0;
-  }
-
   @Override
   boolean usesRows(List<ProjectionStep> steps) {
     return RowBatch.usesRows(context, steps);
@@ -302,7 +287,7 @@ final class RowProjectionRunner extends ProjectionRunner {
 
   @Override
   void cleanUp() {
-    if (!isPaused() && storedCheckpoint != null && checkpoint.getObsoleteBuildIdsCount() > 0) {
+    if (storedCheckpoint != null && checkpoint.getObsoleteBuildIdsCount() > 0) {
       ProjectionCheckpoint.Builder next = checkpoint.toBuilder();
       RowTables.DeletionPage page = RowCleaner.planDeletion(tables, next);
       commitRows(next, page.rowSet(), page.rows());

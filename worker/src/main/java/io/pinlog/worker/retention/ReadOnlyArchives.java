@@ -6,7 +6,7 @@ import io.pinlog.api.v1.ArchiveLocation;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.RetentionState;
-import io.pinlog.worker.archive.Archive;
+import io.pinlog.objectstore.ObjectStores;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -59,7 +59,8 @@ final class ReadOnlyArchives {
 
   private static boolean isSameLocation(ArchiveLocation left, ArchiveLocation right) {
     return left.getClusterId().equals(right.getClusterId())
-        && Archive.parseLocation(left.getUrl()).equals(Archive.parseLocation(right.getUrl()));
+        && ObjectStores.parseLocation(left.getUrl())
+            .equals(ObjectStores.parseLocation(right.getUrl()));
   }
 
   /**

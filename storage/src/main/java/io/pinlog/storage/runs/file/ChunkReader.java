@@ -93,6 +93,11 @@ public final class ChunkReader {
     return true;
   }
 
+  /** Returns the offset of the record's length in the chunk's array. */
+  public int getStartOffset() {
+    return recordStart - Integer.BYTES;
+  }
+
   public ByteString wrapRecord() {
     return UnsafeByteOperations.unsafeWrap(bytes, recordStart, recordEnd - recordStart);
   }

@@ -10,7 +10,8 @@ import java.nio.ByteBuffer;
  *
  * @param salt a random number in every checksum of the run, so that no other file passes for it
  * @param slots covers every key of the run
- * @param minLogIndex with {@code maxLogIndex}, covers the log index of every record of the run
+ * @param minLogIndex with {@code maxLogIndex}, covers the log index of every record of the run. A
+ *     run of the state has 0 instead, and its {@link #getAppliedIndex}
  */
 public record RunInfo(
     RunKind kind,
@@ -21,6 +22,11 @@ public record RunInfo(
     long minLogIndex,
     long maxLogIndex) {
   public static final int ENCODED_BYTES = 37;
+
+  /** For a run of the state: the index of the commit at which it ends, or 0 if that is unknown. */
+  public long getAppliedIndex() {
+    return kind == RunKind.STATE && minLogIndex == 0 ? maxLogIndex : 0;
+  }
 
   public void encodeInfo(ByteBuffer target) {
     target.put((byte) kind.getCode()).putInt(salt).putLong(sizeBytes).putInt(summaryBytes);

@@ -20,8 +20,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -42,14 +44,14 @@ class BackupFailureTest extends BackupTestBase {
     AccountClient original = new AccountClient(source.getClient());
     original.deployVersion(1, temporaryDirectory);
     original.sendDeposit("account/a", 1);
-    // What an interrupted backup leaves: data files without a manifest.
-    Path recordFile =
-        Files.createDirectories(getBackupDirectory()).resolve("000001.partition-1.records");
-    Files.write(recordFile, new byte[100_000]);
+    // What a power failure can leave of a backup: damaged files without a manifest.
+    Path progressDirectory = Files.createDirectories(getBackupDirectory().resolve("progress"));
+    Files.write(progressDirectory.resolve("slots-0-8192.progress"), new byte[100_000]);
     Files.write(getBackupDirectory().resolve("000001.manifest.tmp"), new byte[100_000]);
     assertFailure(runBackupCommand(target, "restore"), "has no complete backup");
     String backupId = createBackup(source).get("backupId").asText();
     Map<String, List<ByteString>> histories = readHistories(source);
+    Path recordFile = findLargestPiece();
     original.sendDeposit("account/a", 2);
     createBackup(source);
     assertFailure(runBackupCommand(target, "create"), "use a new directory");
@@ -63,11 +65,10 @@ class BackupFailureTest extends BackupTestBase {
     Files.move(movedFile, recordFile);
     runBackupCommand(target, "verify").requireSuccess();
     DiskDirectory files = DiskDirectory.open(getBackupDirectory());
-    new ChecksummedFile(files, "000003.manifest", 3).saveContent(new byte[0]);
-    assertFailure(runBackupCommand(target, "restore"), "expected version 2, found 3");
-    // Earlier releases read only version 1.
-    byte[] manifest = new ChecksummedFile(files, "000002.manifest", 2).loadContent();
-    new ChecksummedFile(files, "000003.manifest", 2)
+    new ChecksummedFile(files, "000003.manifest", 4).saveContent(new byte[0]);
+    assertFailure(runBackupCommand(target, "restore"), "expected version 3, found 4");
+    byte[] manifest = new ChecksummedFile(files, "000002.manifest", 3).loadContent();
+    new ChecksummedFile(files, "000003.manifest", 3)
         .saveContent(
             BackupManifest.parseFrom(manifest).toBuilder()
                 .setFeatureLevel(5)
@@ -94,6 +95,15 @@ class BackupFailureTest extends BackupTestBase {
     assertThat(new AccountClient(target.getClient()).getBalance("account/a")).isEqualTo(1);
     assertFailure(
         runBackupCommand(target, "restore", "--number", "1"), "Expected an empty cluster");
+  }
+
+  private Path findLargestPiece() throws IOException {
+    try (Stream<Path> files = Files.walk(getBackupDirectory())) {
+      return files
+          .filter(file -> file.getFileName().toString().matches("[0-9a-f]{64}"))
+          .max(Comparator.comparingLong(file -> file.toFile().length()))
+          .orElseThrow();
+    }
   }
 
   private void assertCorruptionIsRefused(Path file, String message) throws IOException {

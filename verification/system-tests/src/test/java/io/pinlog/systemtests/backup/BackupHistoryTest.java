@@ -7,10 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.io.MoreFiles;
 import io.pinlog.api.v1.AppendRequest;
-import io.pinlog.api.v1.BackupFile;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.StreamRecord;
-import io.pinlog.backup.BackupDirectory;
 import io.pinlog.client.RetentionClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.local.cluster.LocalNode;
@@ -97,15 +95,9 @@ class BackupHistoryTest extends BackupTestBase {
     createBackup(source);
     createStreams("third", 1);
     createBackup(source);
-    createBackup(source);
 
-    assertThat(
-            new BackupDirectory(getBackupDirectory())
-                .readManifest(0)
-                .getPartitions(0)
-                .getRecordFilesList())
-        .extracting(BackupFile::getName)
-        .contains("000001.partition-1.records");
+    // A full copy would omit the two streams that were deleted after the first backup.
+    assertThat(createBackup(source).get("recordCount").asInt()).isEqualTo(5);
     runBackupCommand(target, "restore").requireSuccess();
     assertThat(readHistories(target)).hasSize(3).isEqualTo(readHistories(source));
   }
@@ -114,8 +106,8 @@ class BackupHistoryTest extends BackupTestBase {
   void readOnlyBackupIsRestored() throws Exception {
     createStreams("first", 2);
     createBackup(source);
-    try (Stream<Path> files = Files.list(getBackupDirectory())) {
-      for (Path file : files.toList()) {
+    try (Stream<Path> files = Files.walk(getBackupDirectory())) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
         Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("r--------"));
       }
     }

@@ -118,7 +118,15 @@ class StoredDataTest {
           .isEqualTo(FeatureLevels.THIRD_LEVEL);
       assertContent(cluster, client, release, /* hasIncompleteRows= */ false);
 
+      String backups = directory.resolve("backup").toString();
+      runCommand(cluster, "backup", "create", backups);
+
       runCommand(cluster, "cluster", "finalize-upgrade");
+      if (release.equals("0.3.0")) {
+        runCommand(cluster, "backup", "create", backups);
+        assertRestoredHistories(2);
+        assertRestoredHistories(3);
+      }
       // The logs are complete, so this node would apply the entries of every level again.
       cluster.getNode(0).stop();
       MoreFiles.deleteRecursively(directory.resolve("node-1/groups"));
@@ -184,6 +192,24 @@ class StoredDataTest {
       cluster.getNode(0).stop();
       assertPrivate(backupDirectory);
       assertPrivate(cluster.getNode(0).getDataDirectory());
+    }
+  }
+
+  /** Backup 2 continues that of 0.3.0 at feature level 3, and backup 3 is the first of level 4. */
+  private void assertRestoredHistories(int number) throws IOException {
+    try (LocalCluster cluster =
+            LocalCluster.start(
+                createOptions(directory.resolve("restored-" + number))
+                    .setNodeCount(1)
+                    .setPartitionCount(4));
+        PinlogClient client = cluster.connectClient()) {
+      runCommand(
+          cluster,
+          "backup",
+          "restore",
+          directory.resolve("backup").toString(),
+          "--number=" + number);
+      assertHistories(cluster, client, 21);
     }
   }
 

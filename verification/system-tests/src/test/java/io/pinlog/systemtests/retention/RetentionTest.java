@@ -23,6 +23,7 @@ import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.local.postgres.LocalPostgres;
 import io.pinlog.systemtests.ClusterExtension;
+import io.pinlog.systemtests.LocalMinio;
 import io.pinlog.worker.archive.Archive;
 import java.io.IOException;
 import java.io.UncheckedIOException;

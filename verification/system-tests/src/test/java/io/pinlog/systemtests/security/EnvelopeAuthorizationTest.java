@@ -64,7 +64,7 @@ class EnvelopeAuthorizationTest {
       ADMIN CLUSTER retention.create_archive retention.check_archive retention.hold_deletions
       ADMIN ANY token.list token.revoke
       ADMIN CLUSTER token.spread_revocations backup_query restore_command check_mapping
-      ADMIN CLUSTER projection.pause_ms
+      ADMIN CLUSTER backup_request
       ADMIN CLUSTER token.create import_command cluster.initialize_cluster cluster.declare_lost
       ADMIN CLUSTER cluster.update_map.drain_node cluster.update_map.remove_node cluster.scrub
       ADMIN CLUSTER cluster.update_map.change_settings cluster.update_map.split.request

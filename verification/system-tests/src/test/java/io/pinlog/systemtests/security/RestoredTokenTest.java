@@ -7,7 +7,7 @@ import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.BackupManifest;
 import io.pinlog.api.v1.TokenRole;
-import io.pinlog.backup.BackupDirectory;
+import io.pinlog.backup.BackupLocation;
 import io.pinlog.backup.BackupRestorer;
 import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
@@ -44,7 +44,7 @@ class RestoredTokenTest {
     String keptToken = cluster.createToken("kept", TokenRole.ROLE_ADMIN);
     runCommand("token", "revoke", "leaked");
     runCommand("backup", "create", directory.toString());
-    BackupDirectory backup = new BackupDirectory(directory);
+    BackupLocation backup = new BackupLocation(directory);
     BackupManifest manifest = backup.readManifest(0);
     if (!hasEntries) {
       editManifest(directory, BackupManifest.Builder::clearTokenEntries);
@@ -120,7 +120,7 @@ class RestoredTokenTest {
     replaceDataDirectory();
     String probeToken = cluster.createToken("probe", TokenRole.ROLE_ADMIN);
 
-    BackupDirectory backup = new BackupDirectory(directory);
+    BackupLocation backup = new BackupLocation(directory);
     try (PinlogClient client = cluster.connectClient(token)) {
       new BackupRestorer(client, backup, backup.readManifest(0))
           .restoreBackup(
@@ -145,7 +145,7 @@ class RestoredTokenTest {
     runCommand("backup", "create", directory.toString());
     replaceDataDirectory();
 
-    BackupDirectory backup = new BackupDirectory(directory);
+    BackupLocation backup = new BackupLocation(directory);
     try (PinlogClient client = cluster.connectClient(token)) {
       BackupRestorer restorer = new BackupRestorer(client, backup, backup.readManifest(0));
       Consumer<String> interruption =
@@ -171,7 +171,7 @@ class RestoredTokenTest {
 
   private static void editManifest(Path directory, Consumer<BackupManifest.Builder> editor)
       throws IOException {
-    ChecksummedFile file = new ChecksummedFile(DiskDirectory.open(directory), "000001.manifest", 2);
+    ChecksummedFile file = new ChecksummedFile(DiskDirectory.open(directory), "000001.manifest", 3);
     BackupManifest.Builder manifest = BackupManifest.parseFrom(file.loadContent()).toBuilder();
     editor.accept(manifest);
     file.saveContent(manifest.build().toByteArray());

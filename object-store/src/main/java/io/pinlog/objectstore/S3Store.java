@@ -1,4 +1,4 @@
-package io.pinlog.worker.archive;
+package io.pinlog.objectstore;
 
 import com.github.davidmoten.aws.lw.client.Client;
 import com.github.davidmoten.aws.lw.client.HttpMethod;
@@ -12,6 +12,7 @@ import io.pinlog.api.v1.ErrorCode;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -64,14 +65,26 @@ final class S3Store implements ObjectStore {
   /** The request's signature covers the SHA-256 of {@code content}, which the server checks. */
   @Override
   public void putObject(String name, byte[] content) throws IOException {
-    checkStatus(
-        sendRequest(
-            client
-                .path(bucket, keyPrefix + name)
-                .method(HttpMethod.PUT)
-                .retryMaxAttempts(1)
-                .header("Content-Type", "application/octet-stream")
-                .requestBody(content)));
+    checkStatus(sendRequest(createUpload(name, content)));
+  }
+
+  @Override
+  public boolean createObject(String name, byte[] content) throws IOException {
+    Response response = sendRequest(createUpload(name, content).header("If-None-Match", "*"));
+    if (response.statusCode() == HttpURLConnection.HTTP_PRECON_FAILED) {
+      return false;
+    }
+    checkStatus(response);
+    return true;
+  }
+
+  private Request createUpload(String name, byte[] content) {
+    return client
+        .path(bucket, keyPrefix + name)
+        .method(HttpMethod.PUT)
+        .retryMaxAttempts(1)
+        .header("Content-Type", "application/octet-stream")
+        .requestBody(content);
   }
 
   @Override
@@ -91,6 +104,19 @@ final class S3Store implements ObjectStore {
   public List<String> listObjects(String namePrefix) throws IOException {
     return listVersions(namePrefix).stream()
         .map(version -> version.content("Key").substring(keyPrefix.length()))
+        .toList();
+  }
+
+  @Override
+  public List<ObjectInfo> describeObjects(String directory) throws IOException {
+    return listVersions(directory.isEmpty() ? "" : directory + "/").stream()
+        .filter(version -> getContent(version, "IsLatest").equals("true"))
+        .map(
+            version ->
+                new ObjectInfo(
+                    version.content("Key").substring(keyPrefix.length()),
+                    Long.parseLong(version.content("Size")),
+                    Instant.parse(version.content("LastModified"))))
         .toList();
   }
 
@@ -118,7 +144,11 @@ final class S3Store implements ObjectStore {
     Map<String, String> markers = Map.of();
     while (true) {
       Request request =
-          client.path(bucket).query("versions", "").query("prefix", keyPrefix + namePrefix);
+          client
+              .path(bucket)
+              .query("versions", "")
+              .query("delimiter", "/")
+              .query("prefix", keyPrefix + namePrefix);
       for (Map.Entry<String, String> marker : markers.entrySet()) {
         if (!marker.getValue().isEmpty()) {
           request = request.query(marker.getKey(), marker.getValue());
@@ -173,7 +203,8 @@ final class S3Store implements ObjectStore {
     if (value.isEmpty()) {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT,
-          "An S3 archive needs " + VARIABLE_PREFIX + suffix + " in the environment of every node");
+          "S3 needs %s%s in the environment of every node, and of a backup command"
+              .formatted(VARIABLE_PREFIX, suffix));
     }
     return value;
   }

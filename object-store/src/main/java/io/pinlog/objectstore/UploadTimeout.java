@@ -1,4 +1,4 @@
-package io.pinlog.worker.archive;
+package io.pinlog.objectstore;
 
 import com.github.davidmoten.aws.lw.client.HttpClient;
 import com.github.davidmoten.aws.lw.client.ResponseInputStream;

@@ -1,13 +1,19 @@
-package io.pinlog.worker.archive;
+package io.pinlog.objectstore;
 
 import java.io.IOException;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 
 /** Named objects under one URL. A name is a relative path. Thread-safe; every method blocks. */
-interface ObjectStore {
+public interface ObjectStore {
+  record ObjectInfo(String name, long sizeBytes, Instant modificationTime) {}
+
   /** Atomically creates or replaces the object in one attempt, and returns when it is durable. */
   void putObject(String name, byte[] content) throws IOException;
+
+  /** Like {@link #putObject}, but returns false and changes nothing if the object exists. */
+  boolean createObject(String name, byte[] content) throws IOException;
 
   /** Makes an existing object durable, which an interrupted {@link #putObject} may not have. */
   void syncObject(String name) throws IOException;
@@ -16,6 +22,9 @@ interface ObjectStore {
 
   /** Returns the names in one directory that start with {@code namePrefix}. */
   List<String> listObjects(String namePrefix) throws IOException;
+
+  /** Describes the readable objects directly in {@code directory}, which is empty for the root. */
+  List<ObjectInfo> describeObjects(String directory) throws IOException;
 
   /** Returns whether {@link #deleteObjects} would delete anything. */
   boolean hasObjects(String namePrefix) throws IOException;

@@ -1,4 +1,4 @@
-package io.pinlog.systemtests.retention;
+package io.pinlog.systemtests;
 
 import com.github.davidmoten.aws.lw.client.Client;
 import com.github.davidmoten.aws.lw.client.HttpMethod;
@@ -14,8 +14,8 @@ import java.util.Map;
 import org.awaitility.Awaitility;
 
 /** An S3-compatible server on a loopback port, with one bucket. */
-final class LocalMinio implements AutoCloseable {
-  static final String BUCKET = "histories";
+public final class LocalMinio implements AutoCloseable {
+  public static final String BUCKET = "histories";
   private static final String USER = "test-user";
   private static final String PASSWORD = "test-password";
 
@@ -30,17 +30,17 @@ final class LocalMinio implements AutoCloseable {
           .build();
   private Process process;
 
-  static boolean isInstalled() {
+  public static boolean isInstalled() {
     return Splitter.on(':')
         .splitToStream(System.getenv("PATH"))
         .anyMatch(directory -> Files.isExecutable(Path.of(directory, "minio")));
   }
 
-  void configureNodes(LocalClusterOptions options) {
+  public void configureNodes(LocalClusterOptions options) {
     getVariables().forEach(options::putEnvironmentVariable);
   }
 
-  Map<String, String> getVariables() {
+  public Map<String, String> getVariables() {
     return Map.of(
         "PINLOG_S3_ENDPOINT",
         "http://" + address,
@@ -50,7 +50,7 @@ final class LocalMinio implements AutoCloseable {
         PASSWORD);
   }
 
-  void startServer(Path directory) throws IOException {
+  public void startServer(Path directory) throws IOException {
     ProcessBuilder builder =
         new ProcessBuilder(
                 "minio",
@@ -82,7 +82,7 @@ final class LocalMinio implements AutoCloseable {
         .until(() -> client.path(BUCKET).method(HttpMethod.PUT).response().isOk());
   }
 
-  void enableVersioning() {
+  public void enableVersioning() {
     client
         .path(BUCKET)
         .query("versioning", "")
@@ -92,7 +92,7 @@ final class LocalMinio implements AutoCloseable {
   }
 
   /** Returns the key of every version of every object. */
-  List<String> listKeys() {
+  public List<String> listKeys() {
     return client
         .path(BUCKET)
         .query("versions", "")

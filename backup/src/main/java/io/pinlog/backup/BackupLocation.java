@@ -1,0 +1,260 @@
+package io.pinlog.backup;
+
+import io.pinlog.api.Hashes;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.PrivateFiles;
+import io.pinlog.api.v1.BackupFile;
+import io.pinlog.api.v1.BackupManifest;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.core.replica.CorruptDataException;
+import io.pinlog.objectstore.ObjectStore;
+import io.pinlog.objectstore.ObjectStore.ObjectInfo;
+import io.pinlog.objectstore.ObjectStores;
+import io.pinlog.storage.wal.ChecksummedFile;
+import io.pinlog.storage.wal.DiskDirectory;
+import java.io.ByteArrayInputStream;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.Arrays;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The directory or the S3 prefix of a cluster's backups; docs/formats/backup.md has the format. A
+ * backup exists once its manifest does, and a file that a manifest names never changes.
+ * Thread-safe; blocks.
+ */
+public final class BackupLocation {
+  /** The version of the backups of feature levels 1 and 2. */
+  private static final int FIRST_FORMAT_VERSION = 1;
+
+  private static final int THIRD_LEVEL_FORMAT_VERSION = 2;
+  private static final int FORMAT_VERSION = 3;
+  private static final int MAX_UPLOAD_COUNT = 3;
+  private static final Pattern MANIFEST_NAME = Pattern.compile("(\\d{6,9})\\.manifest");
+  private static final Pattern FILE_NAME =
+      Pattern.compile("([a-z][0-9a-z-]*/)?[0-9a-z][0-9a-z.-]*");
+
+  /** The bytes that this process, and the nodes on its behalf, have read and written. */
+  final AtomicLong readBytes = new AtomicLong();
+
+  final AtomicLong writtenBytes = new AtomicLong();
+  final ObjectStore store;
+  private final String url;
+  private final Optional<Path> directory;
+
+  public BackupLocation(Path directory) {
+    this(directory.toAbsolutePath().toUri().toString(), Map.of());
+  }
+
+  /** {@code variables} are the process's environment variables. */
+  public BackupLocation(String url, Map<String, String> variables) {
+    this.url = url;
+    store = ObjectStores.openStore(url, variables);
+    directory = ObjectStores.findDirectory(url);
+  }
+
+  static String formatFileName(int number, String suffix) {
+    return String.format(Locale.ROOT, "%06d.%s", number, suffix);
+  }
+
+  /** Returns whether the nodes wrote the backup as layers, as they do from feature level 4. */
+  static boolean hasLayers(BackupManifest manifest) {
+    return manifest.getPartitionsList().stream().anyMatch(partition -> partition.hasIndexFile());
+  }
+
+  String getUrl() {
+    return url;
+  }
+
+  Optional<Path> findDirectory() {
+    return directory;
+  }
+
+  @Override
+  public String toString() {
+    return directory.map(Path::toString).orElse(url);
+  }
+
+  /**
+   * Creates a directory, and excludes other writers until the result is closed. A bucket needs no
+   * lock, because its files are named by their content and a manifest is never replaced.
+   */
+  public Closeable lockLocation() throws IOException {
+    if (directory.isEmpty()) {
+      return () -> {};
+    }
+    DiskDirectory.open(directory.get());
+    PrivateFiles.restrictDirectory(directory.get());
+    FileChannel channel =
+        PrivateFiles.openChannel(
+            directory.get().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    if (channel.tryLock() == null) {
+      channel.close();
+      throw createConflict();
+    }
+    return channel;
+  }
+
+  /** Returns 0 if no backup is complete. */
+  int findLatestNumber() throws IOException {
+    return store.describeObjects("").stream()
+        .map(object -> MANIFEST_NAME.matcher(object.name()))
+        .filter(Matcher::matches)
+        .mapToInt(matcher -> Integer.parseInt(matcher.group(1)))
+        .max()
+        .orElse(0);
+  }
+
+  Instant readManifestTime(int number) throws IOException {
+    return store.describeObjects("").stream()
+        .filter(object -> object.name().equals(formatFileName(number, "manifest")))
+        .map(ObjectInfo::modificationTime)
+        .findAny()
+        .orElse(Instant.EPOCH);
+  }
+
+  /** A {@code number} of 0 selects the latest backup. */
+  public BackupManifest readManifest(int number) throws IOException {
+    String name = formatFileName(number == 0 ? findLatestNumber() : number, "manifest");
+    try {
+      byte[] bytes =
+          findObject(name)
+              .orElseThrow(
+                  () ->
+                      new PinlogException(
+                          ErrorCode.NOT_FOUND,
+                          "%s has no complete backup%s"
+                              .formatted(this, number == 0 ? "" : " with number " + number)));
+      int version =
+          Math.clamp(ChecksummedFile.decodeVersion(bytes), FIRST_FORMAT_VERSION, FORMAT_VERSION);
+      return BackupManifest.parseFrom(ChecksummedFile.decodeContent(bytes, version, name));
+    } catch (CorruptDataException | IOException e) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "The backup is unusable. Cannot read %s: %s"
+              .formatted(
+                  formatPath(name),
+                  e instanceof IOException error
+                      ? ObjectStores.describeError(error)
+                      : e.getMessage()),
+          e);
+    }
+  }
+
+  /** Every file that {@code manifest} names must be durable. */
+  void writeManifest(BackupManifest manifest) throws IOException {
+    String name = formatFileName(manifest.getNumber(), "manifest");
+    byte[] content =
+        ChecksummedFile.encodeContent(
+            manifest.toByteArray(),
+            hasLayers(manifest) ? FORMAT_VERSION : THIRD_LEVEL_FORMAT_VERSION);
+    retryUpload(
+        content,
+        () -> {
+          // An attempt that has failed may have stored it.
+          if (!store.createObject(name, content)
+              && !Arrays.equals(store.findObject(name).orElse(null), content)) {
+            throw createConflict();
+          }
+        });
+  }
+
+  /** Stores {@code content} under a name that no other content has. */
+  BackupFile writeContent(String namePrefix, byte[] content, String nameSuffix) throws IOException {
+    BackupFile.Builder file =
+        BackupFile.newBuilder()
+            .setSizeBytes(content.length)
+            .setSha256(Hashes.computeSha256(content));
+    file.setName(namePrefix + Hashes.formatHex(file.getSha256()) + nameSuffix);
+    writeObject(file.getName(), content);
+    return file.build();
+  }
+
+  void writeObject(String name, byte[] content) throws IOException {
+    retryUpload(content, () -> store.putObject(checkName(name), content));
+  }
+
+  Optional<byte[]> findObject(String name) throws IOException {
+    Optional<byte[]> content = store.findObject(checkName(name));
+    content.ifPresent(bytes -> readBytes.addAndGet(bytes.length));
+    return content;
+  }
+
+  /** Returns the verified content. */
+  byte[] readFile(BackupFile file) throws IOException {
+    byte[] content =
+        findObject(file.getName())
+            .orElseThrow(() -> createDamageError(file, file.getSizeBytes() + " bytes", "no file"));
+    checkHash(file, Hashes.formatHex(Hashes.computeSha256(content)));
+    return content;
+  }
+
+  /** Does not verify the file. One in a directory may be larger than the heap. */
+  InputStream openFile(BackupFile file) throws IOException {
+    return directory.isPresent()
+        ? Files.newInputStream(directory.get().resolve(checkName(file.getName())))
+        : new ByteArrayInputStream(readFile(file));
+  }
+
+  void checkHash(BackupFile file, String foundHash) {
+    String expectedHash = Hashes.formatHex(file.getSha256());
+    if (!expectedHash.equals(foundHash)) {
+      throw createDamageError(file, "SHA-256 " + expectedHash, "SHA-256 " + foundHash);
+    }
+  }
+
+  PinlogException createDamageError(BackupFile file, String expected, String found) {
+    return new PinlogException(
+        ErrorCode.INVALID_ARGUMENT,
+        "Backup file %s is damaged: expected %s, found %s"
+            .formatted(formatPath(file.getName()), expected, found));
+  }
+
+  static String checkName(String name) {
+    if (!FILE_NAME.matcher(name).matches()) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Expected a backup file name that matches %s, found %.200s".formatted(FILE_NAME, name));
+    }
+    return name;
+  }
+
+  private interface Upload {
+    void runUpload() throws IOException;
+  }
+
+  private void retryUpload(byte[] content, Upload upload) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        upload.runUpload();
+        writtenBytes.addAndGet(content.length);
+        return;
+      } catch (IOException e) {
+        // After a failed fsync, a repeated one could succeed without writing anything.
+        if (attempt == MAX_UPLOAD_COUNT || directory.isPresent()) {
+          throw new IOException(
+              "Cannot write to " + this + ": " + ObjectStores.describeError(e), e);
+        }
+      }
+    }
+  }
+
+  private String formatPath(String name) {
+    return toString().replaceFirst("/?$", "/") + name;
+  }
+
+  private PinlogException createConflict() {
+    return new PinlogException(ErrorCode.CONFLICT, "Another backup is writing to " + this);
+  }
+}

@@ -1,0 +1,103 @@
+package io.pinlog.backup;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.BackupPieces;
+import io.pinlog.api.Hashes;
+import io.pinlog.api.v1.BackupFile;
+import io.pinlog.api.v1.BackupLayer;
+import io.pinlog.api.v1.BackupManifest;
+import io.pinlog.api.v1.PartitionBackup;
+import io.pinlog.api.v1.PartitionIndex;
+import io.pinlog.objectstore.ObjectStore.ObjectInfo;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.security.DigestInputStream;
+import java.security.MessageDigest;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/** Refuses a backup with a missing or damaged file. Thread-safe; blocks. */
+public record BackupVerifier(BackupLocation location) {
+  /** Lists the files that the manifest itself names, which excludes the pieces. */
+  static List<BackupFile> listFiles(BackupManifest manifest) {
+    List<BackupFile> files = new ArrayList<>(manifest.getReleaseFilesList());
+    files.add(manifest.getMetadataFile());
+    for (PartitionBackup partition : manifest.getPartitionsList()) {
+      files.addAll(partition.getRecordFilesList());
+      files.addAll(
+          partition.hasIndexFile()
+              ? List.of(partition.getIndexFile())
+              : List.of(partition.getStateFile(), partition.getCatalogFile()));
+    }
+    return files;
+  }
+
+  /** Includes what the backup shares with earlier ones. */
+  public static long sumSizes(BackupManifest manifest) {
+    return listFiles(manifest).stream().mapToLong(BackupFile::getSizeBytes).sum()
+        + manifest.getPartitionsList().stream().mapToLong(PartitionBackup::getPieceBytes).sum();
+  }
+
+  /** Reads every file. */
+  public void verifyBackup(BackupManifest manifest) throws IOException {
+    checkFiles(listFiles(manifest), Instant.MIN);
+    for (PartitionBackup partition : manifest.getPartitionsList()) {
+      if (partition.hasIndexFile()) {
+        checkPieces(LayerChains.listLayers(readIndex(partition)), Instant.MIN);
+      }
+    }
+  }
+
+  PartitionIndex readIndex(PartitionBackup partition) throws IOException {
+    return PartitionIndex.parseFrom(location.readFile(partition.getIndexFile()));
+  }
+
+  void checkPieces(List<BackupLayer> layers, Instant intactTime) throws IOException {
+    checkFiles(
+        layers.stream()
+            .flatMap(layer -> layer.getPiecesList().stream())
+            .map(BackupPieces::describeFile)
+            .toList(),
+        intactTime);
+  }
+
+  /** Checks the size of every file, and reads those that were modified after {@code intactTime}. */
+  void checkFiles(List<BackupFile> files, Instant intactTime) throws IOException {
+    Map<String, ObjectInfo> objects = new HashMap<>();
+    for (String directory :
+        files.stream().map(BackupVerifier::getDirectory).collect(Collectors.toSet())) {
+      location.store.describeObjects(directory).forEach(found -> objects.put(found.name(), found));
+    }
+    List<BackupFile> modified = new ArrayList<>();
+    for (BackupFile file : files) {
+      ObjectInfo found = objects.get(file.getName());
+      if (found == null || found.sizeBytes() != file.getSizeBytes()) {
+        throw location.createDamageError(
+            file,
+            file.getSizeBytes() + " bytes",
+            found == null ? "no file" : found.sizeBytes() + " bytes");
+      } else if (found.modificationTime().isAfter(intactTime)) {
+        modified.add(file);
+      }
+    }
+    Parallel.runAll(modified, this::checkContent);
+  }
+
+  private void checkContent(BackupFile file) throws IOException {
+    MessageDigest digest = Hashes.createSha256();
+    try (InputStream input = new DigestInputStream(location.openFile(file), digest)) {
+      input.transferTo(OutputStream.nullOutputStream());
+    }
+    location.checkHash(file, Hashes.formatHex(ByteString.copyFrom(digest.digest())));
+  }
+
+  private static String getDirectory(BackupFile file) {
+    String name = BackupLocation.checkName(file.getName());
+    return name.substring(0, Math.max(0, name.indexOf('/')));
+  }
+}

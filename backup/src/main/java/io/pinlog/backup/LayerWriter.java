@@ -1,0 +1,261 @@
+package io.pinlog.backup;
+
+import static io.pinlog.client.Futures.await;
+
+import com.google.common.base.Stopwatch;
+import io.pinlog.api.BackupPieces;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.BackupManifest;
+import io.pinlog.api.v1.BackupPiece;
+import io.pinlog.api.v1.BackupResponse;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.PartitionBackup;
+import io.pinlog.api.v1.PartitionIndex;
+import io.pinlog.api.v1.PartitionProgress;
+import io.pinlog.client.ClusterClient;
+import io.pinlog.client.PinlogClient;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Adds one backup of feature level 4. The leaders write the data, and this process only directs
+ * them. In rounds, each partition copies what it has up to a marker, until little is left. Then a
+ * consistent cut is chosen, and the leaders add the tails up to it. Not thread-safe; blocks.
+ */
+final class LayerWriter {
+  private static final int MAX_ATTEMPT_COUNT = 100;
+  private static final Duration RETRY_DELAY = Duration.ofMillis(500);
+
+  /** A tail has the writes since the last round began, and a change of a leader repeats it. */
+  private static final Duration MAX_TAIL_AGE = Duration.ofSeconds(10);
+
+  /** Under a load near the location's bandwidth, more rounds would not shorten the tails. */
+  private static final int MAX_ROUND_COUNT = 5;
+
+  private final PinlogClient client;
+  private final ClusterReader reader;
+  private final BackupLocation location;
+  private final BackupVerifier verifier;
+  private final BackupManifest previous;
+  private final BackupManifest.Builder manifest;
+  private final Consumer<String> progress;
+  private final PartitionUpload.Context context;
+
+  private List<PartitionUpload> uploads = List.of();
+  private boolean pausesDeletions;
+  private String obstacle = "";
+
+  LayerWriter(
+      PinlogClient client,
+      BackupLocation location,
+      BackupManifest previous,
+      BackupManifest.Builder manifest,
+      Consumer<String> progress)
+      throws IOException {
+    this.client = client;
+    this.location = location;
+    this.previous = previous;
+    this.manifest = manifest;
+    this.progress = progress;
+    reader = new ClusterReader(client);
+    verifier = new BackupVerifier(location);
+    context =
+        new PartitionUpload.Context(
+            new NodeRequests(client, progress),
+            location,
+            new ProgressFiles(location, manifest.getClusterId(), previous.getBackupId()),
+            BackupPieces.PROBE_PREFIX + UUID.randomUUID());
+  }
+
+  void writeBackup() throws IOException, InterruptedException {
+    startUploads();
+    location.writeObject(context.probeName(), new byte[0]);
+    Stopwatch tailAge = runRounds();
+    for (int attempt = 1; !tryWriteCut(); attempt++) {
+      if (attempt == MAX_ATTEMPT_COUNT) {
+        throw new PinlogException(
+            ErrorCode.UNAVAILABLE,
+            "None of %d attempts found a consistent cut; repeat the backup, which continues. The last obstacle: %s"
+                .formatted(MAX_ATTEMPT_COUNT, obstacle));
+      }
+      Thread.sleep(RETRY_DELAY);
+      uploads = divideUploads(uploads);
+      if (tailAge.elapsed().compareTo(MAX_TAIL_AGE) > 0) {
+        tailAge = runRounds();
+      }
+    }
+    location.writeManifest(manifest.build());
+    try {
+      context.progressFiles().deleteFiles();
+    } catch (PinlogException | IOException e) {
+      progress.accept("Cannot delete the progress files, which no backup needs: " + e.getMessage());
+    }
+  }
+
+  /** Reads no piece of the previous backup, unless it was modified after its manifest. */
+  private void startUploads() throws IOException {
+    List<GroupInfo> partitions = listPartitions();
+    if (Parallel.mapAll(partitions, reader::isRestoring).contains(true)) {
+      throw new PinlogException(ErrorCode.CONFLICT, "The cluster has an unfinished restore");
+    }
+    Instant intactTime = location.readManifestTime(previous.getNumber());
+    if (previous.getNumber() > 0) {
+      verifier.checkFiles(
+          BackupVerifier.listFiles(previous.toBuilder().clearPartitions().build()), intactTime);
+    }
+    uploads = Parallel.mapAll(partitions, partition -> startUpload(partition, intactTime));
+  }
+
+  private PartitionUpload startUpload(GroupInfo partition, Instant intactTime) throws IOException {
+    PartitionBackup earlier =
+        previous.getPartitionsList().stream()
+            .filter(backup -> Slots.containsRange(backup.getSlots(), partition.getSlots()))
+            .findAny()
+            .orElse(PartitionBackup.getDefaultInstance());
+    PartitionProgress.Builder completed = PartitionProgress.newBuilder();
+    if (earlier.hasIndexFile()) {
+      completed.setChain(verifier.readIndex(earlier).getChain());
+      verifier.checkPieces(completed.getChain().getLayersList(), intactTime);
+    }
+    return new PartitionUpload(
+        context,
+        partition,
+        context.progressFiles().findProgress(partition.getSlots()).orElse(completed.build()),
+        earlier.getLogIndex());
+  }
+
+  /** Returns a stopwatch that started with the last round. */
+  private Stopwatch runRounds() {
+    for (int round = 1; ; round++) {
+      Stopwatch age = Stopwatch.createStarted();
+      // The marker of an interrupted run may be days old.
+      boolean isResumed = uploads.stream().anyMatch(PartitionUpload::hasOpenLayers);
+      uploads = extendChains(uploads);
+      if (round == MAX_ROUND_COUNT || (!isResumed && age.elapsed().compareTo(MAX_TAIL_AGE) < 0)) {
+        return age;
+      }
+      progress.accept(
+          String.format(
+              Locale.ROOT,
+              "Wrote %,d bytes; copying the later writes",
+              location.writtenBytes.get()));
+    }
+  }
+
+  /** Returns the uploads of the partitions that exist afterwards. */
+  private List<PartitionUpload> extendChains(List<PartitionUpload> started) {
+    return Parallel.mapConcurrently(started, this::extendChain).stream()
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  private List<PartitionUpload> extendChain(PartitionUpload upload) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        upload.extendChain();
+        return List.of(upload);
+      } catch (PinlogException e) {
+        if (e.getCode() != ErrorCode.WRONG_PARTITION || attempt == MAX_ATTEMPT_COUNT) {
+          throw e;
+        }
+      }
+      // The map shows a split some time after the partition has applied it.
+      Parallel.sleepFor(RETRY_DELAY);
+      List<PartitionUpload> halves = divideUploads(List.of(upload));
+      if (halves.size() > 1) {
+        return extendChains(halves);
+      }
+    }
+  }
+
+  private List<PartitionUpload> divideUploads(List<PartitionUpload> earlier) {
+    List<GroupInfo> partitions = listPartitions();
+    List<PartitionUpload> divided = new ArrayList<>();
+    for (PartitionUpload upload : earlier) {
+      List<GroupInfo> parts =
+          partitions.stream()
+              .filter(part -> Slots.containsRange(upload.partition.getSlots(), part.getSlots()))
+              .toList();
+      divided.addAll(
+          parts.size() > 1 ? parts.stream().map(upload::createHalf).toList() : List.of(upload));
+    }
+    return divided;
+  }
+
+  /** Returns whether it has completed {@code manifest}. */
+  private boolean tryWriteCut() throws IOException {
+    List<GroupInfo> partitions = uploads.stream().map(upload -> upload.partition).toList();
+    MetadataCopy metadata = new MetadataCopy(reader.readMetadata());
+    List<BackupResponse> catalogs;
+    List<PartitionIndex> indexes;
+    try (CutChoice choice = new CutChoice(context.nodes(), partitions)) {
+      if (!chooseCut(choice, metadata)) {
+        return false;
+      }
+      catalogs = choice.selectCommits();
+      indexes =
+          Parallel.mapConcurrently(
+              listUploadIndexes(),
+              index -> uploads.get(index).uploadTail(choice.holdId, catalogs.get(index)));
+    } catch (PinlogException e) {
+      if (!CutChoice.canRepeat(e)) {
+        throw e;
+      }
+      obstacle = e.getFailure().getMessage();
+      return false;
+    }
+    metadata.writeFiles(client, location, catalogs, previous, manifest);
+    manifest.addAllPartitions(
+        Parallel.mapAll(
+            listUploadIndexes(), index -> writeIndex(partitions.get(index), indexes.get(index))));
+    return true;
+  }
+
+  private boolean chooseCut(CutChoice choice, MetadataCopy metadata) {
+    CutChoice.Outcome outcome;
+    try (var _ = pausesDeletions ? new DeletionPause(client) : null) {
+      outcome = choice.chooseCut();
+    }
+    pausesDeletions |= outcome == CutChoice.Outcome.STREAM_DELETED;
+    obstacle =
+        outcome == CutChoice.Outcome.STREAM_DELETED
+            ? "a stream was deleted"
+            : "a deployment, an import fence or the metadata changed";
+    return outcome == CutChoice.Outcome.CHOSEN
+        && metadata.matchesCopy(new MetadataCopy(reader.readMetadata()));
+  }
+
+  private PartitionBackup writeIndex(GroupInfo partition, PartitionIndex index) throws IOException {
+    verifier.checkPieces(LayerChains.listLayers(index), Instant.MAX);
+    List<BackupPiece> pieces = LayerChains.listOwnPieces(index, partition.getSlots());
+    return PartitionBackup.newBuilder()
+        .setGroupId(partition.getGroupId())
+        .setSlots(partition.getSlots())
+        .setLogIndex(index.getActivation().getLogIndex())
+        .setRecordCount(pieces.stream().mapToLong(BackupPiece::getRecordCount).sum())
+        .setPieceBytes(pieces.stream().mapToLong(BackupPiece::getSizeBytes).sum())
+        .setIndexFile(
+            location.writeContent(
+                BackupPieces.formatDirectory(partition.getGroupId()) + "/",
+                index.toByteArray(),
+                ".index"))
+        .build();
+  }
+
+  private List<GroupInfo> listPartitions() {
+    return await(new ClusterClient(client).listPartitions());
+  }
+
+  private List<Integer> listUploadIndexes() {
+    return IntStream.range(0, uploads.size()).boxed().toList();
+  }
+}

@@ -1,0 +1,180 @@
+package io.pinlog.server.backup;
+
+import com.google.common.io.MoreFiles;
+import com.google.protobuf.ByteString;
+import io.pinlog.api.BackupPieces;
+import io.pinlog.api.Hashes;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.BackupPiece;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.api.v1.StageRequest;
+import io.pinlog.api.v1.StageResponse;
+import io.pinlog.api.v1.StagedPiece;
+import io.pinlog.core.history.HistoryStore;
+import io.pinlog.core.replica.CorruptDataException;
+import io.pinlog.objectstore.ObjectStores;
+import io.pinlog.storage.runs.LayerLoader;
+import io.pinlog.storage.runs.RunEnvironment;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The staged state of one replica. Its descriptor is the backup's ID once it is complete. A restart
+ * keeps a complete state, and an incomplete one is built again. Thread-safe; blocks.
+ */
+final class StagedStore {
+  private static final Duration REQUEST_DURATION = Duration.ofSeconds(2);
+
+  private static final class Session {
+    final String backupId;
+    final HistoryStore store;
+    final LayerLoader loader;
+    int loadedCount;
+
+    Session(String backupId, HistoryStore store, SlotRange slots) {
+      this.backupId = backupId;
+      this.store = store;
+      loader = new LayerLoader(store, slots);
+    }
+  }
+
+  private final Path path;
+  private final RunEnvironment stores;
+
+  /** Null unless pieces are being loaded. */
+  private @Nullable Session session;
+
+  /** False once the directory is known to be absent. */
+  private boolean mayExist = true;
+
+  StagedStore(Path path, RunEnvironment stores) {
+    this.path = path;
+    this.stores = stores;
+  }
+
+  synchronized boolean useCompleteStore(String backupId, Consumer<HistoryStore> consumer) {
+    if (session != null || Files.notExists(path)) {
+      return false;
+    }
+    try (HistoryStore store = stores.openStore(path)) {
+      boolean isComplete = store.getDescriptor().toStringUtf8().equals(backupId);
+      if (isComplete) {
+        consumer.accept(store);
+      }
+      return isComplete;
+    }
+  }
+
+  synchronized StageResponse.Builder loadPieces(StageRequest request, SlotRange slots) {
+    StageResponse.Builder response = StageResponse.newBuilder();
+    if (useCompleteStore(request.getBackupId(), _ -> {})) {
+      return response.setIsComplete(true);
+    }
+    try {
+      Session current = session;
+      if (current == null || !current.backupId.equals(request.getBackupId())) {
+        deleteState();
+        mayExist = true;
+        current = new Session(request.getBackupId(), stores.openStore(path), slots);
+        session = current;
+      }
+      if (current.loadedCount == request.getFirstIndex()
+          && loadPieces(current, request, response)
+          && request.getIsLast()) {
+        current.loader.finishStore(ByteString.copyFromUtf8(current.backupId));
+        closeSession();
+        response.setIsComplete(useCompleteStore(current.backupId, _ -> {}));
+      }
+      return response.setLoadedCount(current.loadedCount);
+    } catch (IOException | UncheckedIOException | CorruptDataException e) {
+      deleteState();
+      // The replica is intact, so this is not reported as its corruption.
+      throw new PinlogException(
+          ErrorCode.INTERNAL, "Cannot stage the backup in " + path + ": " + e.getMessage(), e);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      deleteState();
+      throw e;
+    }
+  }
+
+  synchronized void deleteState() {
+    closeSession();
+    try {
+      if (mayExist && Files.exists(path)) {
+        MoreFiles.deleteRecursively(path);
+      }
+      mayExist = false;
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot delete " + path + ": " + e.getMessage(), e);
+    }
+  }
+
+  /** Makes what was committed durable. */
+  synchronized void closeSession() {
+    Session current = session;
+    session = null;
+    if (current != null) {
+      try (HistoryStore _ = current.store) {
+        current.loader.close();
+      } catch (IOException e) {
+        throw new UncheckedIOException("Cannot close " + path + ": " + e.getMessage(), e);
+      }
+    }
+  }
+
+  /** Returns whether it has loaded all pieces of {@code request}. */
+  private static boolean loadPieces(
+      Session session, StageRequest request, StageResponse.Builder response) throws IOException {
+    long deadlineNanos = System.nanoTime() + REQUEST_DURATION.toNanos();
+    for (StagedPiece staged : request.getPiecesList()) {
+      boolean isFirst = session.loadedCount == request.getFirstIndex();
+      if (!isFirst && System.nanoTime() - deadlineNanos > 0) {
+        return false;
+      }
+      byte[] content =
+          readPiece(
+              request.getUrl(),
+              staged.getPiece(),
+              isFirst ? request.getRelayedContent() : ByteString.EMPTY,
+              response);
+      if (content == null) {
+        return false;
+      }
+      session.loader.loadPiece(staged.getKind(), content);
+      if (staged.getEndsLayer()) {
+        session.loader.finishLayer();
+      }
+      session.loadedCount++;
+    }
+    return true;
+  }
+
+  /** Returns null, and sets the relay reason, if the piece is unreadable or damaged. */
+  private static byte @Nullable [] readPiece(
+      String url, BackupPiece piece, ByteString relayed, StageResponse.Builder response) {
+    String name = BackupPieces.formatName(piece);
+    try {
+      byte[] content =
+          relayed.isEmpty()
+              ? ObjectStores.openStore(url, System.getenv())
+                  .findObject(name)
+                  .orElseThrow(() -> new IOException("it does not see the files in " + url))
+              : relayed.toByteArray();
+      if (Hashes.computeSha256(content).equals(piece.getSha256())) {
+        return content;
+      }
+      response.setRelayReason("it finds " + name + " damaged");
+    } catch (IOException e) {
+      response.setRelayReason(ObjectStores.describeError(e));
+    } catch (PinlogException e) {
+      response.setRelayReason(e.getFailure().getMessage());
+    }
+    return null;
+  }
+}

@@ -1,0 +1,5 @@
+/** A node's part in a backup and in a restore. journal/backup.md explains the design. */
+@NullMarked
+package io.pinlog.server.backup;
+
+import org.jspecify.annotations.NullMarked;
