@@ -68,6 +68,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [Resetting workflows](reset.md) | Holds |
 | [One declaration and one state machine for tasks](task-kinds.md) | Holds |
 | [Replies are indexed, and children are deliveries](replies-and-children.md) | Holds |
+| [Search indexes follow the change feed](search.md) | Holds |
 | [Fair admission of timers, effects and signals](task-fairness.md) | Holds |
 | [Deleting streams: commands, policies and archives](retention.md) | Holds |
 | [Where projection rows live](projections.md) | Amended by [projection-consistency](projection-consistency.md) |

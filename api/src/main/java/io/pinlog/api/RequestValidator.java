@@ -11,6 +11,7 @@ import io.pinlog.api.v1.FindRequestsRequest;
 import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.HistoryStart;
 import io.pinlog.api.v1.KeyValue;
+import io.pinlog.api.v1.PartitionSearch;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordAttemptsRequest;
 import io.pinlog.api.v1.RecordKind;
@@ -114,6 +115,13 @@ public final class RequestValidator {
       case SWEEP_OUTCOMES ->
           checker.checkNotNegative("time_ms", command.getSweepOutcomes().getTimeMs());
       case RETENTION -> RetentionPolicies.validateCommand(command.getRetention());
+      case SEARCH -> {
+        if (command.getSearch().hasCreate()) {
+          SearchExpressions.validateIndex(command.getSearch().getCreate());
+        } else if (command.getSearch().hasDelete()) {
+          SearchExpressions.validateName(command.getSearch().getDelete());
+        }
+      }
       case WRITE_ROWS -> RowFragments.validateCommand(command.getWriteRows());
       case WRITE_VALUES -> validateWriteValues(command.getWriteValues());
       case OPERATION_NOT_SET -> throw checker.createException("a known operation", "none");
@@ -178,6 +186,14 @@ public final class RequestValidator {
         checker.checkNotNegative("low_index", cursor.getLowIndex());
         if (cursor.hasSlots()) {
           checker.checkSlots(cursor.getSlots());
+        }
+      }
+      case SEARCH -> {
+        if (query.getSearch().hasSearch()) {
+          PartitionSearch search = query.getSearch().getSearch();
+          StreamIds.validateName("stream type", search.getRequest().getStreamType());
+          checker.checkRange(
+              "a number of fields", search.getRangesCount(), 1, SearchExpressions.MAX_FIELD_COUNT);
         }
       }
       case FIND_REPLY -> validateAwait(query.getFindReply());

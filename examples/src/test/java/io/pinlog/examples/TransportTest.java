@@ -55,6 +55,8 @@ class TransportTest {
     assertThat(getBooking().references()).containsOnlyKeys("leg/42-0", "leg/42-1");
 
     tester.sendSignal("leg/42-1", new LegEvent.Arrived());
+    assertThat(tester.searchWorkflows("leg", "transportId = 'transport/42' AND hasArrived = false"))
+        .containsExactly("leg/42-0");
     tester.runDueTasks();
     assertThat(tester.getStatus(ID)).isEqualTo(StreamStatus.STREAM_OPEN);
     tester.sendSignal("leg/42-0", new LegEvent.Arrived());

@@ -7,6 +7,8 @@ import io.pinlog.api.Deliveries;
 import io.pinlog.api.FieldChanges;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Replies;
+import io.pinlog.api.SearchExpressions;
+import io.pinlog.api.SearchValues;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.WorkflowRequests;
@@ -17,6 +19,7 @@ import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FieldChange;
+import io.pinlog.api.v1.FieldRange;
 import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Pin;
@@ -34,6 +37,7 @@ import io.pinlog.engine.ProjectionDefinition;
 import io.pinlog.engine.ProjectorSelection;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.RowStore;
+import io.pinlog.engine.SearchFields;
 import io.pinlog.engine.StateChanges;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
@@ -56,6 +60,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -365,6 +370,23 @@ public final class WorkflowTester implements AutoCloseable {
 
   public String getStateJson(String streamId) {
     return getInstance(streamId).getStateJson().toStringUtf8();
+  }
+
+  /** Returns the sorted IDs of the workflows that an index would find for {@code expression}. */
+  public List<String> searchWorkflows(String streamType, String expression) {
+    List<FieldRange> ranges = SearchExpressions.parseExpression(expression);
+    List<String> fields = ranges.stream().map(FieldRange::getField).toList();
+    return instances.keySet().stream()
+        .filter(streamId -> StreamIds.getType(streamId).equals(streamType))
+        .filter(
+            streamId -> {
+              List<ByteString> values = SearchFields.encodeFields(getInstance(streamId), fields);
+              return IntStream.range(0, ranges.size())
+                  .allMatch(
+                      index -> SearchValues.containsValue(ranges.get(index), values.get(index)));
+            })
+        .sorted()
+        .toList();
   }
 
   public StreamStatus getStatus(String streamId) {

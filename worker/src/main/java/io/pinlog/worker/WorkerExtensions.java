@@ -6,6 +6,7 @@ import io.pinlog.worker.extension.WorkerExtension;
 import io.pinlog.worker.imports.MappingCheckExtension;
 import io.pinlog.worker.projection.ProjectionExtension;
 import io.pinlog.worker.retention.RetentionExtension;
+import io.pinlog.worker.search.SearchExtension;
 import java.util.List;
 import java.util.function.Function;
 
@@ -17,6 +18,7 @@ public final class WorkerExtensions {
           ProjectionExtension::new,
           UpcastExtension::new,
           RetentionExtension::new,
+          SearchExtension::new,
           MappingCheckExtension::new);
 
   private WorkerExtensions() {}

@@ -8,6 +8,7 @@ import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.FeedRecord;
 import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.RequestOutcome;
+import io.pinlog.api.v1.StoredIndex;
 import io.pinlog.api.v1.StoredRetention;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Tombstone;
@@ -83,6 +84,11 @@ public enum Table {
 
   /** The deferred replies of a stream, and the records that abandon them. */
   REPLIES(64, Split.SLOT_FIRST, Backup.DERIVED, Deletion.STREAM_PREFIX),
+  SEARCH_INDEXES(65, Split.SHARED, Backup.COPIED, Deletion.NONE, StoredIndex.parser()),
+  /** Without its progress and its rows, a restored index is built again. */
+  SEARCH_PROGRESS(66, Split.SHARED, Backup.DROPPED, Deletion.NONE),
+  SEARCH_ROWS(67, Split.SLOT_FIRST, Backup.DROPPED, Deletion.CUSTOM),
+  SEARCH_ENTRIES(68, Split.SLOT_LAST, Backup.DROPPED, Deletion.CUSTOM),
   /** A row has a fragment for each slot range, and a read scans them together. */
   PROJECTION_ROWS(80, Split.SLOT_LAST, Backup.CUSTOM, Deletion.NONE),
   PROJECTION_CHECKPOINTS(81, Split.SHARED, Backup.CUSTOM, Deletion.NONE),

@@ -297,7 +297,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
 
   private static int getMinFeatureLevel(StoreCommand command) {
     return switch (command.getOperationCase()) {
-      case STORE_OUTCOME, SWEEP_OUTCOMES, LIST_REFUSAL, ANONYMIZE_REFUSAL ->
+      case STORE_OUTCOME, SWEEP_OUTCOMES, LIST_REFUSAL, ANONYMIZE_REFUSAL, SEARCH ->
           FeatureLevels.FOURTH_LEVEL;
       default -> 0;
     };
@@ -368,6 +368,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
               resolveStream(slots, request, command.getRecordAttempts().getStreamId()),
               command.getRecordAttempts());
       case RETENTION -> RetentionCommands.applyCommand(context, command.getRetention(), response);
+      case SEARCH -> SearchIndexes.applyCommand(context, command.getSearch());
       case WRITE_ROWS -> KeyedRows.writeRows(context, command.getWriteRows());
       case WRITE_VALUES -> Values.writeValues(context, command.getWriteValues());
       case OPERATION_NOT_SET ->
@@ -401,6 +402,8 @@ public final class PartitionStateMachine extends HistoryStateMachine {
               new StreamQueries(
                       view, resolveStream(slots, request, query.getFindRequests().getStreamId()))
                   .findRequests(loadCatalog(view), query.getFindRequests().getRequestIdsList()));
+      case SEARCH ->
+          response.setSearch(SearchScan.answerQuery(view, loadCatalog(view), query.getSearch()));
       case FIND_REPLY ->
           response.setFindReply(
               new StreamQueries(

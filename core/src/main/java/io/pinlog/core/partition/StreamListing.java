@@ -49,9 +49,7 @@ final class StreamListing {
 
   private boolean visitStream(HistoryView view, StoredStream stream) {
     StreamHead head = stream.getHead();
-    boolean matching =
-        matchesFilter(stream)
-            && (!request.getFailingOnly() || TaskListing.hasFailingTask(view, stream));
+    boolean matching = matchesStream(view, stream);
     if (examinedCount++ == MAX_EXAMINED_COUNT || (matching && !limit.tryAdd(head))) {
       response.setCursor(new StreamKey(head.getStreamId()).toBytes());
       return false;
@@ -60,6 +58,11 @@ final class StreamListing {
       response.addHeads(head);
     }
     return true;
+  }
+
+  boolean matchesStream(HistoryView view, StoredStream stream) {
+    return matchesFilter(stream)
+        && (!request.getFailingOnly() || TaskListing.hasFailingTask(view, stream));
   }
 
   private boolean matchesFilter(StoredStream stream) {

@@ -46,6 +46,7 @@ import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.RetentionClient;
+import io.pinlog.client.SearchClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.StreamPager;
 import io.pinlog.client.VersionCounts;
@@ -174,6 +175,11 @@ public final class Forwarder {
 
   public Delivery failDelivery(FailDeliveryRequest request) {
     return awaitResponse(new DeliveryClient(executor).failDelivery(request));
+  }
+
+  /** The client has the rights of the caller. */
+  public SearchClient getSearchClient() {
+    return new SearchClient(executor);
   }
 
   /** Makes {@code call} with the rights of the caller, and waits for its result. */

@@ -23,7 +23,12 @@ public interface LocalGroup {
    */
   static boolean isScan(Request query) {
     return switch (query.getStoreQuery().getOperationCase()) {
-      case READ_HISTORIES, LIST_STREAMS, LIST_DELIVERIES, READ_CHANGES, LIST_UNUSED_SNAPSHOTS ->
+      case READ_HISTORIES,
+          LIST_STREAMS,
+          LIST_DELIVERIES,
+          READ_CHANGES,
+          LIST_UNUSED_SNAPSHOTS,
+          SEARCH ->
           true;
       case ROWS ->
           query.getStoreQuery().getRows().getReadRows().hasRows()

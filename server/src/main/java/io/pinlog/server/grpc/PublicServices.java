@@ -12,7 +12,9 @@ import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ClusterServiceGrpc;
 import io.pinlog.api.v1.DeleteStreamRequest;
 import io.pinlog.api.v1.DeployServiceGrpc;
+import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.IndexStatusList;
 import io.pinlog.api.v1.ProjectionServiceGrpc;
 import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.ReleaseManifest;
@@ -20,6 +22,7 @@ import io.pinlog.api.v1.RetentionServiceGrpc;
 import io.pinlog.api.v1.RetentionStatusList;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.api.v1.SearchServiceGrpc;
 import io.pinlog.api.v1.StreamServiceGrpc;
 import io.pinlog.api.v1.SubscribeRequest;
 import io.pinlog.api.v1.SubscriptionPage;
@@ -134,6 +137,32 @@ public final class PublicServices {
                 RetentionServiceGrpc.getRemoveRetentionPolicyMethod(),
                 createRetentionHandler(
                     (client, scope) -> client.removePolicy(scope.getStreamType())))
+            .build(),
+        ServerServiceDefinition.builder(SearchServiceGrpc.getServiceDescriptor())
+            .addMethod(
+                SearchServiceGrpc.getSearchMethod(),
+                createHandler(
+                    (forwarder, search) -> forwarder.getSearchClient().searchWorkflows(search)))
+            .addMethod(
+                SearchServiceGrpc.getCreateIndexMethod(),
+                createHandler((forwarder, index) -> forwarder.getSearchClient().createIndex(index)))
+            .addMethod(
+                SearchServiceGrpc.getListIndexesMethod(),
+                createHandler(
+                    (forwarder, scope) ->
+                        IndexStatusList.newBuilder()
+                            .addAllIndexes(
+                                forwarder.getSearchClient().listIndexes(scope.getStreamType()))
+                            .build()))
+            .addMethod(
+                SearchServiceGrpc.getDeleteIndexMethod(),
+                createHandler(
+                    (forwarder, index) -> {
+                      forwarder
+                          .getSearchClient()
+                          .deleteIndex(index.getStreamType(), index.getName());
+                      return Empty.getDefaultInstance();
+                    }))
             .build(),
         ServerServiceDefinition.builder(ProjectionServiceGrpc.getServiceDescriptor())
             .addMethod(

@@ -63,6 +63,7 @@ public final class RouteTable {
     WorkflowRoutes.addRoutes(routes);
     StreamRoutes.addRoutes(routes);
     RetentionRoutes.addRoutes(routes);
+    IndexRoutes.addRoutes(routes);
     AdminRoutes.addRoutes(routes, imports);
     ConsoleRoutes.addRoutes(routes);
     NodeRoutes.addRoutes(routes, readinessProblem, registry);

@@ -26,10 +26,12 @@ import io.pinlog.server.forward.SubscriptionReader;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** The routes that a partition answers: reads, lists, appends, handoffs and subscriptions. */
 final class StreamRoutes {
   private static final long MAX_WAIT_MS = 60_000;
+  private static final List<String> SEARCH_FIELDS = List.of("where", "count", "consistent");
   private static final List<String> RECORD_FIELDS =
       List.of("requestId", "type", "schemaVersion", "data", "dataBase64");
 
@@ -62,19 +64,15 @@ final class StreamRoutes {
         "types",
         "waitMs",
         "upcast");
-    for (String collection : List.of("streams", "workflows")) {
-      routes.addJsonRoute(
-          GET,
-          "/v1/" + collection,
-          call -> listStreams(call, collection),
-          "type",
-          "logicVersion",
-          "status",
-          "failing",
-          "prefix",
-          "cursor",
-          "limit");
-    }
+    List<String> filters =
+        List.of("type", "logicVersion", "status", "failing", "prefix", "cursor", "limit");
+    routes.addJsonRoute(
+        GET, "/v1/streams", call -> listStreams(call, "streams"), filters.toArray(String[]::new));
+    routes.addJsonRoute(
+        GET,
+        "/v1/workflows",
+        call -> listStreams(call, "workflows"),
+        Stream.concat(filters.stream(), SEARCH_FIELDS.stream()).toArray(String[]::new));
   }
 
   private static JsonNode readStream(HttpCall call) {
@@ -157,6 +155,14 @@ final class StreamRoutes {
     }
     if (query.hasField("cursor")) {
       request.setCursor(query.decodeString("cursor", "a page's cursor", ApiJson::parseCursor));
+    }
+    if (SEARCH_FIELDS.stream().anyMatch(query::hasField)) {
+      var search =
+          SearchJson.createRequest(request.build(), query.getString("where"))
+              .setCount(query.getFlag("count"))
+              .setConsistent(query.getFlag("consistent"));
+      return SearchJson.formatPage(
+          call.forwarder().getSearchClient().searchWorkflows(search.build()));
     }
     ListStreamsResponse page = call.forwarder().listStreams(request.build());
     // The store counts a parked stream as open, but its status in JSON is PARKED.

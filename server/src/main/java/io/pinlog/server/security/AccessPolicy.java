@@ -108,6 +108,14 @@ final class AccessPolicy {
             case STREAM_TYPE -> forStreamType(ROLE_WRITE, command.getHandoff().getStreamType());
             default -> NODE_ONLY;
           };
+      case SEARCH ->
+          switch (command.getSearch().getOperationCase()) {
+            case CREATE ->
+                forStreamType(ROLE_DEPLOY, command.getSearch().getCreate().getStreamType());
+            case DELETE ->
+                forStreamType(ROLE_DEPLOY, command.getSearch().getDelete().getStreamType());
+            default -> NODE_ONLY;
+          };
       case DECLARE_STREAM_TYPE ->
           forStreamType(ROLE_WRITE, command.getDeclareStreamType().getStreamType());
       default -> NODE_ONLY;
@@ -121,6 +129,14 @@ final class AccessPolicy {
       case FIND_RECORD -> forStream(ROLE_READ, query.getFindRecord().getStreamId());
       case FIND_REQUESTS -> forStream(ROLE_READ, query.getFindRequests().getStreamId());
       case LIST_STREAMS -> forStreamType(ROLE_READ, query.getListStreams().getStreamType());
+      case SEARCH ->
+          switch (query.getSearch().getOperationCase()) {
+            case SEARCH ->
+                forStreamType(
+                    ROLE_READ, query.getSearch().getSearch().getRequest().getStreamType());
+            case LIST_INDEXES -> forStreamType(ROLE_READ, query.getSearch().getListIndexes());
+            default -> NODE_ONLY;
+          };
       case READ_CHANGES -> forStreamTypes(ROLE_READ, query.getReadChanges().getStreamTypesList());
       // ResponseFilter removes the other applications.
       case GET_PARTITION_STATE -> forAnyScope(ROLE_READ);

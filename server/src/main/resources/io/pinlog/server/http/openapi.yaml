@@ -225,6 +225,9 @@ paths:
         - $ref: "#/components/parameters/prefix"
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/where"
+        - $ref: "#/components/parameters/count"
+        - $ref: "#/components/parameters/consistent"
       responses:
         "200":
           description: Success.
@@ -339,6 +342,46 @@ paths:
         "200":
           description: Success.
           content: {application/json: {schema: {$ref: "#/components/schemas/ChangePage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/indexes:
+    get:
+      operationId: listIndexes
+      summary: List the search indexes.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/typeFilter"
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Indexes"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/indexes/{type}/{name}:
+    put:
+      operationId: createIndex
+      summary: Declare a search index. Repeat the request until it is built.
+      x-role: deploy
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/name"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/IndexFields"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Index"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteIndex
+      summary: Delete a search index. Safe to repeat.
+      x-role: deploy
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/name"
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {type: object}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/retention:
     get:
@@ -629,7 +672,7 @@ components:
     requestId: {name: requestId, in: query, description: Makes a refusal final., schema: {type: string}}
     type: {name: type, in: path, required: true, description: The stream type., schema: {type: string}}
     key: {name: key, in: path, required: true, description: Percent-encoded UTF-8., schema: {type: string}}
-    name: {name: name, in: path, required: true, description: The projection., schema: {type: string}}
+    name: {name: name, in: path, required: true, description: The projection or the index., schema: {type: string}}
     application: {name: application, in: path, required: true, schema: {type: string}}
     typeFilter: {name: type, in: query, description: Required with a token that is limited to applications., schema: {type: string}}
     types: {name: types, in: query, description: Comma-separated stream types., schema: {type: string}}
@@ -637,6 +680,9 @@ components:
     status: {name: status, in: query, schema: {$ref: "#/components/schemas/Status"}}
     failing: {name: failing, in: query, description: Only workflows with a pending effect or signal that has failed., schema: {type: boolean}}
     prefix: {name: prefix, in: query, description: The start of TYPE/KEY., schema: {type: string}}
+    where: {name: where, in: query, description: "Searches an index of type, as in customer = 'X' AND cents > 100.", schema: {type: string}}
+    count: {name: count, in: query, description: "With where: returns the number of matches instead.", schema: {type: boolean}}
+    consistent: {name: consistent, in: query, description: "With where: first waits until the index has every earlier record.", schema: {type: boolean}}
     firstTaskId: {name: firstTaskId, in: query, description: The nextTaskId of the previous response., schema: {type: string}}
     refused: {name: refused, in: query, description: List the refused deliveries instead of the pending ones., schema: {type: boolean}}
     sender: {name: sender, in: query, description: TYPE or TYPE/KEY., schema: {type: string}}
@@ -859,6 +905,31 @@ components:
       properties:
         workflows: {type: array, items: {$ref: "#/components/schemas/Head"}}
         cursor: {type: [string, "null"]}
+        count: {type: integer, format: int64}
+        missingCounts: {type: object, description: "With where: the workflows without a value, by field.", additionalProperties: {type: integer, format: int64}}
+        watermark: {type: object, description: "With where: a log index for each partition.", additionalProperties: {type: integer, format: int64}}
+        lagMs: {type: integer, format: int64}
+        refreshing: {type: boolean, description: Some rows are still those of a replaced release.}
+    IndexFields:
+      type: object
+      required: [fields]
+      properties:
+        fields: {type: array, items: {type: string}}
+    Index:
+      type: object
+      allOf: [{$ref: "#/components/schemas/IndexFields"}]
+      required: [streamType, name, built, absentPartitionCount, streamCount]
+      properties:
+        streamType: {type: string}
+        name: {type: string}
+        built: {type: boolean}
+        absentPartitionCount: {type: integer, format: int32}
+        streamCount: {type: integer, format: int64}
+    Indexes:
+      type: object
+      required: [indexes]
+      properties:
+        indexes: {type: array, items: {$ref: "#/components/schemas/Index"}}
     StreamPage:
       type: object
       required: [streams, cursor]

@@ -16,6 +16,8 @@ public enum TransferInvariant {
   ROWS_AGREE_WITH_THE_LOGIC,
   /** P9: no row and no watermark is behind that of an earlier read. */
   ROWS_AND_WATERMARKS_ARE_MONOTONIC,
+  /** P9: once an index has caught up, its searches and counts are those of the query results. */
+  SEARCH_AGREES_WITH_QUERIES,
   /** Subscriptions and history reads give each record once, with the events that were applied. */
   UPCAST_EVENTS_AGREE_WITH_THE_LOGIC,
   /** P11: deposits equal balances, open loans, payments and visibly refused transfers. */

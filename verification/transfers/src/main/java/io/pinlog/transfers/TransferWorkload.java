@@ -33,6 +33,7 @@ public final class TransferWorkload implements ClusterWorkload {
   private final TicketConsumers ticketConsumers;
   private final InvoiceClient invoices;
   private final FamilyClient families;
+  private final SearchChecker searches;
   private final List<ApplicationOperator> operators = new ArrayList<>();
   private final List<ProjectionReader> readers = new ArrayList<>();
 
@@ -50,6 +51,7 @@ public final class TransferWorkload implements ClusterWorkload {
     ticketConsumers = new TicketConsumers(context, executor, tickets);
     invoices = new InvoiceClient(context, executor);
     families = new FamilyClient(context, executor);
+    searches = new SearchChecker(context, executor);
     for (String application : releases.listApplications()) {
       operators.add(new ApplicationOperator(context, executor, application));
       for (String suffix : List.of("-balances", "-channels")) {
@@ -96,6 +98,7 @@ public final class TransferWorkload implements ClusterWorkload {
     tickets.deployApplication();
     invoices.deployApplication();
     families.deployApplication();
+    searches.createIndexes();
   }
 
   @Override
@@ -120,6 +123,7 @@ public final class TransferWorkload implements ClusterWorkload {
     clients.add(new Client("ticket subscriber", 1_500, ticketConsumers::pollSubscription));
     clients.add(new Client("invoice client", 1_000, invoices::runRandomScript));
     clients.add(new Client("family client", 1_500, families::runRandomScript));
+    clients.add(new Client("index operator", 15_000, searches::rebuildRandomIndex));
     return clients;
   }
 
@@ -145,6 +149,7 @@ public final class TransferWorkload implements ClusterWorkload {
     ticketConsumers.checkConsumers(tickets.finishTickets());
     invoices.finishInvoices();
     families.finishFamilies();
+    searches.checkSearches(ledger);
   }
 
   private Ledger drainCluster() {

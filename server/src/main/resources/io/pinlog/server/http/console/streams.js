@@ -82,17 +82,32 @@ export function describeRemedy({ parking, logicVersion }) {
 async function fetchFullPage(parameters, signal) {
   const streams = [];
   let { cursor } = parameters;
+  let search;
   do {
     signal.throwIfAborted();
-    const response = await fetchJson("streams", {
+    const response = await fetchJson(parameters.where ? "workflows" : "streams", {
       ...parameters,
       cursor,
       limit: PAGE_SIZE - streams.length,
     });
-    streams.push(...response.streams);
+    streams.push(...(response.streams ?? response.workflows));
+    if (parameters.where) search ??= response;
     cursor = response.cursor;
   } while (cursor && streams.length < PAGE_SIZE);
-  return { streams, cursor };
+  return { streams, cursor, search };
+}
+
+/** Says what a search may lack. */
+function describeSearch({ missingCounts, lagMs, refreshing }) {
+  return [
+    ...Object.entries(missingCounts)
+      .filter(([, count]) => count > 0)
+      .map(([field, count]) => `${count} workflows have no value for ${field}.`),
+    lagMs > 0 && `The index is ${lagMs} ms behind.`,
+    refreshing && "Some rows are still those of a replaced release.",
+  ]
+    .filter(Boolean)
+    .join(" ");
 }
 
 /** Returns null if `streamId` names no stream that the token can read. */
@@ -136,7 +151,7 @@ function createListPanel(page, columns, parameters, signal) {
     refreshSignal: signal,
     loadData: () =>
       parameters.key ? fetchStreamsByKey(parameters.key) : fetchFullPage(parameters, signal),
-    renderData: ({ streams, cursor }) =>
+    renderData: ({ streams, cursor, search }) =>
       createCard(
         "Matching streams",
         [
@@ -148,6 +163,7 @@ function createListPanel(page, columns, parameters, signal) {
           createButton("Next", () => openPage(page, { ...parameters, cursor }), Boolean(cursor)),
         ],
         createTable(columns, streams, describeEmptyList(parameters)),
+        search && createElement("p", {}, describeSearch(search)),
       ),
   });
 }
@@ -187,6 +203,11 @@ export function createStreamsPage(parameters, signal) {
     value: "true",
     checked: Boolean(parameters.failing),
   });
+  const whereField = createField("Where", {
+    name: "where",
+    value: parameters.where,
+    placeholder: "customer = 'X' AND cents > 100",
+  });
   const idField = createField("Stream ID", {
     name: "streamId",
     placeholder: "TYPE/KEY or KEY",
@@ -196,7 +217,7 @@ export function createStreamsPage(parameters, signal) {
     createElement(
       "div",
       { className: "toolbar" },
-      createFilterForm("streams", parameters, statusField, failingField),
+      createFilterForm("streams", parameters, statusField, whereField, failingField),
       createForm("Show history", openStream, idField),
     ),
     createListPanel("streams", STREAM_COLUMNS, parameters, signal),

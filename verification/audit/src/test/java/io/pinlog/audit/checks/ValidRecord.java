@@ -70,6 +70,7 @@ final class ValidRecord {
           Check.BALANCE_MATCHES_THE_MODEL,
           Check.RESET_MATCHES_THE_MODEL,
           Check.ROWS_AGREE_WITH_THE_LOGIC,
+          Check.SEARCH_AGREES_WITH_QUERIES,
           Check.ROWS_AND_WATERMARKS_ARE_MONOTONIC,
           Check.MONEY_IS_CONSERVED,
           Check.PAYMENT_ENDS_ONCE,

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
 import io.pinlog.api.v1.FailDeliveryRequest;
+import io.pinlog.api.v1.PartitionSearch;
 import io.pinlog.api.v1.TokenRole;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,6 +50,8 @@ final class AccessMatrix {
           "freight",
           "list_generations",
           "freight",
+          "list_indexes",
+          "claim",
           "name",
           "claim-totals");
 
@@ -76,6 +79,8 @@ final class AccessMatrix {
   static Message.Builder fillFields(Message.Builder message) {
     if (message instanceof FailDeliveryRequest.Builder request) {
       request.getIdBuilder().setSenderId("claim/a");
+    } else if (message instanceof PartitionSearch.Builder search) {
+      search.getRequestBuilder().setStreamType("claim");
     }
     message.getDescriptorForType().getFields().stream()
         .filter(

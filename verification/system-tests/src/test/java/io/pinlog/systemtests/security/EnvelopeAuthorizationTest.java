@@ -50,6 +50,8 @@ class EnvelopeAuthorizationTest {
       WRITE APPLICATION workflow.signal workflow.cancel workflow.unpark
       WRITE APPLICATION workflow.retry_task workflow.cancel_task workflow.request_cancel
       READ APPLICATION await retention.query_archive
+      READ APPLICATION store_query.search.search store_query.search.list_indexes
+      DEPLOY APPLICATION store_command.search.create store_command.search.delete
       DEPLOY APPLICATION workflow.reset workflow.reset_with_actions
       DEPLOY ANY blob.get_status blob.write_chunk blob.fetch deploy.inspect_release
       DEPLOY APPLICATION deploy.rollout.deploy deploy.rollout.rollback deploy.rollout.patch
@@ -110,6 +112,7 @@ class EnvelopeAuthorizationTest {
           """
           NODE   | CLUSTER     | store_command {append {stream_id: "claim/a" records {} records {kind: SIGNAL}}}
           READ   | CLUSTER     | store_query {list_streams {}}
+          READ   | CLUSTER     | store_query {search {list_indexes: ""}}
           READ   | CLUSTER     | delivery {list {}}
           ADMIN  | CLUSTER     | retention {set_policy {stream_type: "claim" archive_url: "file:///archive"}}
           READ   | APPLICATION | delivery {list {receiver: "claim"}}

@@ -27,6 +27,8 @@ import io.pinlog.api.v1.RollbackOptions;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutPhase;
 import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.api.v1.SearchIndex;
+import io.pinlog.api.v1.SearchRequest;
 import io.pinlog.client.DeployClient;
 import io.pinlog.local.cluster.Examples;
 import io.pinlog.systemtests.ClusterExtension;
@@ -148,7 +150,7 @@ class GrpcAuthorizationTest {
           new Access(ROLE_READ, Scope.APPLICATION);
       case "AcquireStream", "Handoff", "Append", "Signal", "CancelWorkflow", "UnparkWorkflow" ->
           new Access(ROLE_WRITE, Scope.APPLICATION);
-      case "ListDeliveries" -> new Access(ROLE_READ, Scope.APPLICATION);
+      case "ListDeliveries", "Search", "ListIndexes" -> new Access(ROLE_READ, Scope.APPLICATION);
       case "FailDelivery", "RequestCancellation", "RetryTask", "CancelTask" ->
           new Access(ROLE_WRITE, Scope.APPLICATION);
       case "PurgeCluster" -> new Access(ROLE_ADMIN, Scope.CLUSTER);
@@ -157,7 +159,8 @@ class GrpcAuthorizationTest {
       case "DeleteWorkflow", "DeleteStream", "SetRetentionPolicy", "RemoveRetentionPolicy" ->
           new Access(ROLE_ADMIN, Scope.APPLICATION);
       case "UploadRelease" -> new Access(ROLE_DEPLOY, Scope.ANY);
-      case "RunRollout", "ResetWorkflow" -> new Access(ROLE_DEPLOY, Scope.APPLICATION);
+      case "RunRollout", "ResetWorkflow", "CreateIndex", "DeleteIndex" ->
+          new Access(ROLE_DEPLOY, Scope.APPLICATION);
       default -> new Access(ROLE_NODE, Scope.CLUSTER);
     };
   }
@@ -177,6 +180,10 @@ class GrpcAuthorizationTest {
       policy.setClosedAfterMs(3_600_000);
     } else if (request instanceof RolloutRequest.Builder rollout) {
       rollout.setRollback(RollbackOptions.getDefaultInstance());
+    } else if (request instanceof SearchRequest.Builder search) {
+      search.setWhere("amount > 1");
+    } else if (request instanceof SearchIndex.Builder index) {
+      index.addFields("amount");
     }
     return AccessMatrix.fillFields(request).build();
   }

@@ -75,6 +75,7 @@ class OpenApiTest {
           Map.entry("cancelTask", "{requestId: r5, taskId: 'signal:0:0'}"),
           Map.entry("cancelWorkflow", "{requestId: r2}"),
           Map.entry("requestCancellation", "{requestId: r7}"),
+          Map.entry("createIndex", "{fields: [claimant]}"),
           Map.entry("failDelivery", "{deliveryId: '0:0'}"),
           Map.entry("handOffStream", "{owner: test}"),
           Map.entry(
@@ -159,6 +160,7 @@ class OpenApiTest {
     }
     await(new WorkflowClient(EXTENSION.getClient()).cancelWorkflow("claim/schema", "r6", ""));
     callOperation("deleteWorkflow", "claim");
+    callOperation("deleteIndex", "claim");
     callOperation("deleteStream", "ledger");
   }
 

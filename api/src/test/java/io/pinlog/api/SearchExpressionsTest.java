@@ -1,0 +1,125 @@
+package io.pinlog.api;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.FieldRange;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntPredicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class SearchExpressionsTest {
+  private static final Map<String, IntPredicate> OPERATORS =
+      Map.of(
+          "=", order -> order == 0,
+          "<", order -> order < 0,
+          "<=", order -> order <= 0,
+          ">", order -> order > 0,
+          ">=", order -> order >= 0);
+
+  @Test
+  void eachOperatorAgreesWithTheOrderOfNumbers() {
+    List<BigDecimal> numbers = new ArrayList<>();
+    for (String text :
+        "0 0.00 1 1.0 1.5 1.05 9 10 10.1 0.1 0.09 1E+3 1000 1e-300 9e300 9007199254740993 9007199254740992"
+            .split(" ", -1)) {
+      numbers.add(new BigDecimal(text));
+      numbers.add(new BigDecimal(text).negate());
+    }
+    for (BigDecimal value : numbers) {
+      for (BigDecimal literal : numbers) {
+        checkOperators(
+            SearchValues.encodeNumber(value), literal.toString(), value.compareTo(literal));
+      }
+    }
+  }
+
+  @Test
+  void eachOperatorAgreesWithTheOrderOfCodePoints() {
+    List<String> strings =
+        List.of("", "\0", "\0a", "\1", "a", "a\0", "ab", "a'b", "b", "é", "\uffff", "\ud83d\ude00");
+    for (String value : strings) {
+      for (String literal : strings) {
+        checkOperators(
+            SearchValues.encodeString(value),
+            "'" + literal.replace("'", "''") + "'",
+            Arrays.compare(value.codePoints().toArray(), literal.codePoints().toArray()));
+      }
+    }
+  }
+
+  /** A range must also hold for the value as the start of an entry's key. */
+  private static void checkOperators(ByteString value, String literal, int order) {
+    ByteString key = value.concat(ByteString.copyFromUtf8("type/key"));
+    assertThat(SearchValues.measureValue(key, 0)).isEqualTo(value.size());
+    OPERATORS.forEach(
+        (operator, isTrue) -> {
+          FieldRange range = SearchExpressions.parseExpression("f" + operator + literal).get(0);
+          assertThat(
+                  List.of(
+                      SearchValues.containsValue(range, value),
+                      SearchValues.containsValue(range, key)))
+              .as("%s %s %s", value, operator, literal)
+              .containsOnly(isTrue.test(order));
+        });
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          a.b > 1 and a.b <= 5   | 5
+          a.b > 5 AND a.b < 5    | ``
+          a.b >= -9e9            | 5
+          a.b >= ''              | text
+          a.b=="text"            | text
+          a.b = TRUE             | true
+          a.b is  null           | missing
+          a.b = null             | missing
+          """)
+  void conditionMatchesOnlyValuesOfItsType(String expression, String expected) {
+    Map<String, ByteString> values =
+        Map.of(
+            "5", SearchValues.encodeNumber(BigDecimal.valueOf(5)),
+            "text", SearchValues.encodeString("text"),
+            "true", SearchValues.encodeBoolean(true),
+            "missing", SearchValues.encodeString("x".repeat(SearchValues.MAX_VALUE_BYTES + 1)));
+    List<FieldRange> ranges = SearchExpressions.parseExpression(" " + expression + "\n");
+    assertThat(ranges).singleElement().extracting(FieldRange::getField).isEqualTo("a.b");
+    values.forEach(
+        (name, value) ->
+            assertThat(SearchValues.containsValue(ranges.get(0), value))
+                .as(name)
+                .isEqualTo(name.equals(expected)));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          ``             | a field at character 1, found the end
+          a = 1 OR b = 2 | AND or the end at character 7
+          a != 1         | =, <, <=, >, >= or IS NULL at character 3
+          a <> 1         | =, <, <=, >, >= or IS NULL at character 3
+          a = X          | a 'string', a number, true or false at character 5
+          a = 'open      | a 'string', a number, true or false at character 5
+          a = 2030-01-01 | a 'string', a number, true or false at character 5
+          a > null       | that is not null at character 5
+          a = 1 AND      | a field at character 10
+          """)
+  void errorNamesWhatIsExpectedAndWhere(String expression, String message) {
+    assertThatThrownBy(() -> SearchExpressions.parseExpression(expression))
+        .hasMessageContaining(message);
+  }
+}

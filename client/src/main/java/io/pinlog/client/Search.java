@@ -1,0 +1,229 @@
+package io.pinlog.client;
+
+import static io.pinlog.client.Futures.await;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.SearchExpressions;
+import io.pinlog.api.SearchValues;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GroupInfo;
+import io.pinlog.api.v1.PartitionMatches;
+import io.pinlog.api.v1.PartitionSearch;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.SearchCursor;
+import io.pinlog.api.v1.SearchMatch;
+import io.pinlog.api.v1.SearchQuery;
+import io.pinlog.api.v1.SearchRequest;
+import io.pinlog.api.v1.SearchResponse;
+import io.pinlog.api.v1.SearchResult;
+import io.pinlog.api.v1.StoreQuery;
+import io.pinlog.client.internal.Partitions;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One search of every partition. The partitions scan one field in the same order, so a cursor is a
+ * key of that order, and stays valid through splits. Blocks.
+ */
+final class Search {
+  private static final int DEFAULT_PAGE_COUNT = 100;
+  private static final int MAX_PAGE_COUNT = 10_000;
+
+  /** Bounds the time of a page whose conditions match few of the scanned entries. */
+  private static final int MAX_ROUND_COUNT = 32;
+
+  private static final long FRESHNESS_POLL_MS = 20;
+  private static final long FRESHNESS_TIMEOUT_SECONDS = 30;
+
+  private record Part(int groupId, PartitionMatches matches) {}
+
+  private final RequestExecutor executor;
+  private final List<GroupInfo> partitions;
+  private final SearchRequest request;
+  private final PartitionSearch template;
+  private final int limit;
+  private final SearchResponse.Builder response = SearchResponse.newBuilder();
+
+  Search(RequestExecutor executor, List<GroupInfo> partitions, SearchRequest request) {
+    if (request.getStreamType().isEmpty()) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT, "Expected a workflow type with where, found none");
+    }
+    StreamIds.validateName("stream type", request.getStreamType());
+    this.executor = executor;
+    this.partitions = partitions;
+    this.request = request;
+    int requestedCount = request.getMaxStreamCount();
+    limit = requestedCount <= 0 ? DEFAULT_PAGE_COUNT : Math.min(requestedCount, MAX_PAGE_COUNT);
+    template =
+        PartitionSearch.newBuilder()
+            .setRequest(request.toBuilder().clearWhere().clearCursor().setMaxStreamCount(limit))
+            .addAllRanges(SearchExpressions.parseExpression(request.getWhere()))
+            .build();
+  }
+
+  static CompletableFuture<SearchResult> executeQuery(
+      RequestExecutor executor, GroupInfo partition, SearchQuery query) {
+    return executor
+        .execute(
+            Request.newBuilder()
+                .setGroupId(partition.getGroupId())
+                .setPartitionSlots(partition.getSlots())
+                .setStoreQuery(StoreQuery.newBuilder().setSearch(query))
+                .build())
+        .thenApply(result -> result.getStore().getSearch());
+  }
+
+  SearchResponse runSearch() {
+    if (request.getConsistent()) {
+      await(Partitions.callEach(partitions, this::awaitFreshness));
+    }
+    SearchCursor cursor = request.getCursor().isEmpty() ? selectField() : parseCursor();
+    if (request.getCount()) {
+      countMatches(cursor);
+      return response.build();
+    }
+    for (int round = 0; cursor != null; round++) {
+      if (response.getHeadsCount() == limit || round == MAX_ROUND_COUNT) {
+        return response.setCursor(cursor.toByteString()).build();
+      }
+      cursor = addMatches(cursor, round == 0);
+    }
+    return response.build();
+  }
+
+  /** Streams are spread by a hash, so one partition shows which condition is the narrowest. */
+  private SearchCursor selectField() {
+    return template.getRangesCount() == 1
+        ? SearchCursor.newBuilder().setField(template.getRanges(0).getField()).build()
+        : await(
+                Partitions.callEach(
+                    partitions.subList(0, 1), partition -> query(partition, template)))
+            .get(0)
+            .matches()
+            .getCursor();
+  }
+
+  /** Returns the next cursor. Matches beyond what every partition has scanned are read again. */
+  private @Nullable SearchCursor addMatches(SearchCursor cursor, boolean isFirstRound) {
+    PartitionSearch search = template.toBuilder().setCursor(cursor).build();
+    List<Part> parts =
+        await(Partitions.callEach(partitions, partition -> query(partition, search)));
+    if (isFirstRound) {
+      parts.forEach(this::addFreshness);
+    }
+    ByteString lastKey =
+        parts.stream()
+            .filter(part -> part.matches().hasCursor())
+            .map(part -> part.matches().getCursor().getLastKey())
+            .min(SearchValues.ORDER)
+            .orElse(null);
+    List<SearchMatch> matches = new ArrayList<>();
+    parts.forEach(part -> matches.addAll(part.matches().getMatchesList()));
+    matches.sort(Comparator.comparing(SearchMatch::getKey, SearchValues.ORDER));
+    for (int index = 0; index < matches.size(); index++) {
+      SearchMatch match = matches.get(index);
+      if (lastKey != null && SearchValues.ORDER.compare(match.getKey(), lastKey) > 0) {
+        break;
+      }
+      response.addHeads(match.getHead());
+      if (response.getHeadsCount() == limit && index + 1 < matches.size()) {
+        lastKey = match.getKey();
+      }
+    }
+    return lastKey == null ? null : cursor.toBuilder().setLastKey(lastKey).build();
+  }
+
+  private void countMatches(SearchCursor cursor) {
+    List<Part> parts =
+        await(Partitions.callEach(partitions, partition -> countPartition(partition, cursor)));
+    parts.forEach(this::addFreshness);
+    response.setCount(parts.stream().mapToLong(part -> part.matches().getCount()).sum());
+  }
+
+  /** The result has the watermark of the first page, which holds for all. */
+  private CompletableFuture<Part> countPartition(GroupInfo partition, SearchCursor cursor) {
+    return query(partition, template.toBuilder().setCursor(cursor).build())
+        .thenCompose(
+            first ->
+                !first.matches().hasCursor()
+                    ? CompletableFuture.completedFuture(first)
+                    : countPartition(partition, first.matches().getCursor())
+                        .thenApply(rest -> addCount(first, rest.matches().getCount())));
+  }
+
+  private static Part addCount(Part part, long count) {
+    return new Part(
+        part.groupId(),
+        part.matches().toBuilder().setCount(part.matches().getCount() + count).build());
+  }
+
+  private void addFreshness(Part part) {
+    PartitionMatches matches = part.matches();
+    response.putWatermark(part.groupId(), matches.getWatermark());
+    response.setRefreshing(response.getRefreshing() || matches.getRefreshing());
+    matches
+        .getMissingCountsMap()
+        .forEach(
+            (field, count) ->
+                response.putMissingCounts(
+                    field, response.getMissingCountsOrDefault(field, 0) + count));
+    if (matches.getWatermark() < matches.getAppliedIndex()) {
+      long lagMs =
+          matches.hasUnindexedTimeMs()
+              ? System.currentTimeMillis() - matches.getUnindexedTimeMs()
+              : 0;
+      response.setLagMs(Math.max(response.getLagMs(), Math.max(1, lagMs)));
+    }
+  }
+
+  private CompletableFuture<Part> awaitFreshness(GroupInfo partition) {
+    long deadlineNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(FRESHNESS_TIMEOUT_SECONDS);
+    return query(partition, template)
+        .thenCompose(
+            first ->
+                awaitWatermark(partition, first, first.matches().getAppliedIndex(), deadlineNanos));
+  }
+
+  private CompletableFuture<Part> awaitWatermark(
+      GroupInfo partition, Part last, long logIndex, long deadlineNanos) {
+    if (last.matches().getWatermark() >= logIndex && !last.matches().getRefreshing()) {
+      return CompletableFuture.completedFuture(last);
+    } else if (System.nanoTime() - deadlineNanos > 0) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "Partition %d: expected its index to catch up within %d s, found the watermark %d of %d"
+              .formatted(
+                  last.groupId(),
+                  FRESHNESS_TIMEOUT_SECONDS,
+                  last.matches().getWatermark(),
+                  logIndex));
+    }
+    return CompletableFuture.runAsync(
+            () -> {}, CompletableFuture.delayedExecutor(FRESHNESS_POLL_MS, TimeUnit.MILLISECONDS))
+        .thenCompose(delayed -> query(partition, template))
+        .thenCompose(next -> awaitWatermark(partition, next, logIndex, deadlineNanos));
+  }
+
+  private CompletableFuture<Part> query(GroupInfo partition, PartitionSearch search) {
+    return executeQuery(executor, partition, SearchQuery.newBuilder().setSearch(search).build())
+        .thenApply(result -> new Part(partition.getGroupId(), result.getMatches()));
+  }
+
+  private SearchCursor parseCursor() {
+    try {
+      return SearchCursor.parseFrom(request.getCursor());
+    } catch (InvalidProtocolBufferException e) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT, "Expected the cursor of an earlier page of this search", e);
+    }
+  }
+}

@@ -1,0 +1,26 @@
+# Search indexes follow the change feed
+
+## Problem
+
+Finding the claims of one customer took 54 s, because the client had to query each workflow. A projection could index them, but needs a deploy and misses what a takeover changes.
+
+## Options
+
+| Option | Result |
+|---|---|
+| The logic sets search attributes, as decisions | Rejected: pinned versions would never have them, and they would enter the digest |
+| The step's append carries the row | Rejected: every step would compute a query result, and a takeover would still need a pass over the heads |
+| One index for the cluster | Rejected: a deletion and a split would each span two groups |
+| Each partition indexes its own workflows, from the change feed | Chosen. Steps are unchanged, and several steps of one workflow cost one row. A search asks every partition |
+
+Details that mattered:
+
+- A batch commits its rows together with its progress, and only at the next revision. A worker of an earlier leader therefore cannot overwrite a newer row.
+- A takeover and a rollback change query results without a record. The progress names the release of each logic version, and a difference starts a pass over the heads.
+- Statuses are not indexed. The partition filters by the current head, so a closed workflow is never listed as open.
+- A field without a value has an entry too, so `IS NULL` and the count of those workflows need no pass over the heads.
+
+## Tests
+
+`SearchTest` takes an index through steps, a split, a reset, a deletion, a takeover, a rollback and a migration on three nodes.
+The transfer model rebuilds indexes under faults, and compares searches with queries once the cluster has drained.
