@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.ErrorCode;
@@ -48,7 +49,12 @@ final class WorkflowRoutes {
   static void addRoutes(RouteTable routes) {
     routes.addNonBlockingRoute(
         POST, "/v1/workflows/{type}/{key}/signals", WorkflowRoutes::sendSignal, "waitMs");
-    routes.addRoute(GET, "/v1/workflows/{type}/{key}/result", WorkflowRoutes::getResult, "waitMs");
+    routes.addRoute(
+        GET,
+        "/v1/workflows/{type}/{key}/result",
+        WorkflowRoutes::getResultOrWorkflow,
+        "waitMs",
+        "firstTaskId");
     routes.addJsonRoute(
         POST, "/v1/workflows/{type}/{key}/request-cancel", WorkflowRoutes::requestCancellation);
     routes.addJsonRoute(POST, "/v1/signals/{type}", WorkflowRoutes::sendSignals);
@@ -155,7 +161,19 @@ final class WorkflowRoutes {
         .build();
   }
 
-  private static FullHttpResponse getResult(HttpCall call) {
+  /** Without waitMs, the path is also the query of a workflow whose key ends in /result. */
+  private static FullHttpResponse getResultOrWorkflow(HttpCall call) {
+    String queriedId = call.getPathValue(1) + "/result";
+    if (!call.query().hasField("waitMs")
+        && StreamIds.getKey(queriedId).length() <= Protocol.MAX_KEY_LENGTH) {
+      try {
+        return HttpResponses.createJsonResponse(queryWorkflow(call, queriedId));
+      } catch (PinlogException e) {
+        if (e.getCode() != ErrorCode.NOT_FOUND) {
+          throw e;
+        }
+      }
+    }
     var request =
         GetResultRequest.newBuilder().setStreamId(call.getPathValue(1)).setWaitMs(getWaitMs(call));
     GetWorkflowResponse result = call.forwarder().getResult(request.build());
@@ -193,9 +211,13 @@ final class WorkflowRoutes {
   }
 
   private static JsonNode getWorkflow(HttpCall call) {
+    return queryWorkflow(call, call.getPathValue(1));
+  }
+
+  private static JsonNode queryWorkflow(HttpCall call, String streamId) {
     var request =
         GetWorkflowRequest.newBuilder()
-            .setStreamId(call.getPathValue(1))
+            .setStreamId(streamId)
             .setIncludeTasks(true)
             .setFirstTaskId(call.query().getString("firstTaskId", ""));
     return ApiJson.formatWorkflow(call.forwarder().getWorkflow(request.build()));

@@ -106,8 +106,10 @@ paths:
     get:
       operationId: getResult
       summary: Read the last state of a closed workflow, which may be archived.
+      description: Without waitMs, it queries the workflow with the key KEY/result instead, if there is one.
       x-role: read
       parameters:
+        - $ref: "#/components/parameters/firstTaskId"
         - $ref: "#/components/parameters/type"
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/workflowWaitMs"

@@ -68,7 +68,9 @@ class TransportTest {
     http.sendGet(path + "/result?waitMs=-1").expectError(400, "INVALID_ARGUMENT", "waitMs");
     http.sendGet("/v1/workflows/transport/result")
         .expectError(404, "NOT_FOUND", "transport/result");
-    JsonNode query = http.sendGet("/v1/workflows/transport/http%2Fresult").expectSuccess();
+    http.sendPost("/v1/workflows/transport/http/signals", QUOTE).expectSuccess();
+    assertThat(http.sendGet(path + "?waitMs=0").status()).isEqualTo(202);
+    JsonNode query = http.sendGet(path).expectSuccess();
     assertThat(query.at("/tasks/0/name").asText()).isEqualTo("leg/http/result-0");
 
     http.sendPost(path + "/request-cancel", "{'requestId': 'stop'}").expectSuccess();
@@ -80,7 +82,7 @@ class TransportTest {
         "retention", "set", "transport", "--closed-after", "1s", "--archive", archive.toString());
     Awaitility.await()
         .atMost(Duration.ofMinutes(2))
-        .until(() -> http.sendGet("/v1/workflows/transport/http%2Fresult").status() == 410);
+        .until(() -> http.sendGet(path).status() == 410);
     runCommand("retention", "remove", "transport");
     assertThat(http.sendGet(path + "/result").expectSuccess().get("state"))
         .isEqualTo(result.get("state"));
