@@ -28,6 +28,12 @@ public final class ProjectionBuilds {
 
   private ProjectionBuilds() {}
 
+  /** Returns what one record adds to the checksum of a page of changes. It is never 0. */
+  public static long hashChange(String streamId) {
+    long hash = streamId.hashCode() * 0x9e3779b97f4a7c15L;
+    return (hash ^ (hash >>> 32)) * 0xbf58476d1ce4e5b9L | 1;
+  }
+
   /** Throws if {@code request} reads rows that have {@code incompleteReason}, and must not. */
   public static void checkComplete(ProjectionRequest request, String incompleteReason) {
     if (!incompleteReason.isEmpty() && !request.getAllowIncomplete()) {

@@ -23,6 +23,8 @@ import io.pinlog.worker.extension.ReplaySummary;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.handler.HandlerExecutor;
 import io.pinlog.worker.handler.HandlerExecutors;
+import io.pinlog.worker.link.CommitFeeds;
+import io.pinlog.worker.link.StoreLink;
 import io.pinlog.worker.logic.ComparingReplayer;
 import io.pinlog.worker.logic.FirstPage;
 import io.pinlog.worker.logic.HistoryReplayer;
@@ -51,6 +53,7 @@ import java.util.function.Supplier;
 final class RuntimeContext implements WorkerContext {
   private final WorkerEnvironment environment;
   private final RequestExecutor executor;
+  private final StoreLink link;
   private final String owner;
   private final AssignedPartitions partitions;
   private final ReleaseCache releases;
@@ -66,6 +69,7 @@ final class RuntimeContext implements WorkerContext {
   RuntimeContext(
       WorkerEnvironment environment,
       RequestExecutor executor,
+      StoreLink link,
       String owner,
       AssignedPartitions partitions,
       ReleaseCache releases,
@@ -76,6 +80,7 @@ final class RuntimeContext implements WorkerContext {
       HistoryReplayer foregroundReplayer) {
     this.environment = environment;
     this.executor = executor;
+    this.link = link;
     this.owner = owner;
     this.partitions = partitions;
     this.releases = releases;
@@ -90,6 +95,16 @@ final class RuntimeContext implements WorkerContext {
   @Override
   public RequestExecutor getExecutor() {
     return executor;
+  }
+
+  @Override
+  public RequestExecutor getLinkedExecutor() {
+    return link::executeRequest;
+  }
+
+  @Override
+  public CommitFeeds getCommitFeeds() {
+    return link.getCommitFeeds();
   }
 
   @Override

@@ -154,6 +154,7 @@ public final class WorkerRuntime implements AutoCloseable {
         new RuntimeContext(
             environment,
             cluster.executor(),
+            link,
             owner,
             partitions,
             releases,

@@ -2,6 +2,7 @@ package io.pinlog.core.partition;
 
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
+import io.pinlog.api.ProjectionBuilds;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ErrorCode;
@@ -69,7 +70,18 @@ final class Subscriptions {
       changes.clear();
     }
     SubscriptionCursor next = start.build();
-    if (hasAllNotices) {
+    long[] checksum = {0};
+    if (hasAllNotices && request.getChecksumOnly()) {
+      next =
+          view.scanChangeBytes(
+              next,
+              maxLogIndex,
+              streamFilter,
+              (streamId, _) -> {
+                checksum[0] += ProjectionBuilds.hashChange(streamId);
+                return true;
+              });
+    } else if (hasAllNotices) {
       next =
           request.getSerialized()
               ? view.scanChangeBytes(
@@ -94,6 +106,7 @@ final class Subscriptions {
         .addAllChanges(changes)
         .addAllSerializedChanges(serializedChanges)
         .setCursor(next.toBuilder().setDeletionIndex(start.getDeletionIndex()))
+        .setChecksum(checksum[0])
         .setCaughtUp(next.getLowIndex() == lastLogIndex)
         .build();
   }

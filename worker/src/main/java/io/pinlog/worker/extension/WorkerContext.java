@@ -11,6 +11,7 @@ import io.pinlog.engine.MigrationDiff;
 import io.pinlog.engine.Release;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.handler.HandlerExecutor;
+import io.pinlog.worker.link.CommitFeeds;
 import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.ReleaseCache;
 import io.pinlog.worker.logic.VersionReleases;
@@ -30,6 +31,11 @@ import java.util.function.Supplier;
 public interface WorkerContext {
   /** Returns the routing client of the cluster. */
   RequestExecutor getExecutor();
+
+  /** Like {@link #getExecutor}, but sends commands to this node first, in the batches of steps. */
+  RequestExecutor getLinkedExecutor();
+
+  CommitFeeds getCommitFeeds();
 
   /** Returns the owner name of this process incarnation. */
   String getOwner();

@@ -27,6 +27,7 @@ import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.WorkflowRequest;
 import io.pinlog.worker.logic.StepExecutor;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -86,6 +87,7 @@ public final class StoreLink {
   private final Map<Long, PendingAppend> pendingAppends = new ConcurrentHashMap<>(8192);
   private final Map<Long, CompletableFuture<Response>> pendingRequests = new ConcurrentHashMap<>();
   private final Semaphore reroutePermits = new Semaphore(MAX_REROUTED_REQUESTS);
+  private final CommitFeeds commitFeeds = new CommitFeeds(Runtime.getRuntime().maxMemory() / 32);
   private final AtomicLong lastRequestId = new AtomicLong();
 
   // Guarded by this.
@@ -118,6 +120,10 @@ public final class StoreLink {
   /** Returns a future that completes if a message was lost. Only a new worker can continue then. */
   public CompletableFuture<Throwable> getFailure() {
     return failure;
+  }
+
+  public CommitFeeds getCommitFeeds() {
+    return commitFeeds;
   }
 
   public void receiveBatch(byte[] batch) {
@@ -169,10 +175,10 @@ public final class StoreLink {
     return response;
   }
 
-  /** Executes {@code request} on this node if it concerns one stream, and otherwise routes it. */
+  /** Executes {@code request} on this node if its response is small, and otherwise routes it. */
   public CompletableFuture<Response> executeRequest(Request request) {
     StoreQuery query = request.getStoreQuery();
-    return request.hasStoreCommand() || query.hasLoadStream() || query.hasFindRequests()
+    return request.hasStoreCommand() || query.hasLoadStream() || query.hasFindRequests() || query.getReadChanges().getChecksumOnly()
         ? executeLocally(request)
             .exceptionallyCompose(error -> rerouteRequest(request, PinlogException.from(error)))
         : cluster.execute(request);
@@ -282,6 +288,7 @@ public final class StoreLink {
   }
 
   private void readBatch(LinkReader reader) {
+    List<CommitFeeds.Commit> commits = new ArrayList<>();
     while (reader.hasNext()) {
       LinkMessage kind = reader.readMessage();
       long id = reader.getId();
@@ -294,15 +301,22 @@ public final class StoreLink {
         case QUEUE_DELAY -> listener.onQueueDelay(reader.getArgument());
         case EXTENSION_REQUEST ->
             listener.onExtensionRequest(id, parseBody(reader, Request.parser()));
-        case COMMITTED ->
-            requireNonNull(pendingAppends.remove(id))
-                .outcome()
-                .complete(new AppendOutcome(reader.getArgument(), false, true));
+        case COMMITTED -> {
+          PendingAppend append = requireNonNull(pendingAppends.remove(id));
+          Request request = append.request();
+          if (request != null) {
+            commits.add(
+                new CommitFeeds.Commit(
+                    request.getSlot(), reader.getArgument(), request.getStoreCommand().getAppend()));
+          }
+          append.outcome().complete(new AppendOutcome(reader.getArgument(), false, true));
+        }
         case STORE_RESPONSE -> finishRequest(id, parseBody(reader, Response.parser()));
         default ->
             throw new IllegalStateException("Expected a message for the worker, found " + kind);
       }
     }
+    commitFeeds.publishCommits(commits);
   }
 
   private static <T> T parseBody(LinkReader reader, Parser<T> parser) {

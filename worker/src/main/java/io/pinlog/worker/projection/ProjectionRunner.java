@@ -163,7 +163,7 @@ abstract class ProjectionRunner implements AutoCloseable {
                 archive.readPage(
                     build, maxRecordCount, targets.getManifest(build).getForgetsDeletedStreams()),
                 /* isLast= */ false)
-            : feed.readPage(build, maxRecordCount, () -> isAwaited && wasAwaited.getAsBoolean());
+            : readRecords(role, build, maxRecordCount, () -> isAwaited && wasAwaited.getAsBoolean());
     if (build.getDeployedId() == 0) {
       missedChanges.finishPage(build, page.changes());
     }
@@ -175,9 +175,20 @@ abstract class ProjectionRunner implements AutoCloseable {
     }
     hasBacklog = !page.isLast();
     if (!page.changes().isEmpty()) {
-      pollInterval = MIN_POLL_INTERVAL;
+      pollInterval = getBusyPollInterval();
     }
     return page;
+  }
+
+  /** Reads the partition's own records, like {@link BuildFeed#readPage}. */
+  BuildFeed.Page readRecords(
+      Role role, ProjectionBuild.Builder build, int maxRecordCount, BooleanSupplier wasAwaited) {
+    return feed.readPage(build, maxRecordCount, wasAwaited);
+  }
+
+  /** Returns the delay after a page with records. A read that finds a lag ends it. */
+  Duration getBusyPollInterval() {
+    return MIN_POLL_INTERVAL;
   }
 
   /** A restored backup of level 3 has no runner of that level, before it names its builds. */

@@ -8,6 +8,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.engine.ProjectionStep;
 import io.pinlog.engine.RowStore;
 import io.pinlog.worker.extension.WorkerContext;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -48,7 +49,10 @@ final class RowBatch {
   private final class Attempt implements RowStore {
     final Set<RowKey> missingKeys = new HashSet<>();
     final Map<RowKey, Optional<ByteString>> writtenRows = new HashMap<>();
-    private final int slot;
+    final int slot;
+
+    /** It counts only if the attempt has seen the rows that precede its record. */
+    @Nullable PinlogException failure;
 
     Attempt(int slot) {
       this.slot = slot;
@@ -77,14 +81,16 @@ final class RowBatch {
   }
 
   private final WorkerContext context;
-  private final Map<RowKey, Optional<ByteString>> loadedRows = new HashMap<>();
+  private final Map<RowKey, Optional<ByteString>> loadedRows;
   private final Map<RowKey, Optional<ByteString>> changedRows = new HashMap<>();
   private final List<ProjectionStep> steps;
   private final RowReader reader;
   private long readBytes;
   private long changedBytes;
 
-  RowBatch(WorkerContext context, List<ProjectionStep> steps, RowReader reader) {
+  /** {@code loadedRows} has stored rows that need no read, and gets those that are read. */
+  RowBatch(WorkerContext context, List<ProjectionStep> steps, RowReader reader, Map<RowKey, Optional<ByteString>> loadedRows) {
+    this.loadedRows = loadedRows;
     this.context = context;
     this.steps = steps;
     this.reader = reader;
@@ -96,11 +102,29 @@ final class RowBatch {
    * @throws PageSizeException as soon as a limit is passed, so that no page exhausts the heap
    */
   Map<RowKey, Optional<ByteString>> applySteps() {
-    // A first pass finds most keys, so that they take one round trip instead of one each.
+    // A record that lacks a row waits, with the later ones of its fragments. They still run, so that
+    // one round trip loads most of their keys.
     Set<RowKey> keys = new HashSet<>();
-    steps.forEach(step -> addKeys(runAttempt(step), keys));
+    Set<Integer> waitingSlots = new HashSet<>();
+    List<ProjectionStep> waitingSteps = new ArrayList<>();
+    for (int index = 0; index < steps.size(); index++) {
+      ProjectionStep step = steps.get(index);
+      Attempt attempt = runAttempt(step);
+      if (attempt.missingKeys.isEmpty() && !waitingSlots.contains(attempt.slot)) {
+        finishAttempt(attempt);
+      } else {
+        addKeys(attempt, keys);
+        waitingSlots.add(attempt.slot);
+        waitingSteps.add(step);
+      }
+      if (attempt.failure != null && attempt.missingKeys.isEmpty()) {
+        // It probably fails again, and each further record might take a timeout.
+        waitingSteps.addAll(steps.subList(index + 1, steps.size()));
+        break;
+      }
+    }
     loadRows(keys);
-    for (ProjectionStep step : steps) {
+    for (ProjectionStep step : waitingSteps) {
       Attempt attempt = runAttempt(step);
       while (!attempt.missingKeys.isEmpty()) {
         keys.clear();
@@ -108,10 +132,25 @@ final class RowBatch {
         loadRows(keys);
         attempt = runAttempt(step);
       }
-      attempt.writtenRows.forEach(this::changeRow);
-      checkSize();
+      finishAttempt(attempt);
     }
     return changedRows;
+  }
+
+  private void finishAttempt(Attempt attempt) {
+    if (attempt.failure != null) {
+      throw attempt.failure;
+    }
+    attempt.writtenRows.forEach(this::changeRow);
+    checkSize();
+  }
+
+  static long estimateWeight(Map<RowKey, Optional<ByteString>> rows) {
+    long weight = 0;
+    for (Map.Entry<RowKey, Optional<ByteString>> row : rows.entrySet()) {
+      weight += 3L * KEY_OVERHEAD_BYTES + row.getKey().key().length() + getSize(row.getValue());
+    }
+    return weight;
   }
 
   /** Returns whether any of {@code steps} reads or writes a row. */
@@ -132,7 +171,7 @@ final class RowBatch {
     return steps.stream()
         .anyMatch(
             step ->
-                !new RowBatch(context, List.of(step), recorder).applySteps().isEmpty()
+                !new RowBatch(context, List.of(step), recorder, new HashMap<>()).applySteps().isEmpty()
                     || !readKeys.isEmpty());
   }
 
@@ -175,9 +214,7 @@ final class RowBatch {
             return attempt;
           });
     } catch (PinlogException e) {
-      if (attempt.missingKeys.isEmpty()) {
-        throw e;
-      }
+      attempt.failure = e;
       return attempt;
     }
   }
@@ -197,7 +234,11 @@ final class RowBatch {
 
   /** Keys that differ only in unpaired surrogates would overwrite each other in UTF-8. */
   private static String checkKey(String key) {
-    if (!UTF_8.newEncoder().canEncode(key)) {
+    boolean hasSurrogate = false;
+    for (int index = 0; index < key.length(); index++) {
+      hasSurrogate |= Character.isSurrogate(key.charAt(index));
+    }
+    if (hasSurrogate && !UTF_8.newEncoder().canEncode(key)) {
       throw new PinlogException(
           ErrorCode.LOGIC_FAILED, "Row key \"" + key + "\" has an unpaired surrogate");
     }

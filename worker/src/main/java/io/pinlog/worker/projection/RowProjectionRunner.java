@@ -1,6 +1,7 @@
 package io.pinlog.worker.projection;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
@@ -15,6 +16,8 @@ import io.pinlog.api.v1.ProjectionRequest;
 import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.api.v1.ProjectionRow;
 import io.pinlog.api.v1.RowSet;
+import io.pinlog.client.StoreClient;
+import io.pinlog.client.internal.Partitions;
 import io.pinlog.engine.ProjectionDefinition;
 import io.pinlog.engine.ProjectionStep;
 import io.pinlog.worker.extension.WorkerContext;
@@ -29,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -45,8 +49,21 @@ final class RowProjectionRunner extends ProjectionRunner {
   /** How long a status waits for a build that has just gone live to pass the previous one. */
   private static final Duration SWITCH_TIMEOUT = Duration.ofSeconds(10);
 
+
+  /** A longer page writes a shared row less often, and shares its round trips among more records. */
+  private static final Duration BUSY_POLL_INTERVAL = Duration.ofMillis(200);
+
+  private static final long MAX_CACHED_ROW_BYTES = 1 << 20;
+
   private final long startNanos = context.getEnvironment().getNanoTime();
   private final RowTables tables;
+  private final CommittedPages committedPages;
+
+  /**
+   * By build ID, the stored fragments that the last pages have used. They are current as long as
+   * each write finds {@link #storedCheckpoint}. Confined to the loop.
+   */
+  private final Map<Long, Map<RowKey, Optional<ByteString>>> cachedRows = new HashMap<>();
 
   /** Null while it is unknown. Confined to the loop, like the next three fields. */
   private @Nullable ProjectionCheckpoint storedCheckpoint;
@@ -67,6 +84,39 @@ final class RowProjectionRunner extends ProjectionRunner {
       WorkerContext context, OwnedApplication ownership, ProjectionManifest manifest) {
     super(context, ownership, manifest);
     tables = new RowTables(context, ownership, manifest.getName());
+    committedPages =
+        new CommittedPages(
+            new StoreClient(Partitions.requireSlots(context.getLinkedExecutor(), ownership.slots())),
+            manifest.getStreamType(),
+            context
+                .getCommitFeeds()
+                .openFeed(manifest.getStreamType(), ownership.slots(), loop::wakeUp));
+  }
+
+  @Override
+  public void close() {
+    super.close();
+    committedPages.close();
+  }
+
+  @Override
+  BuildFeed.Page readRecords(
+      Role role, ProjectionBuild.Builder build, int maxRecordCount, BooleanSupplier wasAwaited) {
+    if (role == Role.PENDING) {
+      return super.readRecords(role, build, maxRecordCount, wasAwaited);
+    }
+    BuildFeed.Page page =
+        committedPages.findPage(build, maxRecordCount, context.getEnvironment().getTimeMs());
+    if (page == null) {
+      page = super.readRecords(role, build, maxRecordCount, wasAwaited);
+      committedPages.noteScan(page);
+    }
+    return page;
+  }
+
+  @Override
+  Duration getBusyPollInterval() {
+    return BUSY_POLL_INTERVAL;
   }
 
   @Override
@@ -212,6 +262,7 @@ final class RowProjectionRunner extends ProjectionRunner {
     storedCheckpoint = stored;
     checkpoint = stored;
     caughtUpBuildIds.clear();
+    cachedRows.clear();
     // Storing the epoch fences an earlier runner of this same worker, which has the same owner.
     if (!next.build().equals(stored)) {
       commitRows(next, RowSet.getDefaultInstance(), Map.of());
@@ -229,6 +280,9 @@ final class RowProjectionRunner extends ProjectionRunner {
     long buildId = build.getBuildId();
     int pageRecordCount = pageRecordCounts.getOrDefault(buildId, MAX_PAGE_RECORD_COUNT);
     String incompleteness = targets.explainIncompleteness(build.build());
+    // A failure, or a page without records, drops them.
+    Map<RowKey, Optional<ByteString>> knownRows =
+        requireNonNullElseGet(cachedRows.remove(buildId), HashMap::new);
     BuildFeed.Page page = readPage(role, build, pageRecordCount, () -> true);
     if (page.changes().isEmpty()
         && page.isLast()
@@ -243,7 +297,7 @@ final class RowProjectionRunner extends ProjectionRunner {
     }
     RowSet rowSet = RowFragments.getRowSet(build);
     RowBatch batch =
-        new RowBatch(context, code.createSteps(build, page.changes()), tables.createReader(rowSet));
+        new RowBatch(context, code.createSteps(build, page.changes()), tables.createReader(rowSet), knownRows);
     Map<RowKey, Optional<ByteString>> rows;
     try {
       rows = batch.applySteps();
@@ -264,6 +318,10 @@ final class RowProjectionRunner extends ProjectionRunner {
         storedCheckpoint = expected;
       }
       throw e;
+    }
+    knownRows.putAll(rows);
+    if (RowBatch.estimateWeight(knownRows) <= MAX_CACHED_ROW_BYTES) {
+      cachedRows.put(buildId, knownRows);
     }
     if (page.isLast()) {
       caughtUpBuildIds.add(buildId);

@@ -75,7 +75,7 @@ final class RowTables {
 
   RowTables(WorkerContext context, OwnedApplication ownership, String name) {
     this(
-        new StoreClient(Partitions.requireSlots(context.getExecutor(), ownership.slots())),
+        new StoreClient(Partitions.requireSlots(context.getLinkedExecutor(), ownership.slots())),
         context.getOwner(),
         ownership,
         name,

@@ -3,6 +3,8 @@ package io.pinlog.worker.projection;
 import static io.pinlog.client.Futures.await;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ImmutableMap;
+import io.pinlog.worker.link.CommitFeeds;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.FeatureLevels;
@@ -242,7 +244,7 @@ final class ModelCluster implements RequestExecutor {
             .build();
     return createProxy(
         WorkerContext.class,
-        Map.of(
+        ImmutableMap.<String, Function<Object[], Object>>builder().put("getLinkedExecutor", _ -> this).put("getCommitFeeds", _ -> new CommitFeeds(0)).putAll(Map.<String, Function<Object[], Object>>of(
             "getExecutor", _ -> this,
             "getOwner", _ -> "worker",
             "getEnvironment", _ -> environment,
@@ -252,7 +254,7 @@ final class ModelCluster implements RequestExecutor {
             "yieldToFailoverBacklog", _ -> true,
             "runLogic", runUserCode,
             "runProjector", runUserCode,
-            "runConverter", runUserCode));
+            "runConverter", runUserCode)).buildOrThrow());
   }
 
   private static <T> T createProxy(Class<T> type, Map<String, Function<Object[], Object>> methods) {
