@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,13 +38,21 @@ final class TimerRunner {
   private static final int INITIAL_BATCH_COUNT = 2;
   private static final int MAX_ROTATION_THREAD_COUNT = 64;
   private static final int MAX_ROTATION_STREAM_COUNT = 100_000;
+  private static final int MAX_OFFERED_BYTES = 128 << 10;
   private static final long NONE_OFFERED = Long.MIN_VALUE;
+
+  private record TimerKey(String streamId, String taskId, long position) {}
 
   private final OwnedPartition partition;
   private final StreamService streams;
   private final StoreClient store;
   // For each stream with a thread or in a rotation: the latest due time of the timers left to it.
   private final Map<String, Long> offeredDueTimesMs = new ConcurrentHashMap<>();
+
+  /** Saves reading the records that started the offered timers. It is cleared when it is full. */
+  private final Map<TimerKey, Task> offeredTimers = new ConcurrentHashMap<>();
+
+  private final AtomicLong offeredBytes = new AtomicLong();
   private final Map<String, Rotation> rotationsByType = new ConcurrentHashMap<>();
 
   TimerRunner(OwnedPartition partition, StreamService streams, StoreClient store) {
@@ -54,9 +63,19 @@ final class TimerRunner {
 
   /** Leaves {@code timer} to its stream's running thread, if there is one. It does not block. */
   boolean offerTimer(Task timer) {
-    return offeredDueTimesMs.computeIfPresent(
-            timer.getStreamId(), (_, dueTimeMs) -> Math.max(dueTimeMs, timer.getDueTimeMs()))
-        != null;
+    boolean isAccepted =
+        offeredDueTimesMs.computeIfPresent(
+                timer.getStreamId(), (_, dueTimeMs) -> Math.max(dueTimeMs, timer.getDueTimeMs()))
+            != null;
+    if (isAccepted && timer.getSerializedSize() <= MAX_OFFERED_BYTES) {
+      if (offeredBytes.addAndGet(timer.getSerializedSize()) > MAX_OFFERED_BYTES) {
+        offeredBytes.set(0);
+        offeredTimers.clear();
+      }
+      offeredTimers.put(
+          new TimerKey(timer.getStreamId(), timer.getTaskId(), timer.getPosition()), timer);
+    }
+    return isAccepted;
   }
 
   /**
@@ -175,12 +194,14 @@ final class TimerRunner {
     long byteCount = 0;
     while (steps.size() < timers.size() && byteCount < MAX_BATCH_BYTES) {
       PendingTask timer = timers.get(steps.size());
-      if (record == null || record.getPosition() != timer.getPosition()) {
-        record = Futures.await(store.readRecord(streamId, timer.getPosition()));
+      Task task = offeredTimers.remove(new TimerKey(streamId, timer.getTaskId(), timer.getPosition()));
+      if (task == null) {
+        if (record == null || record.getPosition() != timer.getPosition()) {
+          record = Futures.await(store.readRecord(streamId, timer.getPosition()));
+        }
+        int index = timer.getDecisionIndex();
+        task = Tasks.createTask(streamId, timer.getPosition(), index, record.getDecisions(index));
       }
-      int index = timer.getDecisionIndex();
-      Task task =
-          Tasks.createTask(streamId, timer.getPosition(), index, record.getDecisions(index));
       byteCount += task.getSerializedSize();
       steps.add(startStep(task));
     }
