@@ -39,6 +39,9 @@ public final class WorkflowInstance {
   private final long measuredStateBytes;
   private volatile @Nullable ByteString cachedView;
 
+  /** A hint, so races are harmless. */
+  private boolean wasQueried;
+
   WorkflowInstance(
       StreamProgress progress, @Nullable WorkflowDefinition definition, @Nullable Object state) {
     this(progress, definition, state, 0);
@@ -239,7 +242,9 @@ public final class WorkflowInstance {
     ByteString json = cachedView;
     if (json == null) {
       json = encodeView();
-      cachedView = json.size() <= MAX_CACHED_VIEW_BYTES ? json : null;
+      // The collector copies a retained view, which costs more than most first queries.
+      cachedView = wasQueried && json.size() <= MAX_CACHED_VIEW_BYTES ? json : null;
+      wasQueried = true;
     }
     return json;
   }

@@ -178,7 +178,10 @@ public final class StoreLink {
   /** Executes {@code request} on this node if its response is small, and otherwise routes it. */
   public CompletableFuture<Response> executeRequest(Request request) {
     StoreQuery query = request.getStoreQuery();
-    return request.hasStoreCommand() || query.hasLoadStream() || query.hasFindRequests() || query.getReadChanges().getChecksumOnly()
+    return request.hasStoreCommand()
+            || query.hasLoadStream()
+            || query.hasFindRequests()
+            || query.getReadChanges().getChecksumOnly()
         ? executeLocally(request)
             .exceptionallyCompose(error -> rerouteRequest(request, PinlogException.from(error)))
         : cluster.execute(request);
@@ -307,7 +310,9 @@ public final class StoreLink {
           if (request != null) {
             commits.add(
                 new CommitFeeds.Commit(
-                    request.getSlot(), reader.getArgument(), request.getStoreCommand().getAppend()));
+                    request.getSlot(),
+                    reader.getArgument(),
+                    request.getStoreCommand().getAppend()));
           }
           append.outcome().complete(new AppendOutcome(reader.getArgument(), false, true));
         }

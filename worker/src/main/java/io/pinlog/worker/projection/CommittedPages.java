@@ -37,7 +37,8 @@ final class CommittedPages implements AutoCloseable {
   }
 
   /** Like {@link BuildFeed#readPage}, but returns null if the records must be scanned. */
-  BuildFeed.@Nullable Page findPage(ProjectionBuild.Builder build, int maxRecordCount, long timeMs) {
+  BuildFeed.@Nullable Page findPage(
+      ProjectionBuild.Builder build, int maxRecordCount, long timeMs) {
     SubscriptionCursor cursor = build.getCursor();
     List<CommitFeeds.Commit> commits = feed.listCommits(cursor.getLowIndex(), maxRecordCount);
     if (!isAtEnd

@@ -163,7 +163,8 @@ abstract class ProjectionRunner implements AutoCloseable {
                 archive.readPage(
                     build, maxRecordCount, targets.getManifest(build).getForgetsDeletedStreams()),
                 /* isLast= */ false)
-            : readRecords(role, build, maxRecordCount, () -> isAwaited && wasAwaited.getAsBoolean());
+            : readRecords(
+                role, build, maxRecordCount, () -> isAwaited && wasAwaited.getAsBoolean());
     if (build.getDeployedId() == 0) {
       missedChanges.finishPage(build, page.changes());
     }

@@ -89,7 +89,11 @@ final class RowBatch {
   private long changedBytes;
 
   /** {@code loadedRows} has stored rows that need no read, and gets those that are read. */
-  RowBatch(WorkerContext context, List<ProjectionStep> steps, RowReader reader, Map<RowKey, Optional<ByteString>> loadedRows) {
+  RowBatch(
+      WorkerContext context,
+      List<ProjectionStep> steps,
+      RowReader reader,
+      Map<RowKey, Optional<ByteString>> loadedRows) {
     this.loadedRows = loadedRows;
     this.context = context;
     this.steps = steps;
@@ -102,7 +106,8 @@ final class RowBatch {
    * @throws PageSizeException as soon as a limit is passed, so that no page exhausts the heap
    */
   Map<RowKey, Optional<ByteString>> applySteps() {
-    // A record that lacks a row waits, with the later ones of its fragments. They still run, so that
+    // A record that lacks a row waits, with the later ones of its fragments. They still run, so
+    // that
     // one round trip loads most of their keys.
     Set<RowKey> keys = new HashSet<>();
     Set<Integer> waitingSlots = new HashSet<>();
@@ -171,7 +176,9 @@ final class RowBatch {
     return steps.stream()
         .anyMatch(
             step ->
-                !new RowBatch(context, List.of(step), recorder, new HashMap<>()).applySteps().isEmpty()
+                !new RowBatch(context, List.of(step), recorder, new HashMap<>())
+                        .applySteps()
+                        .isEmpty()
                     || !readKeys.isEmpty());
   }
 

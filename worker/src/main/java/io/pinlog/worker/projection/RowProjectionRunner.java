@@ -49,8 +49,9 @@ final class RowProjectionRunner extends ProjectionRunner {
   /** How long a status waits for a build that has just gone live to pass the previous one. */
   private static final Duration SWITCH_TIMEOUT = Duration.ofSeconds(10);
 
-
-  /** A longer page writes a shared row less often, and shares its round trips among more records. */
+  /**
+   * A longer page writes a shared row less often, and shares its round trips among more records.
+   */
   private static final Duration BUSY_POLL_INTERVAL = Duration.ofMillis(200);
 
   private static final long MAX_CACHED_ROW_BYTES = 1 << 20;
@@ -86,7 +87,8 @@ final class RowProjectionRunner extends ProjectionRunner {
     tables = new RowTables(context, ownership, manifest.getName());
     committedPages =
         new CommittedPages(
-            new StoreClient(Partitions.requireSlots(context.getLinkedExecutor(), ownership.slots())),
+            new StoreClient(
+                Partitions.requireSlots(context.getLinkedExecutor(), ownership.slots())),
             manifest.getStreamType(),
             context
                 .getCommitFeeds()
@@ -297,7 +299,11 @@ final class RowProjectionRunner extends ProjectionRunner {
     }
     RowSet rowSet = RowFragments.getRowSet(build);
     RowBatch batch =
-        new RowBatch(context, code.createSteps(build, page.changes()), tables.createReader(rowSet), knownRows);
+        new RowBatch(
+            context,
+            code.createSteps(build, page.changes()),
+            tables.createReader(rowSet),
+            knownRows);
     Map<RowKey, Optional<ByteString>> rows;
     try {
       rows = batch.applySteps();

@@ -194,7 +194,8 @@ final class TimerRunner {
     long byteCount = 0;
     while (steps.size() < timers.size() && byteCount < MAX_BATCH_BYTES) {
       PendingTask timer = timers.get(steps.size());
-      Task task = offeredTimers.remove(new TimerKey(streamId, timer.getTaskId(), timer.getPosition()));
+      Task task =
+          offeredTimers.remove(new TimerKey(streamId, timer.getTaskId(), timer.getPosition()));
       if (task == null) {
         if (record == null || record.getPosition() != timer.getPosition()) {
           record = Futures.await(store.readRecord(streamId, timer.getPosition()));

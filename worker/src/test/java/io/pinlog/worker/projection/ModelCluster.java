@@ -4,7 +4,6 @@ import static io.pinlog.client.Futures.await;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableMap;
-import io.pinlog.worker.link.CommitFeeds;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.FeatureLevels;
@@ -31,6 +30,7 @@ import io.pinlog.raft.Checkpoint;
 import io.pinlog.raft.Configuration;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.extension.WorkerContext;
+import io.pinlog.worker.link.CommitFeeds;
 import io.pinlog.worker.ownership.OwnedApplication;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -244,17 +244,23 @@ final class ModelCluster implements RequestExecutor {
             .build();
     return createProxy(
         WorkerContext.class,
-        ImmutableMap.<String, Function<Object[], Object>>builder().put("getLinkedExecutor", _ -> this).put("getCommitFeeds", _ -> new CommitFeeds(0)).putAll(Map.<String, Function<Object[], Object>>of(
-            "getExecutor", _ -> this,
-            "getOwner", _ -> "worker",
-            "getEnvironment", _ -> environment,
-            "getAssignment", _ -> assignment,
-            "getOwnedApplications", _ -> List.copyOf(ownerships.values()),
-            "getRelease", arguments -> ModelRelease.fromId((ByteString) arguments[0]).release,
-            "yieldToFailoverBacklog", _ -> true,
-            "runLogic", runUserCode,
-            "runProjector", runUserCode,
-            "runConverter", runUserCode)).buildOrThrow());
+        ImmutableMap.<String, Function<Object[], Object>>builder()
+            .put("getLinkedExecutor", _ -> this)
+            .put("getCommitFeeds", _ -> new CommitFeeds(0))
+            .putAll(
+                Map.<String, Function<Object[], Object>>of(
+                    "getExecutor", _ -> this,
+                    "getOwner", _ -> "worker",
+                    "getEnvironment", _ -> environment,
+                    "getAssignment", _ -> assignment,
+                    "getOwnedApplications", _ -> List.copyOf(ownerships.values()),
+                    "getRelease",
+                        arguments -> ModelRelease.fromId((ByteString) arguments[0]).release,
+                    "yieldToFailoverBacklog", _ -> true,
+                    "runLogic", runUserCode,
+                    "runProjector", runUserCode,
+                    "runConverter", runUserCode))
+            .buildOrThrow());
   }
 
   private static <T> T createProxy(Class<T> type, Map<String, Function<Object[], Object>> methods) {
