@@ -254,7 +254,11 @@ final class PurgePoller {
     return (status.getWatermark() >= logIndex || status.getLagMs() == 0)
         && (!status.getRebuilding() || status.getBuildsCount() > 0)
         && status.getBuildsList().stream()
-            .allMatch(build -> build.getWatermark() >= logIndex || build.getLagMs() == 0)
+            .allMatch(
+                build ->
+                    build.getWatermark() >= logIndex
+                        || build.getLagMs() == 0
+                        || build.getHasAppliedDeletions())
         && !status.getHasStaleRows();
   }
 

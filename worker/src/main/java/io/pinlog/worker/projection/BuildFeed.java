@@ -93,6 +93,16 @@ final class BuildFeed {
         : Math.max(1, environment.getTimeMs() - build.getWatermarkTimeMs());
   }
 
+  /** Returns whether no deletion waits for {@code build}. Notices precede the waiting records. */
+  boolean hasAppliedDeletions(ProjectionBuild build) {
+    ProjectionBuild.Builder probe = build.toBuilder();
+    return hasReadNothing(build)
+        || (!ArchiveFeed.isReading(build)
+            && readSkippingMissedDeletions(probe, Long.MAX_VALUE, 1).getChangesList().stream()
+                .noneMatch(BuildFeed::isDeletion)
+            && probe.build().equals(build));
+  }
+
   /** Moves {@code build} past any notices that it has missed, but not past the returned page. */
   ReadChangesResponse readSkippingMissedDeletions(
       ProjectionBuild.Builder build, long maxLogIndex, int maxRecordCount) {

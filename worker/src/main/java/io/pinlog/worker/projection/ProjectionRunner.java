@@ -228,6 +228,7 @@ abstract class ProjectionRunner implements AutoCloseable {
             .setIsIncomplete(!incompleteness.isEmpty())
             .setIsDiskFull(failure.getCode() == ErrorCode.DISK_FULL)
             .setError(failure.getMessage());
+    progress.setHasAppliedDeletions(progress.getIsDiskFull() && feed.hasAppliedDeletions(scanned));
     if (progress.getError().isEmpty() && progress.getLagMs() > 0) {
       loop.wakeUp();
     }

@@ -322,6 +322,8 @@ final class RowProjectionRunner extends ProjectionRunner {
       if (e.getCode() == ErrorCode.DISK_FULL) {
         // Nothing was stored. After a reload, the other build would store its checkpoint again.
         storedCheckpoint = expected;
+        // A page of one is a deletion if any waits, and a full disk accepts the removal of rows.
+        pageRecordCounts.put(buildId, 1);
       }
       throw e;
     }

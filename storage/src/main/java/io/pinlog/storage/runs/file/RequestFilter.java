@@ -185,6 +185,12 @@ public final class RequestFilter {
   /** Returns the offset of the first pair at or above {@code hash}. The hashes are uniform. */
   private static int findPair(LongBuffer pairs, long hash) {
     int offset = 2 * (int) Math.unsignedMultiplyHigh(hash, pairs.capacity() / 2);
+    // The estimate is often off by one. Correcting that without a branch keeps the loops
+    // predictable.
+    long half = hash >>> 1;
+    int below = (int) ((half - (pairs.get(Math.max(0, offset - 2)) >>> 1)) >>> 63);
+    int above = (int) (((pairs.get(offset) >>> 1) - half) >>> 63);
+    offset = Math.max(0, offset + 2 * (above - below));
     while (offset > 0 && Long.compareUnsigned(pairs.get(offset - 2), hash) >= 0) {
       offset -= 2;
     }

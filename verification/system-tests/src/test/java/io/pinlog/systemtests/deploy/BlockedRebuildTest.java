@@ -123,6 +123,49 @@ class BlockedRebuildTest {
     assertThat(readTotal()).isEqualTo(1);
   }
 
+  /** Version 2 stores a row of the first stream, and cannot pass the second while that exists. */
+  @Test
+  void buildThatWaitsForDiskSpaceAppliesDeletionsAndDelaysNoPurge() throws IOException {
+    name = "purged";
+    deployProjector(name, "version = 1", "");
+    String first = completeWorkflow(0);
+    String failing = completeWorkflow(1);
+    // Only a stream of the same slot sees the row.
+    String second =
+        Stream.generate(() -> name + "/" + nextKey++)
+            .filter(id -> Slots.computeSlot(id) == Slots.computeSlot(first))
+            .findFirst()
+            .orElseThrow();
+    // The other partition keeps the build pending.
+    deployProjector(
+        name,
+        "version = 2, forgetsDeletedStreams = true",
+        """
+        if (record.streamId().equals("%s") || rows.findRow("%s").isPresent()) {
+          throw new IllegalStateException();
+        }
+        rows.putRow(record.streamId(), 1L);
+        """
+            .formatted(failing, first));
+    waitUntilBuiltOrRefused(2);
+    await(new WorkflowClient(CLUSTER.getClient()).sendSignal(second, "close", CLOSE_PAYLOAD));
+    try {
+      restartNode(List.of("-Dpinlog.disk.reserveBytes=" + (1L << 50)));
+      await(retention.deleteWorkflow(first));
+      await(retention.deleteWorkflow(failing));
+
+      await(new ClusterClient(CLUSTER.getClient()).purgeCluster());
+
+      waitForPartitions(
+          status -> status.getSlots().getStart() > 0 || status.getBuilds(1).getIsDiskFull());
+    } finally {
+      restartNode(List.of());
+    }
+    waitForPartitions(status -> status.getVersion() == 2 && status.getLagMs() == 0);
+    assertThat(await(projections.getRow(name, first)).getRowsList()).isEmpty();
+    assertThat(await(projections.getRow(name, second)).getRowsList()).hasSize(1);
+  }
+
   @Test
   void refusedBuildDelaysNoExpiry() throws IOException {
     name = "expiring";
@@ -236,6 +279,11 @@ class BlockedRebuildTest {
   }
 
   private void deployRelease(String streamType, String options, String amount) throws IOException {
+    deployProjector(streamType, options, "rows.mergeRow(\"all\", 1L * %s);".formatted(amount));
+  }
+
+  private void deployProjector(String streamType, String options, String statements)
+      throws IOException {
     String source =
         """
         import io.pinlog.sdk.*;
@@ -250,12 +298,15 @@ class BlockedRebuildTest {
         @Projection(name = "%1$s", type = "%2$s", %3$s)
         class Totals implements Projector<Close, Long> {
           public void applyEvent(Close close, RecordInfo record, Rows<Long> rows) {
-            rows.mergeRow("all", 1L * %4$s);
+            %4$s
+          }
+          public void applyDeletion(Deletion deletion, RecordInfo record, Rows<Long> rows) {
+            rows.deleteRow(record.streamId());
           }
           public Long mergeRows(Long left, Long right) { return left + right; }
         }
         """
-            .formatted(name, streamType, options, amount);
+            .formatted(name, streamType, options, statements);
     Path jar = Files.createTempFile(CLUSTER.getCluster().getDirectory(), name, ".jar");
     await(deploys.deployRelease(Files.write(jar, ReleaseCompiler.compileRelease(source))));
   }
