@@ -99,4 +99,19 @@ The feed kept up, with a sampled lag of 0.2 to 1.4 s that did not grow, and buck
 So the cutover is slow on saturated cores, and does not stall. The guess that the lag limit of 200 ms held it back was wrong, or not the whole cause: raising it changed little.
 The status also showed interrupted mapping checks, which points to the 800 ms that a wave has for its activation. That was not confirmed, and this size was not run on more cores.
 
-1,024 partitions at 15,000 changes/s have not been run.
+## Independent buckets
+
+Waves were the cause. Each first listed all partitions, failed with its slowest bucket, and held the whole feed at its marker. Now each bucket has a thread and queries only its partition,
+its marker starts a batch that only that bucket's sender holds, and a failure moves it to the end of the queue. Checks of the source and its standbys are shared between the buckets that wait for them,
+and four connections close fences. The feed's window is 256 KiB per node, from 2 to 32 MiB. The gains of these changes were not measured apart.
+
+`fleet local --nodes 24 --first-core 0 --partitions 1024 --rows 500000 --streams 50000 --rate 2400 --phases import:35,cutover:5,restart=0:35,restart=1:30`, at 15,000 changes/s on 32 cores.
+Runs alternated with 0.3.0, and were ended after 190 s. The machine was 88 to 99% busy until the cutover ended.
+
+| Build | Cutover of 2,048 buckets | Sampled lag during it | Longest fence, ms | Longest unwritable, ms |
+|---|---|---|---|---|
+| 0.3.0 | Unfinished, at 468, 548 and 521 buckets | Up to 4.0 s | 2,140; 1,450; 2,055 | No audit |
+| Independent buckets | **84, 60 and 88 s**, audited | Up to 1.2 s | 2,106; 1,875; 2,005 | **3,221**; 1,771; **3,086** |
+
+Two runs missed the limit of 2 s. In those, the cutover lasted into the second restart, in which ordinary steps also waited for 3.3 s. The other run's cutover finished before it.
+The reports also listed 18, 14 and 17 failed checks, whose text was not kept. A guess is that a node with 128 replicas on one saturated core is not ready within 35 s, so the second zone stopped too early. That build had no stop permits.

@@ -18,6 +18,9 @@ A handoff before the replay moves that replay into each stream's next step. Both
 
 Only the last takeover's previous releases are kept ready. With 1,040 versions, keeping each version's would double the loaded releases. A rollback to another release prepares first, and says so.
 
+The first version ran the previous release whatever it did. A takeover that fixed a backtracking regular expression then restarted its worker every 35 s, and a patched library kept getting input.
+Now a patch keeps nothing ready, and a `LOGIC_FAILED` of the previous release commits a generation without it. A call that is stuck in JDK code still costs its worker one restart.
+
 The scan after the handoff already replayed every open stream, to park the diverged ones. It now also stores the snapshots, and compares the query results.
 
 ## The finalization

@@ -2,11 +2,13 @@ package io.pinlog.worker;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.Acquisition;
 import io.pinlog.api.v1.Assignment;
+import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.Request;
@@ -402,6 +404,11 @@ public final class WorkerRuntime implements AutoCloseable {
     @Override
     public void onShadowMismatch(ShadowMismatch mismatch) {
       extensions.forEach(extension -> extension.onShadowMismatch(mismatch));
+    }
+
+    @Override
+    public void onPreviousReleaseFailed(Deployment deployment, ByteString release) {
+      extensions.forEach(extension -> extension.onPreviousReleaseFailed(deployment, release));
     }
   }
 }

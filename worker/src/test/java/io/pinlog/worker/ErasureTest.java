@@ -51,6 +51,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirDeletionStrategy;
 
 /** What a deletion removes besides the stream: quarantined changes and archived copies. */
 class ErasureTest extends WorkerTestBase {
@@ -226,8 +227,10 @@ class ErasureTest extends WorkerTestBase {
         .isEqualTo(2);
   }
 
+  /** The job may still write to the archive while the directory is deleted. */
   @Test
-  void rebuildThatStartsDuringAnUploadDelaysTheExpiry(@TempDir Path directory) {
+  void rebuildThatStartsDuringAnUploadDelaysTheExpiry(
+      @TempDir(deletionStrategy = TempDirDeletionStrategy.IgnoreFailures.class) Path directory) {
     Archive archive = new Archive(directory.toUri().toString(), CLUSTER_ID, Map.of());
     archive.createMarker();
     Deployment.Builder deployment =

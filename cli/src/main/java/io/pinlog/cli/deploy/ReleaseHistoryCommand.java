@@ -73,6 +73,7 @@ final class ReleaseHistoryCommand extends ClientCommand {
       case ROLLBACK -> "rollback";
       case FINALIZE_TAKEOVER ->
           request.getSkipUnreplayable() ? "finalize --skip-unreplayable" : "finalize";
+      case STOP_PREVIOUS_RELEASE -> "previous release stopped after a failure";
       case RETIREMENT ->
           "release retire %s (%s)"
               .formatted(

@@ -2,6 +2,8 @@ package io.pinlog.worker.deploy;
 
 import static io.pinlog.client.Futures.await;
 
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
@@ -9,10 +11,12 @@ import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.DeployRequest;
 import io.pinlog.api.v1.DeployResponse;
+import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.worker.deploy.job.PartitionJobs;
 import io.pinlog.worker.deploy.job.StreamScan;
 import io.pinlog.worker.deploy.job.Waits;
@@ -22,6 +26,7 @@ import io.pinlog.worker.extension.WorkerExtension;
 import io.pinlog.worker.replay.ReplayMismatches;
 import io.pinlog.worker.stream.ShadowMismatch;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ExecutorService;
@@ -42,6 +47,7 @@ public final class DeployExtension implements WorkerExtension {
   private final ManifestCatalog catalog;
   private final PartitionJobs jobs;
   private final Map<String, Long> reportedGenerations = new HashMap<>();
+  private final Set<RolloutRequest> reportedStops = new HashSet<>();
   private final ExecutorService reporters = Executors.newVirtualThreadPerTaskExecutor();
   private @Nullable RolloutCoordinator coordinator;
 
@@ -116,6 +122,22 @@ public final class DeployExtension implements WorkerExtension {
   }
 
   @Override
+  public synchronized void onPreviousReleaseFailed(Deployment deployment, ByteString release) {
+    // Every worker derives the same request ID.
+    RolloutRequest request =
+        RolloutRequest.newBuilder()
+            .setApplication(deployment.getApplication())
+            .setRequestId(
+                "stop-previous-%d-%.12s"
+                    .formatted(deployment.getGeneration(), Hashes.formatHex(release)))
+            .setStopPreviousRelease(release)
+            .build();
+    if (!reporters.isShutdown() && reportedStops.add(request)) {
+      reporters.execute(() -> sendReport(request));
+    }
+  }
+
+  @Override
   public synchronized void close() {
     onAssignmentChanged(Assignment.getDefaultInstance());
     reporters.shutdownNow();
@@ -133,23 +155,29 @@ public final class DeployExtension implements WorkerExtension {
         "Reverting the takeover of application {}: {}",
         mismatch.application(),
         mismatch.description());
-    Request.Builder request = Request.newBuilder().setGroupId(Protocol.METADATA_GROUP_ID);
     // Every worker derives the same request ID, so a generation is reverted once.
+    RolloutRequest.Builder request =
+        RolloutRequest.newBuilder()
+            .setApplication(mismatch.application())
+            .setRequestId("shadow-mismatch-" + mismatch.generation());
     request
-        .getDeployBuilder()
-        .getRolloutBuilder()
-        .setApplication(mismatch.application())
-        .setRequestId("shadow-mismatch-" + mismatch.generation())
         .getShadowMismatchBuilder()
         .setGeneration(mismatch.generation())
         .setStreamId(mismatch.streamId())
         .setDescription(StreamScan.truncateMessage(mismatch.description()));
+    sendReport(request.build());
+  }
+
+  private void sendReport(RolloutRequest rollout) {
+    Request.Builder request = Request.newBuilder().setGroupId(Protocol.METADATA_GROUP_ID);
+    request.getDeployBuilder().setRollout(rollout);
     try {
       Waits.retryOperation(environment, () -> await(executor.execute(request.build())));
     } catch (PinlogException e) {
       LOG.warn(
-          "Cannot revert the takeover of application {}: {}",
-          mismatch.application(),
+          "Cannot start the rollout {} of application {}: {}",
+          rollout.getRequestId(),
+          rollout.getApplication(),
           e.getMessage());
     }
   }

@@ -249,6 +249,8 @@ final class RolloutStarter {
                   state, repository.listGenerations(application), catalog::getManifest)
               .orElseGet(() -> DeployPlanner.planFinalization(state));
       case UPGRADE -> RollbackPlanner.planUpgrade(state, generations);
+      case STOP_PREVIOUS_RELEASE ->
+          DeployPlanner.planStopOfPreviousRelease(state, request.getStopPreviousRelease());
       case CHANGE_BUILD -> DeployPlanner.planNoChange(state);
       case OPERATION_NOT_SET ->
           throw new PinlogException(

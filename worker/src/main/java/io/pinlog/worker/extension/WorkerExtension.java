@@ -1,6 +1,8 @@
 package io.pinlog.worker.extension;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.Assignment;
+import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.worker.ownership.OwnedApplication;
@@ -25,6 +27,9 @@ public interface WorkerExtension extends AutoCloseable {
 
   /** A step has not committed because the shadow release disagreed, and its stream has parked. */
   default void onShadowMismatch(ShadowMismatch mismatch) {}
+
+  /** A release that {@code deployment} keeps ready for a rollback has failed on a new record. */
+  default void onPreviousReleaseFailed(Deployment deployment, ByteString release) {}
 
   @Override
   void close();

@@ -1,8 +1,10 @@
 package io.pinlog.worker.stream;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
-import io.pinlog.api.v1.HistoryStart;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.client.Futures;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,7 +27,9 @@ import org.slf4j.LoggerFactory;
  * can hand off at once and a stream's next step replays only a short tail. Thread-safe.
  *
  * <p>It is throttled background work, and nothing depends on it but that step's latency. A stream
- * that is dropped, or that the release cannot replay, is tried again after its next interval.
+ * that is dropped, or that the release cannot replay, is tried again after its next interval. A
+ * release that throws or exceeds a limit is not run again: that may be the defect which the
+ * takeover fixed.
  */
 final class RollbackSnapshots {
   private static final Logger LOG = LoggerFactory.getLogger(RollbackSnapshots.class);
@@ -39,14 +44,23 @@ final class RollbackSnapshots {
   private final LogicWatchdog watchdog;
   private final SnapshotWriter snapshots;
 
-  /** A partition has an entry, and one thread, until its queue is found empty. */
-  private final Map<OwnedPartition, Set<HistoryStart>> queues = new HashMap<>();
+  private final StreamListener listener;
+  private final Set<ByteString> failedReleases = ConcurrentHashMap.newKeySet();
+
+  /** A key has an entry, and one thread, until its queue of stream IDs is found empty. */
+  private final Map<QueueKey, Set<String>> queues = new HashMap<>();
+
+  private record QueueKey(OwnedPartition partition, ByteString release) {}
 
   RollbackSnapshots(
-      HistoryReplayer backgroundReplayer, LogicWatchdog watchdog, SnapshotWriter snapshots) {
+      HistoryReplayer backgroundReplayer,
+      LogicWatchdog watchdog,
+      SnapshotWriter snapshots,
+      StreamListener listener) {
     this.replayer = backgroundReplayer;
     this.watchdog = watchdog;
     this.snapshots = snapshots;
+    this.listener = listener;
   }
 
   /**
@@ -62,61 +76,86 @@ final class RollbackSnapshots {
   }
 
   /** Does not block. */
-  synchronized void queueStream(OwnedPartition partition, String streamId, ByteString release) {
-    queues.keySet().removeIf(OwnedPartition::isRevoked);
-    Set<HistoryStart> queue = queues.get(partition);
+  synchronized void queueStream(
+      OwnedPartition partition, Deployment deployment, String streamId, ByteString release) {
+    if (failedReleases.contains(release)) {
+      listener.onPreviousReleaseFailed(deployment, release);
+      return;
+    }
+    queues.keySet().removeIf(other -> other.partition().isRevoked());
+    QueueKey key = new QueueKey(partition, release);
+    Set<String> queue = queues.get(key);
     if (queue == null) {
       queue = new LinkedHashSet<>();
-      queues.put(partition, queue);
-      partition.startThread(() -> drainQueue(partition));
+      queues.put(key, queue);
+      partition.startThread(() -> drainQueue(key, deployment));
     }
     if (queue.size() < MAX_QUEUED_STREAM_COUNT) {
-      queue.add(HistoryReplayer.createStart(streamId, release));
+      queue.add(streamId);
     }
   }
 
-  private void drainQueue(OwnedPartition partition) {
-    for (List<HistoryStart> batch = takeBatch(partition);
-        !batch.isEmpty();
-        batch = takeBatch(partition)) {
-      advanceSnapshots(batch);
+  private void drainQueue(QueueKey key, Deployment deployment) {
+    for (List<String> batch = takeBatch(key); !batch.isEmpty(); batch = takeBatch(key)) {
+      advanceSnapshots(batch, key.release());
+    }
+    if (failedReleases.contains(key.release())) {
+      listener.onPreviousReleaseFailed(deployment, key.release());
     }
   }
 
-  private synchronized List<HistoryStart> takeBatch(OwnedPartition partition) {
-    Set<HistoryStart> queue = queues.get(partition);
-    if (queue == null || queue.isEmpty() || partition.isRevoked()) {
-      queues.remove(partition);
+  private synchronized List<String> takeBatch(QueueKey key) {
+    Set<String> queue = queues.get(key);
+    if (queue == null
+        || queue.isEmpty()
+        || key.partition().isRevoked()
+        || failedReleases.contains(key.release())) {
+      queues.remove(key);
       return List.of();
     }
-    List<HistoryStart> batch = queue.stream().limit(BATCH_STREAM_COUNT).toList();
+    List<String> batch = queue.stream().limit(BATCH_STREAM_COUNT).toList();
     batch.forEach(queue::remove);
     return batch;
   }
 
-  private void advanceSnapshots(List<HistoryStart> batch) {
-    List<CompletableFuture<?>> writes = new ArrayList<>();
+  private void advanceSnapshots(List<String> streamIds, ByteString release) {
     try {
-      for (HistoryReplayer.Replay replay :
-          replayer.startReplays(
-              batch,
-              (index, page, runner) ->
-                  replayer.startRehydration(page, batch.get(index).getRelease(), runner))) {
-        HydratedState state = replay.replayToHead();
-        watchdog
-            .runCalls(
-                runner ->
-                    Optional.ofNullable(
-                        snapshots.createIfDue(state, state.getInstance(), 0, runner)))
-            .ifPresent(snapshot -> writes.add(snapshots.startWrite(state, snapshot)));
+      if (!failedReleases.contains(release)) {
+        replayStreams(streamIds, release);
       }
-      writes.forEach(Futures::await);
     } catch (RuntimeException | OutOfMemoryError e) {
-      if (batch.size() > 1 && e instanceof PinlogException failure && !failure.isRetryable()) {
-        batch.forEach(start -> advanceSnapshots(List.of(start)));
+      if (e instanceof PinlogException failure && failure.getCode() == ErrorCode.LOGIC_FAILED) {
+        failedReleases.add(release);
+        LOG.warn(
+            "Release {} is no longer kept ready for a rollback: {}",
+            Hashes.formatHex(release),
+            e.getMessage());
+      } else if (streamIds.size() > 1
+          && e instanceof PinlogException failure
+          && !failure.isRetryable()) {
+        streamIds.forEach(streamId -> advanceSnapshots(List.of(streamId), release));
       } else {
-        LOG.debug("Cannot advance the previous release's snapshots of {} streams", batch.size(), e);
+        LOG.debug(
+            "Cannot advance the previous release's snapshots of {} streams", streamIds.size(), e);
       }
     }
+  }
+
+  private void replayStreams(List<String> streamIds, ByteString release) {
+    List<CompletableFuture<?>> writes = new ArrayList<>();
+    for (HistoryReplayer.Replay replay :
+        replayer.replayStreams(
+            streamIds.stream()
+                .map(streamId -> HistoryReplayer.createStart(streamId, release))
+                .toList(),
+            (_, page, runner) -> replayer.startRehydration(page, release, runner))) {
+      HydratedState state = replay.replayToHead();
+      watchdog
+          .runCalls(
+              runner ->
+                  Optional.ofNullable(snapshots.createIfDue(state, state.getInstance(), 0, runner)))
+          .ifPresent(snapshot -> writes.add(snapshots.startWrite(state, snapshot)));
+    }
+    writes.forEach(Futures::await);
   }
 }

@@ -377,11 +377,17 @@ final class StepExecution {
 
   private void queuePreviousRelease() {
     VersionAssignment assignment = session.findAssignment();
-    if (assignment != null && !assignment.getPreviousRelease().isEmpty()) {
+    if (assignment != null
+        && !assignment.getPreviousRelease().isEmpty()
+        && assignment.getShadowRelease().isEmpty()) {
       session
           .services
           .rollbackSnapshots()
-          .queueStream(session.partition, session.streamId, assignment.getPreviousRelease());
+          .queueStream(
+              session.partition,
+              session.getDeployment(),
+              session.streamId,
+              assignment.getPreviousRelease());
     }
   }
 

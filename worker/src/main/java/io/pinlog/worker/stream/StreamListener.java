@@ -1,5 +1,7 @@
 package io.pinlog.worker.stream;
 
+import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.StreamRecord;
 import java.util.List;
 
@@ -17,4 +19,7 @@ public interface StreamListener {
   void onStreamResumed(int groupId);
 
   void onShadowMismatch(ShadowMismatch mismatch);
+
+  /** {@code release} has thrown or exceeded a limit while it was kept ready for a rollback. */
+  void onPreviousReleaseFailed(Deployment deployment, ByteString release);
 }

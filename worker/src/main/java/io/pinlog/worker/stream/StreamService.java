@@ -77,7 +77,7 @@ public final class StreamService {
             throttle,
             snapshots,
             standbys,
-            new RollbackSnapshots(backgroundReplayer, watchdog, snapshots),
+            new RollbackSnapshots(backgroundReplayer, watchdog, snapshots, listener),
             standbyStates,
             listener);
     this.listener = listener;

@@ -21,6 +21,7 @@ const OPERATION_LABELS = {
   finalizeTakeover: "Finalization",
   upgrade: "Cluster upgrade",
   shadowMismatch: "Automatic rollback",
+  stopPreviousRelease: "Stop of the previous release",
   changeBuild: "Projection build",
   patch: "Patch",
   retirement: "Retirement",

@@ -96,6 +96,40 @@ class LongHistoryRolloutTest {
   }
 
   @Test
+  void previousReleaseThatFailsOnANewRecordIsNoLongerRun() {
+    SampleApplication application = new SampleApplication(CLUSTER, "stopped");
+    await(
+        deploys.deployRelease(
+            application.buildRelease("total + amount + 0 * (1 / (amount - 13))")));
+    await(deploys.deployTakeover(application.buildRelease(ORIGINAL)));
+    await(deploys.finalizeTakeover("stopped"));
+    assertThat(readPreviousRelease(application)).isNotEmpty();
+
+    await(application.sendAdd("0", 13));
+    assertThat(
+            Polling.waitUntil(
+                () -> {
+                  IntStream.range(0, 100)
+                      .mapToObj(_ -> application.sendAdd("0", 0))
+                      .toList()
+                      .forEach(Futures::await);
+                  return readPreviousRelease(application).isEmpty();
+                },
+                TIMEOUT))
+        .isTrue();
+    assertThat(await(deploys.rollBackApplication("stopped")).hasPreparation()).isTrue();
+  }
+
+  private static ByteString readPreviousRelease(SampleApplication application) {
+    return application
+        .readState()
+        .getDeployment()
+        .getStreamTypes(0)
+        .getVersions(0)
+        .getPreviousRelease();
+  }
+
+  @Test
   void rollbackToAReleaseWithoutSnapshotsPreparesUnlessItIsImmediate() {
     SampleApplication application = new SampleApplication(CLUSTER, "cold").deployOriginal();
     application.incrementStreams(2);

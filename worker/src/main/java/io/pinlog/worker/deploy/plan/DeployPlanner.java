@@ -119,6 +119,12 @@ public final class DeployPlanner {
     return new Plan(state.getDeployment(), state.getParentGeneration(), List.of(), List.of());
   }
 
+  public static Plan planStopOfPreviousRelease(ApplicationState state, ByteString release) {
+    DeploymentEditor editor = new DeploymentEditor(state.getDeployment());
+    editor.clearPreviousReleases(release::equals);
+    return editor.buildPlan(state.getParentGeneration());
+  }
+
   public static Plan planFinalization(ApplicationState state) {
     DeploymentEditor editor = new DeploymentEditor(state.getDeployment());
     editor.finalizeVersions();
@@ -156,6 +162,10 @@ public final class DeployPlanner {
               + ". Give new behavior a new logic version, or pass --takeover if the decisions are unchanged.");
     }
     editor.takeOverVersions(takeovers, !options.getSkipShadow());
+    if (!takeovers.isEmpty()) {
+      // A patch omits this, because the library that it replaces must see no further input.
+      editor.keepShadowsAsPreviousReleases();
+    }
     keys.forEach(editor::resumeVersion);
   }
 

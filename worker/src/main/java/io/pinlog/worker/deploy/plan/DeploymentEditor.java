@@ -114,11 +114,17 @@ final class DeploymentEditor {
             VersionChangeKind.VERSION_FINALIZED,
             key,
             excludeWithdrawn(getAssignment(key), getAssignment(key).getRelease())
-                .setPreviousRelease(getAssignment(key).getShadowRelease())
                 .clearShadowRelease()
                 .clearQueryCheck());
       }
     }
+  }
+
+  /** Keeps each shadow ready for a rollback beyond the finalization. */
+  void keepShadowsAsPreviousReleases() {
+    assignments.replaceAll(
+        (_, assignment) ->
+            assignment.toBuilder().setPreviousRelease(assignment.getShadowRelease()).build());
   }
 
   /** Stops keeping the selected releases ready for a rollback. */

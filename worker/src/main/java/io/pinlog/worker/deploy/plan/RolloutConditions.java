@@ -91,6 +91,7 @@ public final class RolloutConditions {
                 later ->
                     !later.hasFinalizeTakeover()
                         && !later.hasChangeBuild()
+                        && !later.hasStopPreviousRelease()
                         && !later.hasUpgrade())) {
       throw new PinlogException(
           ErrorCode.CONFLICT,

@@ -22,6 +22,7 @@ import io.pinlog.api.v1.VersionChangeKind;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * The state machine of an application's rollout.
@@ -181,8 +182,10 @@ public final class RolloutTransitions {
                 .formatted(request.getApplication(), active.getGeneration()));
       }
     } else if (!request.hasRollback() && !interruptsFinalization(state, request)) {
-      // A change of builds decides on no code, so it and a rollout can wait for each other.
-      boolean canWait = request.hasChangeBuild() || active.getRequest().hasChangeBuild();
+      // These decide on no code, so they and a rollout can wait for each other.
+      boolean canWait =
+          Stream.of(request, active.getRequest())
+              .anyMatch(other -> other.hasChangeBuild() || other.hasStopPreviousRelease());
       throw new PinlogException(
           canWait ? ErrorCode.UNAVAILABLE : ErrorCode.CONFLICT,
           "Application %s is rolling out generation %d. Wait for it%s."
