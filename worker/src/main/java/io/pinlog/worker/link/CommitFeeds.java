@@ -4,12 +4,12 @@ import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.SlotRange;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /**
  * Keeps this worker's committed appends for the projections of their partitions, which then need
@@ -49,7 +49,7 @@ public final class CommitFeeds {
     return feed;
   }
 
-  /** {@code commits} has whole log entries, and those of one partition are in order. */
+  /** The store may report the entries of a partition in any order, and need not report all. */
   public synchronized void publishCommits(List<Commit> commits) {
     if (feedsByType.isEmpty()) {
       return;
@@ -69,7 +69,7 @@ public final class CommitFeeds {
     private final String streamType;
     private final SlotRange slots;
     private final Runnable backlogListener;
-    private final Queue<Commit> commits = new ArrayDeque<>();
+    private final NavigableMap<Long, List<Commit>> commitsByIndex = new TreeMap<>();
     private long byteCount;
     private long lastDroppedIndex;
 
@@ -81,33 +81,34 @@ public final class CommitFeeds {
 
     private void addCommit(Commit commit) {
       long weight = commit.getWeight();
-      commits.add(commit);
+      commitsByIndex.computeIfAbsent(commit.logIndex(), _ -> new ArrayList<>()).add(commit);
       byteCount += weight;
       totalBytes += weight;
       if (byteCount >= WAKEUP_BYTES && byteCount - weight < WAKEUP_BYTES) {
         backlogListener.run();
       }
       if (byteCount > MAX_FEED_BYTES || totalBytes > maxBytes) {
-        dropCommits(commit.logIndex());
+        dropCommits(commitsByIndex.lastKey());
       }
     }
 
     /**
-     * Returns the commits of the first log entries after {@code logIndex} that have at most {@code
-     * maxRecordCount} records in all; none if the feed has dropped a later one.
+     * Returns, in log order, the commits of the first entries after {@code logIndex} that have at
+     * most {@code maxRecordCount} records in all; none if the feed has dropped a later one.
      */
     public List<Commit> listCommits(long logIndex, int maxRecordCount) {
       synchronized (CommitFeeds.this) {
         dropCommits(logIndex);
         List<Commit> page = new ArrayList<>();
         int recordCount = 0;
-        for (Commit commit : lastDroppedIndex > logIndex ? List.<Commit>of() : commits) {
-          recordCount += commit.append().getRecordsCount();
-          if (recordCount > maxRecordCount) {
-            page.removeIf(earlier -> earlier.logIndex() == commit.logIndex());
+        for (List<Commit> entry : commitsByIndex.values()) {
+          for (Commit commit : entry) {
+            recordCount += commit.append().getRecordsCount();
+          }
+          if (recordCount > maxRecordCount || lastDroppedIndex > logIndex) {
             break;
           }
-          page.add(commit);
+          page.addAll(entry);
         }
         return page;
       }
@@ -116,11 +117,12 @@ public final class CommitFeeds {
     /** Drops the commits up to {@code logIndex}, and returns whether many remain. */
     public boolean dropCommits(long logIndex) {
       synchronized (CommitFeeds.this) {
-        while (!commits.isEmpty() && commits.element().logIndex() <= logIndex) {
-          Commit dropped = commits.remove();
-          lastDroppedIndex = dropped.logIndex();
-          byteCount -= dropped.getWeight();
-          totalBytes -= dropped.getWeight();
+        while (!commitsByIndex.isEmpty() && commitsByIndex.firstKey() <= logIndex) {
+          for (Commit dropped : commitsByIndex.pollFirstEntry().getValue()) {
+            lastDroppedIndex = Math.max(lastDroppedIndex, dropped.logIndex());
+            byteCount -= dropped.getWeight();
+            totalBytes -= dropped.getWeight();
+          }
         }
         return byteCount >= WAKEUP_BYTES;
       }

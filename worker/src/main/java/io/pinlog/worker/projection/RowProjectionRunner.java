@@ -302,7 +302,7 @@ final class RowProjectionRunner extends ProjectionRunner {
         new RowBatch(
             context,
             code.createSteps(build, page.changes()),
-            tables.createReader(rowSet),
+            tables.createReader(rowSet, requireNonNull(storedCheckpoint)),
             knownRows);
     Map<RowKey, Optional<ByteString>> rows;
     try {
@@ -311,6 +311,11 @@ final class RowProjectionRunner extends ProjectionRunner {
       pageRecordCounts.put(buildId, page.changes().size() / 2);
       loop.wakeUp();
       return;
+    } catch (PinlogException e) {
+      if (e.isRetryable()) {
+        storedCheckpoint = null;
+      }
+      throw e;
     }
     if (batch.isSmall()) {
       pageRecordCounts.put(buildId, Math.min(2 * pageRecordCount, MAX_PAGE_RECORD_COUNT));

@@ -104,7 +104,8 @@ final class RowTables {
     return featureLevel.getAsInt() >= FeatureLevels.FOURTH_LEVEL;
   }
 
-  RowBatch.RowReader createReader(RowSet rows) {
+  /** Its reads fail unless the rows are those of {@code expected}. */
+  RowBatch.RowReader createReader(RowSet rows, ProjectionCheckpoint expected) {
     return new RowBatch.RowReader() {
       @Override
       public int computeSlot(String streamId) {
@@ -113,7 +114,7 @@ final class RowTables {
 
       @Override
       public void readFragments(Set<RowKey> keys, BiConsumer<RowKey, ByteString> visitor) {
-        lookUpFragments(rows, keys, visitor);
+        lookUpFragments(rows, expected, keys, visitor);
       }
     };
   }
@@ -124,10 +125,18 @@ final class RowTables {
   }
 
   private void lookUpFragments(
-      RowSet rows, Set<RowKey> keys, BiConsumer<RowKey, ByteString> visitor) {
+      RowSet rows,
+      ProjectionCheckpoint expected,
+      Set<RowKey> keys,
+      BiConsumer<RowKey, ByteString> visitor) {
     List<RowFragment> lookups = keys.stream().map(key -> key.toFragment().build()).toList();
     while (!lookups.isEmpty()) {
       RowsResponse page = readPage(ReadRowsQuery.newBuilder().setRows(rows).addAllLookups(lookups));
+      // After a write with an unknown outcome, the store would take the same page for its retry.
+      if (!parseCheckpoint(page).equals(expected)) {
+        throw new PinlogException(
+            ErrorCode.UNAVAILABLE, "Projection " + name + ": a delayed write has changed its rows");
+      }
       page.getFragmentsList()
           .forEach(fragment -> visitor.accept(RowKey.fromFragment(fragment), fragment.getValue()));
       lookups =

@@ -54,6 +54,19 @@ class CommittedPagesTest {
   }
 
   @Test
+  void laterRecordThatIsReportedEarlyDoesNotReplaceAMissingOne() {
+    List<StreamChange> changes = writeHistories();
+    List<StreamChange> reported = new ArrayList<>(changes.subList(1, changes.size()));
+
+    assertThat(findPage(createBuild(), reported.reversed(), 1 << 20)).isNull();
+    reported.addFirst(reported.removeLast());
+    assertThat(findPage(createBuild(), reported, 1 << 20)).isNull();
+    assertThat(requireNonNull(findPage(createBuild(), changes.reversed(), 1 << 20)).changes())
+        .containsExactlyInAnyOrderElementsOf(changes)
+        .isSortedAccordingTo(Comparator.comparingLong(change -> change.getRecord().getLogIndex()));
+  }
+
+  @Test
   void refusesAPageThatHasExceededItsMemory() {
     assertThat(findPage(createBuild(), writeHistories(), 1000)).isNull();
   }

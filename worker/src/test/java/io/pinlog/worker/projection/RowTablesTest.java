@@ -95,7 +95,9 @@ class RowTablesTest {
                 .extracting(row -> parseValue(row.getValue()))
                 .containsExactly(sum));
     Map<RowKey, ByteString> found = new HashMap<>();
-    tables.createReader(rows).readFragments(fragments.keySet(), found::put);
+    tables
+        .createReader(rows, tables.readCheckpoint())
+        .readFragments(fragments.keySet(), found::put);
     assertThat(found).isEqualTo(fragments);
   }
 
