@@ -2,23 +2,29 @@ package io.pinlog.storage.runs;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.primitives.Longs;
 import io.pinlog.storage.runs.TransferChunks.RecordCursor;
+import io.pinlog.storage.runs.TransferChunks.ResumePoint;
 import io.pinlog.storage.runs.file.Bytes;
 import io.pinlog.storage.runs.file.ChunkReader;
 import io.pinlog.storage.runs.file.Cursor;
+import io.pinlog.storage.runs.file.MergingCursor;
 import io.pinlog.storage.runs.file.RecordRange;
+import io.pinlog.storage.runs.file.RunCursor;
 import io.pinlog.storage.runs.file.RunFile;
 import io.pinlog.storage.runs.file.RunInfo;
 import io.pinlog.storage.runs.file.RunKeys;
 import io.pinlog.storage.runs.file.RunSet;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sends the records that a receiver lacks, and then all state entries. The records go in windows of
- * log indexes, each in key order, so any replica can continue a transfer, whatever its runs.
+ * Sends the records that a receiver lacks, and then all state entries, the unchanged ones as
+ * hashes. The records go in windows of log indexes, each in key order, so any replica can continue
+ * a transfer, whatever its runs.
  */
 final class IncrementalExport {
   /** Bounds the work for a chunk, if the receiver has most records of a run. */
@@ -26,6 +32,7 @@ final class IncrementalExport {
 
   private final RunView view;
   private final byte[] resumePoint;
+  private final ResumePoint receiver;
   private final int chunkBytes;
   private final byte[] endKey;
   private final TransferChunks chunks = new TransferChunks();
@@ -38,16 +45,17 @@ final class IncrementalExport {
   private byte[] streamKey = Bytes.EMPTY;
   private boolean streamDeleted;
 
+  /** The state entries that may have changed since the receiver's state. Null after the last. */
+  private @Nullable Cursor changes;
+
   /** An empty {@code resumePoint} selects all records, and forbids the receiver to keep any. */
   IncrementalExport(RunView view, byte[] resumePoint, int chunkBytes) {
     this.view = view;
     this.resumePoint = resumePoint;
     this.chunkBytes = chunkBytes;
     endKey = RunKeys.createSlotKey(view.getSlots().getEnd());
-    start =
-        resumePoint.length == 0
-            ? RecordCursor.createAfter(-1)
-            : RecordCursor.decodeCursor(ByteBuffer.wrap(resumePoint));
+    receiver = ResumePoint.decodePoint(resumePoint);
+    start = receiver.records();
   }
 
   /** Returns null after the last chunk. */
@@ -57,7 +65,15 @@ final class IncrementalExport {
     }
     if (nextType == TransferChunks.RECORDS && entries == null && !openWindow()) {
       nextType = TransferChunks.STATE;
-      entries = view.openEntries(new byte[] {0}, new byte[] {RunKeys.TABLE_COUNT});
+      entries = view.openAllEntries(RunCursor::new);
+      changes =
+          view.openAllEntries(
+              run ->
+                  run.info.getAppliedIndex() > 0
+                          && run.info.getAppliedIndex() <= receiver.stateIndex()
+                      ? MergingCursor.mergeCursors(List.of())
+                      : new RunCursor(run));
+      advanceChanges();
     }
     chunks.addBytes(1).put(nextType);
     switch (nextType) {
@@ -164,17 +180,43 @@ final class IncrementalExport {
   }
 
   private void addState(Cursor source) {
+    ByteArrayOutputStream hashes = new ByteArrayOutputStream();
     for (long examinedBytes = 0;
         examinedBytes < chunkBytes;
         examinedBytes += source.keyLength + source.valueLength) {
       if (!source.advanceEntry()) {
         nextType++;
-        return;
+        break;
       }
-      if (!source.deleted && RunKeys.containsKey(view.getSlots(), source)) {
-        chunks.addEntry(
-            source.copyKey(), source.valueBytes, source.valueOffset, source.valueLength);
+      byte[] key = source.copyKey();
+      // The keys of the changes are a subset.
+      boolean changed = changes != null && changes.compareKey(key) == 0;
+      if (changed) {
+        advanceChanges();
       }
+      if (source.deleted || !RunKeys.containsKey(view.getSlots(), source)) {
+        continue;
+      }
+      if (changed) {
+        addHashes(hashes);
+        chunks.addEntry(key, source.valueBytes, source.valueOffset, source.valueLength);
+      } else {
+        hashes.writeBytes(Longs.toByteArray(receiver.hashEntry(source)));
+      }
+    }
+    addHashes(hashes);
+  }
+
+  private void addHashes(ByteArrayOutputStream hashes) {
+    if (hashes.size() > 0) {
+      chunks.addEntry(TransferChunks.HASHES_KEY, hashes.toByteArray(), 0, hashes.size());
+      hashes.reset();
+    }
+  }
+
+  private void advanceChanges() {
+    if (changes != null && !changes.advanceEntry()) {
+      changes = null;
     }
   }
 }

@@ -10,9 +10,12 @@ import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.StateImport;
 import io.pinlog.core.replica.TransferRefusedException;
 import io.pinlog.storage.runs.TransferChunks.RecordCursor;
+import io.pinlog.storage.runs.TransferChunks.ResumePoint;
+import io.pinlog.storage.runs.file.Bytes;
 import io.pinlog.storage.runs.file.ChunkReader;
 import io.pinlog.storage.runs.file.Cursor;
 import io.pinlog.storage.runs.file.Manifest;
+import io.pinlog.storage.runs.file.RunCursor;
 import io.pinlog.storage.runs.file.RunFile;
 import io.pinlog.storage.runs.file.RunInfo;
 import io.pinlog.storage.runs.file.RunKind;
@@ -34,7 +37,7 @@ final class IncrementalImport implements StateImport {
   private final long appliedIndex;
   private final ByteString descriptor;
   private final ImportSpace space;
-  private final byte[] resumePoint;
+  private final ResumePoint resumePoint;
   private StagedRuns staged;
 
   // Set by the header.
@@ -47,6 +50,12 @@ final class IncrementalImport implements StateImport {
 
   private @Nullable DividingWriter recordWriter;
   private @Nullable RunWriter stateWriter;
+
+  /** The store's own state, and the entry that the last hash has matched. */
+  private @Nullable RunView ownState;
+
+  private @Nullable Cursor ownEntries;
+
   private byte lastType;
   private boolean ended;
 
@@ -70,13 +79,17 @@ final class IncrementalImport implements StateImport {
             ? previous
             : startStaging(baseIndex);
     cursor = staged.cursor;
-    resumePoint = cursor.encodeCursor();
+    resumePoint =
+        new ResumePoint(
+            keepsRecords && store.stateEntriesReusable ? base.appliedIndex() : 0,
+            files.environment.drawRandomLong(),
+            cursor);
     store.addOpenTransfers(1);
   }
 
   @Override
   public byte[] getResumePoint() {
-    return resumePoint;
+    return resumePoint.encodePoint();
   }
 
   @Override
@@ -189,7 +202,7 @@ final class IncrementalImport implements StateImport {
   private void readHeader(ByteBuffer source) throws IOException {
     slots = RunInfo.decodeSlots(source);
     long expectedBytes = source.getLong();
-    if (source.hasRemaining() && !source.equals(ByteBuffer.wrap(resumePoint))) {
+    if (source.hasRemaining() && !source.equals(ByteBuffer.wrap(getResumePoint()))) {
       throw new TransferRefusedException("the sender continues an earlier import");
     }
     space.reserveBytes(expectedBytes, /* required= */ true);
@@ -244,8 +257,35 @@ final class IncrementalImport implements StateImport {
       stateWriter = new RunWriter(files, RunKind.STATE, staged.hashSeed, RunOrigin.TRANSFER);
     }
     for (Cursor entry = TransferChunks.openEntries(source); entry.advanceEntry(); ) {
-      stateWriter.addEntry(entry);
+      if (entry.compareKey(TransferChunks.HASHES_KEY) != 0) {
+        stateWriter.addEntry(entry);
+        continue;
+      }
+      for (int end = Long.BYTES; end <= entry.valueLength; end += Long.BYTES) {
+        stateWriter.addEntry(
+            findOwnEntry(Bytes.getLong(entry.valueBytes, entry.valueOffset + end - Long.BYTES)));
+      }
     }
+  }
+
+  /** The hashes are in key order. The entries that they skip have been changed or deleted. */
+  private Cursor findOwnEntry(long hash) {
+    String problem = "is missing";
+    try {
+      if (ownEntries == null) {
+        ownState = new RunView(store, store.state.retainCommit());
+        ownEntries = ownState.openAllEntries(RunCursor::new);
+      }
+      while (ownEntries.advanceEntry()) {
+        if (!ownEntries.deleted && resumePoint.hashEntry(ownEntries) == hash) {
+          return ownEntries;
+        }
+      }
+    } catch (CorruptDataException e) {
+      problem = "is unreadable: " + e.getMessage();
+    }
+    store.stateEntriesReusable = false;
+    throw new TransferRefusedException("a state entry that the sender expects " + problem);
   }
 
   private void finishWindow() throws IOException {
@@ -293,6 +333,9 @@ final class IncrementalImport implements StateImport {
 
   private void endImport() {
     ended = true;
+    if (ownState != null) {
+      ownState.close();
+    }
     space.releaseBytes();
     store.addOpenTransfers(-1);
   }

@@ -156,6 +156,8 @@ final class RunImport implements StateImport {
     if (target.getSizeBytes() >= info.sizeBytes()) {
       runs.add(target.finishFile(info));
       output = null;
+      // No checksum covers the description, which locates the summary.
+      runs.getLast().getSummary();
     }
   }
 

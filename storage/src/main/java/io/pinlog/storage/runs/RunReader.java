@@ -170,7 +170,7 @@ abstract class RunReader implements HistoryReader {
 
   /** Visits the state entries in a key range that are neither deleted nor in other slots. */
   final boolean scanEntries(byte[] startKey, byte[] endKey, Predicate<Cursor> visitor) {
-    Cursor entries = openEntries(startKey, endKey);
+    Cursor entries = openEntries(startKey, endKey, run -> new RunCursor(run, startKey, endKey));
     SlotRange slots = getSlots();
     boolean allSlots = Slots.countSlots(slots) == Slots.COUNT;
     while (entries.advanceEntry() && entries.compareKey(endKey) < 0) {
@@ -183,12 +183,12 @@ abstract class RunReader implements HistoryReader {
     return true;
   }
 
-  /** Opens the newest entry of each state key from {@code startKey}. It may pass {@code endKey}. */
-  final Cursor openEntries(byte[] startKey, byte[] endKey) {
-    return openEntries(startKey, endKey, run -> new RunCursor(run, startKey, endKey));
+  /** Opens the newest entry of each state key, deleted or not, in any slot. */
+  final Cursor openAllEntries(Function<RunFile, Cursor> opener) {
+    return openEntries(new byte[] {0}, new byte[] {RunKeys.TABLE_COUNT}, opener);
   }
 
-  final Cursor openEntries(byte[] startKey, byte[] endKey, Function<RunFile, Cursor> opener) {
+  private Cursor openEntries(byte[] startKey, byte[] endKey, Function<RunFile, Cursor> opener) {
     checkOpen();
     List<Cursor> cursors = new ArrayList<>();
     for (RunFile run : layout.runs.state) {

@@ -43,6 +43,9 @@ final class RunStore implements HistoryStore {
 
   final SpaceEstimator spaceEstimator = new SpaceEstimator(this);
 
+  /** False once an import has missed an entry in the current state. Only the writer uses it. */
+  boolean stateEntriesReusable = true;
+
   private final AtomicInteger openTransferCount = new AtomicInteger();
   private final HeadCache headCache;
   private @Nullable RunTransaction transaction;
@@ -286,6 +289,7 @@ final class RunStore implements HistoryStore {
         backgroundCorruption = null;
       }
     }
+    stateEntriesReusable = true;
     headCache.clearEntries();
     files.environment.transferEventCount.incrementAndGet();
     files.environment.onRunsChanged(this);

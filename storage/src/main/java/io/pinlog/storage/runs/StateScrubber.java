@@ -55,11 +55,7 @@ final class StateScrubber {
   }
 
   private void scrubEntries() {
-    Cursor entries =
-        view.openEntries(
-            new byte[] {0},
-            new byte[] {RunKeys.TABLE_COUNT},
-            run -> new VerifyingCursor(run, Bytes.EMPTY, throttle));
+    Cursor entries = view.openAllEntries(run -> new VerifyingCursor(run, Bytes.EMPTY, throttle));
     boolean allSlots = Slots.countSlots(ownSlots) == Slots.COUNT;
     while (entries.advanceEntry()) {
       if (!entries.deleted && (allSlots || RunKeys.containsKey(ownSlots, entries))) {

@@ -5,6 +5,7 @@ import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.storage.runs.file.Bytes;
 import io.pinlog.storage.runs.file.Cursor;
 import io.pinlog.storage.runs.file.Frames;
+import io.pinlog.storage.runs.file.RunKeys;
 import java.nio.ByteBuffer;
 
 /**
@@ -18,6 +19,9 @@ final class TransferChunks {
   static final byte RECORDS = 2;
   static final byte STATE = 3;
   static final byte END = 4;
+
+  /** The key of an entry whose value is the hashes of state entries that the receiver has. */
+  static final byte[] HASHES_KEY = {-1};
 
   private static final int ENTRY_HEADER_BYTES = 2 * Integer.BYTES;
 
@@ -40,6 +44,39 @@ final class TransferChunks {
 
     static RecordCursor decodeCursor(ByteBuffer source) {
       return new RecordCursor(source.getLong(), source.getLong(), ByteString.copyFrom(source));
+    }
+  }
+
+  /**
+   * What a receiver has.
+   *
+   * @param stateIndex the applied index of its state entries, or 0 if it cannot use them
+   * @param hashSeed is random, so that no client can choose entries with equal hashes
+   */
+  record ResumePoint(long stateIndex, long hashSeed, RecordCursor records) {
+    byte[] encodePoint() {
+      byte[] cursor = records.encodeCursor();
+      return ByteBuffer.allocate(2 * Long.BYTES + cursor.length)
+          .putLong(stateIndex)
+          .putLong(hashSeed)
+          .put(cursor)
+          .array();
+    }
+
+    /** Empty {@code bytes} stand for a receiver that has nothing. */
+    static ResumePoint decodePoint(byte[] bytes) {
+      ByteBuffer source = ByteBuffer.wrap(bytes);
+      return bytes.length == 0
+          ? new ResumePoint(0, 0, RecordCursor.createAfter(-1))
+          : new ResumePoint(source.getLong(), source.getLong(), RecordCursor.decodeCursor(source));
+    }
+
+    long hashEntry(Cursor entry) {
+      return RunKeys.hashKey(
+          entry.valueBytes,
+          entry.valueOffset,
+          entry.valueLength,
+          RunKeys.hashKey(entry.keyBytes, entry.keyOffset, entry.keyLength, hashSeed));
     }
   }
 

@@ -46,13 +46,46 @@ class IncrementalTransferTest {
     fixture.applyEntries(target, 1_800);
 
     sentBytes = 0;
-    assertThat(transferState(first, 10)).isFalse();
+    assertThat(transferState(first, 20)).isFalse();
     long interruptedBytes = sentBytes;
     assertThat(transferState(second, Integer.MAX_VALUE)).isTrue();
 
     assertThat(interruptedBytes).isGreaterThan(fullBytes / 16);
     assertThat(sentBytes).isLessThan(fullBytes * 3 / 10);
     assertEqualState(second);
+  }
+
+  @Test
+  void unchangedStateEntriesCostAHashEach() {
+    StoreFixture owner = createFixture(3);
+    HistoryStore source = owner.environment.openStore(new PowerLossDirectory());
+    writeValues(owner, source, 1_000);
+    transferState(source, Integer.MAX_VALUE);
+    long fullBytes = sentBytes;
+    writeValues(owner, source, 1_020);
+
+    sentBytes = 0;
+    transferState(source, Integer.MAX_VALUE);
+
+    assertThat(sentBytes).isLessThan(fullBytes / 5);
+    assertThat(computeHash(target)).isEqualTo(computeHash(source));
+  }
+
+  @Test
+  void receiverWithOtherStateEntriesAsksForAllOfThem() {
+    StoreFixture owner = createFixture(3);
+    HistoryStore source = owner.environment.openStore(new PowerLossDirectory());
+    writeValues(owner, source, 1_010);
+    writeValues(fixture, target, 1_000);
+    StateImport stateImport = openImport(source, true);
+
+    assertThatThrownBy(() -> copyChunks(source, stateImport, Integer.MAX_VALUE))
+        .isInstanceOf(TransferRefusedException.class)
+        .hasMessageContaining("is missing");
+    stateImport.abortImport();
+    transferState(source, Integer.MAX_VALUE);
+
+    assertThat(computeHash(target)).isEqualTo(computeHash(source));
   }
 
   @Test
@@ -334,6 +367,21 @@ class IncrementalTransferTest {
     HistoryStore source = owner.environment.openStore(new PowerLossDirectory());
     owner.applyEntries(source, lastIndex);
     return source;
+  }
+
+  /** Each entry writes a random value, and every fifth deletes a random earlier one. */
+  private void writeValues(StoreFixture owner, HistoryStore store, long lastIndex) {
+    for (long index = store.getAppliedIndex() + 1; index <= lastIndex; index++) {
+      byte[] value = new byte[200];
+      random.nextBytes(value);
+      HistoryTransaction transaction = store.beginTransaction();
+      transaction.putValue(StoreFixture.TABLE, Keys.encodeLong(index), ByteString.copyFrom(value));
+      if (index % 5 == 0) {
+        transaction.deleteValue(StoreFixture.TABLE, Keys.encodeLong(random.nextLong(index)));
+      }
+      transaction.commit(index, Keys.encodeLong(index));
+      owner.runTasks();
+    }
   }
 
   /** Five streams at a time take 20 entries each. The last entry of every other deletes it. */

@@ -4,16 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.core.LogEntryTarget;
-import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.Keys;
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.StateImport;
 import io.pinlog.fuzz.FuzzTarget;
+import io.pinlog.storage.runs.file.RunFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** An imported state passes a scrub, and a refused one leaves no file. */
+/** Every frame of an imported state is valid, and a refused one leaves no file. */
 public final class RunTransferTarget implements FuzzTarget {
   /** An input is chunks, each after a length of two bytes. */
   @Override
@@ -45,8 +45,13 @@ public final class RunTransferTarget implements FuzzTarget {
       assertThat(store.files.directory.listFiles()).containsExactly(StoreFiles.MANIFEST_NAME);
       return false;
     }
-    try (HistoryView view = store.openView()) {
-      view.verifyFiles(_ -> {});
+    store.files.verifyManifest();
+    for (RunFile run : store.files.getManifest().runs().all) {
+      run.verifyHeader();
+      run.getSummary();
+      for (long offset = 0; offset < run.info.sizeBytes(); ) {
+        offset += run.readVerifiedFrames(offset, 1 << 10).remaining();
+      }
     }
     return true;
   }
