@@ -19,6 +19,9 @@ The options were compared by reasoning.
 A node compares the round trip to its *fastest* peer with what the peers report for theirs. One slow node does not raise its peers' figures, and a slow network raises all.
 Round trips say nothing about a link that flaps, because its connection is replaced. So the second signal is the symptom itself: losing all partitions repeatedly.
 
+Round trips alone were too slow for a node that was stopped for 96% of the time. Detection took about 4 s and the standbys 3 s more, while its backlog grew: steps waited 3.8 and 6.0 s.
+So the policy also measures the gaps between its own runs, which costs nothing, and yields at once after two long ones.
+
 A degraded node tells its peers that it is ineligible. That reuses the planned moves of a drain, and nodes of 0.3.0 understand it.
 
 ## The relay

@@ -19,15 +19,20 @@ import java.util.stream.Collectors;
  * Decides whether a node that is alive must not lead (journal/gray-failures.md). Not thread-safe.
  *
  * <p>A node is slow if the round trip to even its fastest peer is long, and the peers' own are not.
- * That covers slow links and a process that stalls. It is unstable if it keeps losing all of its
- * partitions, as with a link that flaps or works in one direction. Either is followed by a
- * probation, which grows with each repetition.
+ * That covers slow links and a process that stalls. Two long stalls in a row suffice at once. It is
+ * unstable if it keeps losing all of its partitions, as with a link that flaps or works in one
+ * direction. Either is followed by a probation, which grows with each repetition.
  */
 final class GrayFailureDetector {
   private static final long SLOW_ROUND_TRIP_MS = 100;
 
   /** A node that only its own load saturates sheds one partition at a time instead. */
   private static final long SATURATED_SLOW_ROUND_TRIP_MS = 400;
+
+  private static final long MIN_STALL_MS = 350;
+
+  /** Stalls count as consecutive if the process ran for less than this between them. */
+  private static final long MAX_STALL_GAP_MS = 200;
 
   private static final int SLOW_RATIO = 4;
   private static final int WINDOW_SAMPLE_COUNT = 5;
@@ -51,12 +56,16 @@ final class GrayFailureDetector {
   private boolean leading;
   private long lastTransferMs;
   private long lastLossMs;
+  private long lastStallEndMs;
+  private long lastRepeatedStallMs;
   private long probationMs = MIN_PROBATION_MS;
   private long probationEndMs;
 
   GrayFailureDetector(long nowMs) {
     nextSampleMs = nowMs;
     lastTransferMs = nowMs - SAME_EVENT_MS;
+    lastStallEndMs = nowMs - SAME_EVENT_MS;
+    lastRepeatedStallMs = nowMs - SAME_EVENT_MS;
     lastLossMs = nowMs - REPEATED_LOSS_MS;
     probationEndMs = nowMs - REPEATED_LOSS_MS;
   }
@@ -70,6 +79,19 @@ final class GrayFailureDetector {
     lastTransferMs = nowMs;
   }
 
+  void recordInterval(long startMs, long endMs) {
+    if (endMs - startMs >= MIN_STALL_MS) {
+      if (startMs - lastStallEndMs < MAX_STALL_GAP_MS) {
+        lastRepeatedStallMs = endMs;
+      }
+      lastStallEndMs = endMs;
+    }
+  }
+
+  boolean isStalling(long nowMs) {
+    return nowMs - lastRepeatedStallMs < SAME_EVENT_MS;
+  }
+
   Degradation assessNode(NodeObservation node, long nowMs) {
     Set<Long> peerIds =
         node.groups().stream()
@@ -81,6 +103,14 @@ final class GrayFailureDetector {
       nextSampleMs = nowMs + OBSERVATION_MS;
       sampleRoundTrips(node, peerIds);
       updateSlowness(node, peers, nowMs);
+    }
+    // Busy cores explain a stall, and would delay the peers of a shared machine too.
+    if (lastRepeatedStallMs == nowMs && node.cpuPercent() < MAX_CPU_PERCENT) {
+      contradictionCount = 0;
+      if (!slow && isException(peers) && peerIds.stream().anyMatch(node::isWarm)) {
+        slow = true;
+        startProbation(nowMs);
+      }
     }
     trackLosses(node, peers, nowMs);
     if (!peerIds.isEmpty() && peerIds.stream().noneMatch(node::isWarm)) {

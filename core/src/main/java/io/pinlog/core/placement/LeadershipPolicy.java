@@ -76,11 +76,18 @@ public final class LeadershipPolicy {
     retentionEndMs = nowMs + RETENTION_MS;
   }
 
+  /** Reports the time between two calls of {@link #decideMoves} that was meant to be 100 ms. */
+  public void recordInterval(long startMs, long endMs) {
+    grayFailures.recordInterval(startMs, endMs);
+  }
+
   /** Call it about ten times a second under load, and after each change of eligibility. */
   public Decision decideMoves(NodeObservation observed, boolean warmingUp, long nowMs) {
     Degradation degradation = grayFailures.assessNode(observed, nowMs);
     boolean degraded = degradation != Degradation.DEGRADATION_NONE;
-    NodeObservation node = degraded ? observed.withoutEligibility() : observed;
+    // The backlog of a node that hardly runs would grow while a standby starts.
+    NodeObservation node =
+        degraded ? observed.withoutEligibility(!grayFailures.isStalling(nowMs)) : observed;
     trackLedGroups(node, nowMs);
     LeadershipReport.Builder report =
         LeadershipReport.newBuilder()

@@ -71,9 +71,16 @@ public record NodeObservation(
     }
   }
 
-  NodeObservation withoutEligibility() {
+  NodeObservation withoutEligibility(boolean keepsServing) {
     return new NodeObservation(
-        nodeId, canServe, false, delayMillis, cpuPercent, groups, peers, roundTripsMs);
+        nodeId,
+        canServe && keepsServing,
+        false,
+        delayMillis,
+        cpuPercent,
+        groups,
+        peers,
+        roundTripsMs);
   }
 
   LeadershipReport getReport(long peerId) {

@@ -129,6 +129,31 @@ final class LeadershipPolicyTest {
   }
 
   @Test
+  void nodeYieldsWithoutAStandbyAfterTwoStallsUnlessItsCoresAreBusy() {
+    runFor(5_000);
+    stallNodeA(3_000);
+    runFor(1_000);
+    cpuPercents.put(A, 100);
+    stallNodeA(500);
+    stallNodeA(500);
+    runFor(5_000);
+    cpuPercents.clear();
+    stallNodeA(500);
+    assertThat(listDegradations()).containsOnly(Degradation.DEGRADATION_NONE);
+
+    stallNodeA(500);
+
+    assertThat(getDecision(A).report().getDegradation()).isEqualTo(Degradation.DEGRADATION_SLOW);
+    assertThat(getDecision(A).yieldsGroups()).isTrue();
+  }
+
+  private void stallNodeA(long durationMs) {
+    nowMs += durationMs;
+    requireNonNull(policies.get(A)).recordInterval(nowMs - durationMs, nowMs);
+    runFor(TICK_MS);
+  }
+
+  @Test
   void slowNodeLeadsIfNoOtherCan() {
     linkDelays.put(A, 250L);
     runFor(30_000);

@@ -62,6 +62,7 @@ public final class LeadershipManager {
   private volatile @Nullable WarmUp overdueWarmUp;
   private volatile boolean preparationOverdue;
   private long preparationStartMs;
+  private @Nullable Long lastActiveRunMs;
   private volatile Set<Integer> successorGroupIds = Set.of();
   private long startMs = Long.MAX_VALUE;
   private final CpuSampler cpu = new CpuSampler(Path.of("/proc"));
@@ -116,6 +117,10 @@ public final class LeadershipManager {
 
   /** Runs on the event loop. */
   public void applyPolicy(long nowMs) {
+    if (lastActiveRunMs != null) {
+      policy.recordInterval(lastActiveRunMs, nowMs);
+    }
+    lastActiveRunMs = threads.isIdle() ? null : nowMs;
     NodeObservation node = observeNode(nowMs);
     advanceWarmUp(node);
     boolean warmingUp = isWarmingUp();
@@ -168,7 +173,7 @@ public final class LeadershipManager {
     switch (report.getDegradation()) {
       case DEGRADATION_SLOW ->
           LOG.warn(
-              "Avoiding leadership: a round trip to this node's fastest peer takes {} ms, far longer than between its peers",
+              "Avoiding leadership: this process stalls, or its links are slow. A round trip to its fastest peer takes {} ms",
               report.getRoundTripMs());
       case DEGRADATION_UNSTABLE ->
           LOG.warn(

@@ -154,6 +154,11 @@ public final class NodeThreads implements AutoCloseable {
     activity.reportActivity();
   }
 
+  /** See {@link ActivityMonitor}. */
+  public boolean isIdle() {
+    return activity.isIdle();
+  }
+
   /** Like {@link #repeatInBackground}, but only every few seconds while the node is idle. */
   public void repeatWhileActive(String description, Duration interval, Runnable task) {
     Semaphore wakeups = new Semaphore(0);
