@@ -16,18 +16,34 @@ public final class LinkWriter {
   /** Adds the whole message or, if memory runs out, nothing. */
   public void addMessage(LinkMessage kind, long id, long argument, MessageLite body) {
     int bodyBytes = body.getSerializedSize();
+    int offset = reserveBytes(bodyBytes);
+    try {
+      body.writeTo(CodedOutputStream.newInstance(buffer.array(), offset, bodyBytes));
+    } catch (IOException e) {
+      throw new IllegalStateException(
+          "A " + kind + " message exceeds its size of " + bodyBytes + " bytes", e);
+    }
+    putHeader(kind, id, argument, bodyBytes).position(offset + bodyBytes);
+  }
+
+  /** Like {@link #addMessage(LinkMessage, long, long, MessageLite)}, for a serialized body. */
+  public void addMessage(LinkMessage kind, long id, long argument, byte[] body) {
+    reserveBytes(body.length);
+    putHeader(kind, id, argument, body.length).put(body);
+  }
+
+  /** Returns the offset of the next message's body. */
+  private int reserveBytes(int bodyBytes) {
     int offset = buffer.position();
     int endOffset = offset + HEADER_BYTES + bodyBytes;
     if (endOffset > buffer.capacity()) {
       buffer = ByteBuffer.allocate(Math.max(endOffset, 2 * offset)).put(buffer.array(), 0, offset);
     }
-    try {
-      body.writeTo(CodedOutputStream.newInstance(buffer.array(), offset + HEADER_BYTES, bodyBytes));
-    } catch (IOException e) {
-      throw new IllegalStateException(
-          "A " + kind + " message exceeds its size of " + bodyBytes + " bytes", e);
-    }
-    buffer.put(kind.getCode()).putLong(id).putLong(argument).putInt(bodyBytes).position(endOffset);
+    return offset + HEADER_BYTES;
+  }
+
+  private ByteBuffer putHeader(LinkMessage kind, long id, long argument, int bodyBytes) {
+    return buffer.put(kind.getCode()).putLong(id).putLong(argument).putInt(bodyBytes);
   }
 
   public int getByteCount() {

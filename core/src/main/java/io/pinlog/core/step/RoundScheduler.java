@@ -38,7 +38,7 @@ public final class RoundScheduler {
   public record Pacing(long unitNanos, long maxIntervalNanos) {
     /** One core overlaps none of a round's fixed costs, so it needs far longer intervals. */
     public static Pacing forCoreCount(int coreCount) {
-      return coreCount == 1 ? new Pacing(12_000_000, 24_000_000) : new Pacing(1_250_000, 8_000_000);
+      return coreCount == 1 ? new Pacing(12_000_000, 24_000_000) : new Pacing(1_250_000, 5_000_000);
     }
 
     long computeIntervalNanos(int callCount) {

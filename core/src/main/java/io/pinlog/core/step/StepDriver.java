@@ -230,7 +230,7 @@ public final class StepDriver {
     }
     for (WorkerCall call : extensionCalls) {
       dispatchedCalls.put(++lastCallId, call);
-      output.addMessage(LinkMessage.EXTENSION_REQUEST, lastCallId, 0, call.takeRequest());
+      output.addMessage(LinkMessage.EXTENSION_REQUEST, lastCallId, 0, call.takeBody());
     }
     extensionCalls.clear();
   }
@@ -258,7 +258,7 @@ public final class StepDriver {
       }
       dispatchedCalls.put(++lastCallId, call);
       output.addMessage(
-          LinkMessage.WORKFLOW_REQUEST, lastCallId, call.slot, call.takeRequest().getWorkflow());
+          LinkMessage.WORKFLOW_REQUEST, lastCallId, call.slot, call.takeBody());
       if (output.getByteCount() >= MAX_BATCH_BYTES) {
         host.sendBatch(output.takeBatch());
       }

@@ -36,7 +36,7 @@ public final class WorkerCall {
 
   final long deadlineNanos;
   final Consumer<Response> callback;
-  private @Nullable Request request;
+  private byte @Nullable [] body;
 
   // These belong to the admission queue.
   AdmissionQueue.@Nullable Flow flow;
@@ -48,7 +48,6 @@ public final class WorkerCall {
    * once.
    */
   public WorkerCall(Request request, long arrivalNanos, Consumer<Response> callback) {
-    this.request = request;
     this.arrivalNanos = arrivalNanos;
     this.callback = callback;
     if (request.hasWorkflow()) {
@@ -59,6 +58,8 @@ public final class WorkerCall {
       streamId = "";
       slot = request.hasSlot() ? request.getSlot() : -1;
     }
+    // On the connection's thread, whose cache has the request. A queue then holds one object for it.
+    body = (request.hasWorkflow() ? request.getWorkflow() : request).toByteArray();
     groupId = request.getGroupId();
     costBytes = Protocol.computeRequestCost(request.getSerializedSize());
     originNanos = arrivalNanos - Math.clamp(request.getAgeMs(), 0, MAX_AGE_MS) * 1_000_000L;
@@ -72,10 +73,10 @@ public final class WorkerCall {
     return !streamId.isEmpty();
   }
 
-  /** Returns the request, which the call then no longer retains. */
-  Request takeRequest() {
-    Request taken = requireNonNull(request);
-    request = null;
+  /** Returns the {@code WorkflowRequest} or else the {@code Request}, and then forgets it. */
+  byte[] takeBody() {
+    byte[] taken = requireNonNull(body);
+    body = null;
     return taken;
   }
 }

@@ -92,6 +92,10 @@ abstract class RunReader implements HistoryReader {
 
   @Override
   public final @Nullable ByteString getValue(Table table, ByteString key) {
+    // Each step looks up its request ID there, although most partitions have no outcome.
+    if (table.id() == Table.REQUEST_OUTCOMES.id() && !mayHaveEntries(table.id())) {
+      return null;
+    }
     return wrapNullable(tables.getValue(RunKeys.createKey(table.id(), key)));
   }
 
@@ -274,14 +278,17 @@ abstract class RunReader implements HistoryReader {
   }
 
   private boolean mayHaveTombstones() {
+    return mayHaveEntries(Table.TOMBSTONES.id());
+  }
+
+  private boolean mayHaveEntries(int tableId) {
     checkOpen();
-    int tableId = Table.TOMBSTONES.id();
     for (Layout.Frozen frozen : layout.frozen) {
       if (frozen.content().memtable().keys.containsTable(tableId)) {
         return true;
       }
     }
-    return layout.active.keys.containsTable(tableId) || layout.runs.hasTombstones();
+    return layout.active.keys.containsTable(tableId) || layout.runs.containsTable(tableId);
   }
 
   private byte @Nullable [] findValue(byte[] key, long hash) {

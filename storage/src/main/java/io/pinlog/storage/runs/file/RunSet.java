@@ -10,6 +10,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Immutable lists of runs. Within a kind, they are ordered from oldest to newest. */
 public final class RunSet {
+  private static final byte UNKNOWN = 0;
+  private static final byte ABSENT = 1;
+  private static final byte PRESENT = 2;
+
   public static final RunSet EMPTY = new RunSet(List.of());
 
   public final List<RunFile> all;
@@ -17,8 +21,8 @@ public final class RunSet {
   public final RunFile[] records;
   public final RunFile[] requests;
 
-  /** Null until it is first needed, because computing it reads the state runs. */
-  private volatile @Nullable Boolean tombstonesPresent;
+  /** By table ID. Each is computed on first use, from the state runs. Races only repeat that. */
+  private final byte[] tablePresences = new byte[1 << Byte.SIZE];
 
   public RunSet(List<RunFile> runs) {
     all = List.copyOf(runs);
@@ -50,12 +54,24 @@ public final class RunSet {
 
   /** Returns whether a run has the tombstone of a stream. */
   public boolean hasTombstones() {
-    Boolean present = tombstonesPresent;
-    if (present == null) {
-      present = findTombstoneSlot(0) < Slots.COUNT;
-      tombstonesPresent = present;
+    return containsTable(Table.TOMBSTONES.id());
+  }
+
+  /** Returns false if no run has a key of the table, not even a deleted one. */
+  public boolean containsTable(int tableId) {
+    byte presence = tablePresences[tableId];
+    if (presence == UNKNOWN) {
+      byte[] key = {(byte) tableId};
+      presence = ABSENT;
+      for (RunFile run : state) {
+        Cursor entry = new RunCursor(run, key, key);
+        if (entry.advanceEntry() && entry.keyBytes[entry.keyOffset] == key[0]) {
+          presence = PRESENT;
+        }
+      }
+      tablePresences[tableId] = presence;
     }
-    return present;
+    return presence == PRESENT;
   }
 
   /** Returns the first slot from {@code startSlot} with a deleted stream, or the slot count. */
