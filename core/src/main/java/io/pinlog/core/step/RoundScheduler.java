@@ -36,9 +36,14 @@ public final class RoundScheduler {
    * never waits, and callers who await each response lose little throughput.
    */
   public record Pacing(long unitNanos, long maxIntervalNanos) {
-    /** One core overlaps none of a round's fixed costs, so it needs far longer intervals. */
-    public static Pacing forCoreCount(int coreCount) {
-      return coreCount == 1 ? new Pacing(12_000_000, 24_000_000) : new Pacing(1_250_000, 5_000_000);
+    /**
+     * One core overlaps none of a round's fixed costs, so it needs far longer intervals. Those costs
+     * grow with the peers that get a frame.
+     */
+    public static Pacing forNode(int coreCount, int peerCount) {
+      return coreCount == 1
+          ? new Pacing(12_000_000, Math.min(24_000_000, 8_000_000 + 2_000_000L * peerCount))
+          : new Pacing(1_250_000, 5_000_000);
     }
 
     long computeIntervalNanos(int callCount) {
@@ -52,7 +57,7 @@ public final class RoundScheduler {
   }
 
   private final Loop loop;
-  private final Pacing pacing;
+  private Pacing pacing;
   private IntSupplier dispatcher = () -> 0;
   private List<Runnable> proposers = new ArrayList<>();
   private Round round = new Round();
@@ -67,6 +72,10 @@ public final class RoundScheduler {
     this.loop = loop;
     this.pacing = pacing;
     intervalEndNanos = loop.getNanoTime();
+  }
+
+  public void setPacing(Pacing pacing) {
+    this.pacing = pacing;
   }
 
   /** {@code dispatcher} sends a round's batch to the worker, and returns its number of calls. */

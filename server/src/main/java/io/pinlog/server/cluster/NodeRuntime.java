@@ -484,6 +484,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   private void runTick() {
     host.tick();
     threads.maybeAddApplyThreads();
+    threads.getLoop().setPeerCount(transport.getConnectionCount());
     long indexSum = 0;
     boolean leaderMissing = false;
     for (GroupRuntime group : groups.getGroups()) {

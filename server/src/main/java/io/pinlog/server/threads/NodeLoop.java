@@ -21,6 +21,8 @@ import org.slf4j.LoggerFactory;
 public final class NodeLoop implements RoundScheduler.Loop {
   private static final Logger LOG = LoggerFactory.getLogger(NodeLoop.class);
 
+  private static final int CORE_COUNT = Runtime.getRuntime().availableProcessors();
+
   /** Bound in a thread that calls {@link #wakeUp} after its tasks. */
   private static final ScopedValue<NodeLoop> DEFERRING_LOOP = ScopedValue.newInstance();
 
@@ -31,9 +33,7 @@ public final class NodeLoop implements RoundScheduler.Loop {
 
   NodeLoop(Consumer<Throwable> fatalErrorHandler) {
     this.fatalErrorHandler = fatalErrorHandler;
-    rounds =
-        new RoundScheduler(
-            this, RoundScheduler.Pacing.forCoreCount(Runtime.getRuntime().availableProcessors()));
+    rounds = new RoundScheduler(this, RoundScheduler.Pacing.forNode(CORE_COUNT, 0));
   }
 
   public EventLoop getEventLoop() {
@@ -43,6 +43,11 @@ public final class NodeLoop implements RoundScheduler.Loop {
   /** The result belongs to the loop, unless a method says otherwise. */
   public RoundScheduler getRounds() {
     return rounds;
+  }
+
+  /** Only the loop may call this. */
+  public void setPeerCount(int peerCount) {
+    rounds.setPacing(RoundScheduler.Pacing.forNode(CORE_COUNT, peerCount));
   }
 
   @Override

@@ -115,6 +115,10 @@ public final class PeerTransport implements Transport, AutoCloseable {
     return connection != null && connection.isWritable();
   }
 
+  public int getConnectionCount() {
+    return connections.size();
+  }
+
   /** Returns the last heartbeat of each connected peer, by node ID. */
   public Map<Long, PeerHeartbeat> getHeartbeats() {
     Map<Long, PeerHeartbeat> heartbeats = new HashMap<>();

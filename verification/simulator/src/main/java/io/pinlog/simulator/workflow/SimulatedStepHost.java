@@ -44,7 +44,7 @@ final class SimulatedStepHost implements StepHost, RoundScheduler.Loop {
     driver = new StepDriver(this, 8 * windowBytes, windowBytes);
     rounds =
         new RoundScheduler(
-            this, RoundScheduler.Pacing.forCoreCount(scheduler.random.nextInt(1, 5)));
+            this, RoundScheduler.Pacing.forNode(scheduler.random.nextInt(1, 5), 12));
     rounds.setDispatcher(driver::flushBatch);
   }
 
