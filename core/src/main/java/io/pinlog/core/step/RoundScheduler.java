@@ -17,8 +17,9 @@ import java.util.function.IntSupplier;
  * <p>Confined to the node's event loop. It decides only when work runs, never its result.
  */
 public final class RoundScheduler {
-  /** How long after its interval an unfinished round delays the next. */
-  static final long MAX_OVERRUN_NANOS = 2_000_000;
+  // An unfinished round delays the next by a second interval, within these limits.
+  static final long MIN_OVERRUN_NANOS = 2_000_000;
+  private static final long MAX_OVERRUN_NANOS = 5_000_000;
 
   /** The node's event loop. */
   public interface Loop {
@@ -37,8 +38,8 @@ public final class RoundScheduler {
    */
   public record Pacing(long unitNanos, long maxIntervalNanos) {
     /**
-     * One core overlaps none of a round's fixed costs, so it needs far longer intervals. Those costs
-     * grow with the peers that get a frame.
+     * One core overlaps none of a round's fixed costs, so it needs far longer intervals. Those
+     * costs grow with the peers that get a frame.
      */
     public static Pacing forNode(int coreCount, int peerCount) {
       return coreCount == 1
@@ -63,6 +64,7 @@ public final class RoundScheduler {
   private Round round = new Round();
   private long intervalEndNanos;
   private volatile long lastIntervalNanos;
+  private long overrunNanos;
   private long timerNanos;
   private boolean isTimerSet;
   private boolean isCheckQueued;
@@ -146,7 +148,7 @@ public final class RoundScheduler {
       return;
     }
     boolean isFinished = !round.isExecuting && round.openEntryCount == 0;
-    long startNanos = intervalEndNanos + (isFinished ? 0 : MAX_OVERRUN_NANOS);
+    long startNanos = intervalEndNanos + (isFinished ? 0 : overrunNanos);
     long nowNanos = loop.getNanoTime();
     if (nowNanos - startNanos >= 0) {
       startRound(nowNanos);
@@ -170,6 +172,7 @@ public final class RoundScheduler {
     round.isExecuting = callCount > 0;
     long intervalNanos = pacing.computeIntervalNanos(callCount);
     intervalEndNanos = nowNanos + intervalNanos;
+    overrunNanos = Math.clamp(intervalNanos, MIN_OVERRUN_NANOS, MAX_OVERRUN_NANOS);
     if (callCount > 0) {
       lastIntervalNanos = intervalNanos;
     }

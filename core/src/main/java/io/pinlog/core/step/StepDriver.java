@@ -257,8 +257,7 @@ public final class StepDriver {
         output.addMessage(LinkMessage.QUEUE_DELAY, 0, delayNanos, Empty.getDefaultInstance());
       }
       dispatchedCalls.put(++lastCallId, call);
-      output.addMessage(
-          LinkMessage.WORKFLOW_REQUEST, lastCallId, call.slot, call.takeBody());
+      output.addMessage(LinkMessage.WORKFLOW_REQUEST, lastCallId, call.slot, call.takeBody());
       if (output.getByteCount() >= MAX_BATCH_BYTES) {
         host.sendBatch(output.takeBatch());
       }

@@ -58,7 +58,8 @@ public final class WorkerCall {
       streamId = "";
       slot = request.hasSlot() ? request.getSlot() : -1;
     }
-    // On the connection's thread, whose cache has the request. A queue then holds one object for it.
+    // On the connection's thread, whose cache has the request. A queue then holds one object for
+    // it.
     body = (request.hasWorkflow() ? request.getWorkflow() : request).toByteArray();
     groupId = request.getGroupId();
     costBytes = Protocol.computeRequestCost(request.getSerializedSize());

@@ -75,7 +75,7 @@ class RoundSchedulerTest implements RoundScheduler.Loop {
     runTimer();
 
     assertThat(entries).hasSize(1);
-    assertThat(nowNanos).isEqualTo(RoundScheduler.MAX_OVERRUN_NANOS);
+    assertThat(nowNanos).isEqualTo(RoundScheduler.MIN_OVERRUN_NANOS);
   }
 
   @Test
@@ -91,7 +91,7 @@ class RoundSchedulerTest implements RoundScheduler.Loop {
     runTasks();
 
     assertThat(entries).hasSize(3);
-    assertThat(nowNanos).isEqualTo(RoundScheduler.MAX_OVERRUN_NANOS);
+    assertThat(nowNanos).isEqualTo(RoundScheduler.MIN_OVERRUN_NANOS);
   }
 
   @Override

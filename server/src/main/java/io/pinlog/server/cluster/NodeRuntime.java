@@ -483,7 +483,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
 
   private void runTick() {
     host.tick();
-    threads.maybeAddApplyThreads();
+    threads.maybeAddThreads();
     threads.getLoop().setPeerCount(transport.getConnectionCount());
     long indexSum = 0;
     boolean leaderMissing = false;

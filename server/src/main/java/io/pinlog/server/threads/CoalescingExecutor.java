@@ -3,6 +3,7 @@ package io.pinlog.server.threads;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -57,8 +58,19 @@ final class CoalescingExecutor implements Executor {
    */
   void maybeAddThread() {
     if (reserveThread()) {
-      pool.execute(this::runTasks);
+      try {
+        pool.execute(this::runTasks);
+      } catch (RejectedExecutionException e) {
+        abandonTasks();
+        throw e;
+      }
     }
+  }
+
+  /** The pool has been shut down. */
+  private synchronized void abandonTasks() {
+    threadCount--;
+    tasks.clear();
   }
 
   private synchronized boolean reserveThread() {

@@ -70,9 +70,10 @@ public final class NodeThreads implements AutoCloseable {
           Integer.MAX_VALUE,
           new SynchronousQueue<>());
 
+  private final CoalescingExecutor readExecutor;
   private final CoalescingExecutor leaderExecutor;
   private final CoalescingExecutor followerExecutor;
-  private final ExecutorService readExecutor =
+  private final ExecutorService readPool =
       createReadPool(new ShortSliceThreadFactory("pinlog-read"));
   private final ExecutorService scanExecutor =
       createReadPool(new DefaultThreadFactory("pinlog-scan", true));
@@ -87,8 +88,9 @@ public final class NodeThreads implements AutoCloseable {
     this.fatalErrorHandler = fatalErrorHandler;
     loop = new NodeLoop(fatalErrorHandler);
     eventLoop = loop.getEventLoop();
-    leaderExecutor = createApplyExecutor(applyPool, LEADER_WAIT_NANOS);
-    followerExecutor = createApplyExecutor(followerPool, FOLLOWER_WAIT_NANOS);
+    leaderExecutor = createExecutor(applyPool, APPLY_THREAD_COUNT, LEADER_WAIT_NANOS);
+    readExecutor = createExecutor(readPool, READ_THREAD_COUNT, LEADER_WAIT_NANOS);
+    followerExecutor = createExecutor(followerPool, APPLY_THREAD_COUNT, FOLLOWER_WAIT_NANOS);
   }
 
   public EventLoop getEventLoop() {
@@ -108,7 +110,10 @@ public final class NodeThreads implements AutoCloseable {
   }
 
   /** Must be called periodically; see {@link CoalescingExecutor#maybeAddThread}. */
-  public void maybeAddApplyThreads() {
+  public void maybeAddThreads() {
+    if (!readPool.isShutdown()) {
+      readExecutor.maybeAddThread();
+    }
     leaderExecutor.maybeAddThread();
     followerExecutor.maybeAddThread();
   }
@@ -210,7 +215,7 @@ public final class NodeThreads implements AutoCloseable {
 
   /** Awaits the running queries, and rejects later ones. */
   public void stopReadThreads() {
-    stopPool(readExecutor);
+    stopPool(readPool);
     stopPool(scanExecutor);
   }
 
@@ -248,10 +253,10 @@ public final class NodeThreads implements AutoCloseable {
     }
   }
 
-  private CoalescingExecutor createApplyExecutor(Executor pool, long maxWaitNanos) {
+  private CoalescingExecutor createExecutor(Executor pool, int maxThreadCount, long maxWaitNanos) {
     return new CoalescingExecutor(
         task -> pool.execute(() -> loop.runWithoutWakeups(task)),
-        APPLY_THREAD_COUNT,
+        maxThreadCount,
         maxWaitNanos,
         System::nanoTime,
         loop::wakeUp);

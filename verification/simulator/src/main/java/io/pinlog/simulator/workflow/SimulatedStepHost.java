@@ -43,8 +43,7 @@ final class SimulatedStepHost implements StepHost, RoundScheduler.Loop {
     long windowBytes = 4096L << scheduler.random.nextInt(8);
     driver = new StepDriver(this, 8 * windowBytes, windowBytes);
     rounds =
-        new RoundScheduler(
-            this, RoundScheduler.Pacing.forNode(scheduler.random.nextInt(1, 5), 12));
+        new RoundScheduler(this, RoundScheduler.Pacing.forNode(scheduler.random.nextInt(1, 5), 12));
     rounds.setDispatcher(driver::flushBatch);
   }
 
