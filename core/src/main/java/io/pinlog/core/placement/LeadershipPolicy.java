@@ -96,6 +96,9 @@ public final class LeadershipPolicy {
             .setRoundTripMs(grayFailures.getRoundTripMs())
             .setCpuPercent(node.cpuPercent());
     Map<Integer, Transfer> transfers = offers.offerGroups(node, ledGroupIds, report, nowMs);
+    if (hasServed && !observed.canServe() && !degraded) {
+      addFallbackTransfers(node, transfers);
+    }
     if (!transfers.isEmpty()) {
       grayFailures.recordTransfer(nowMs);
     }
@@ -125,6 +128,29 @@ public final class LeadershipPolicy {
                   return partition.getSuccessorNodeId() != before.getSuccessorNodeId()
                       || partition.getOffer() != before.getOffer();
                 });
+  }
+
+  /**
+   * A voter that is degraded or warming up takes no group that is yielded, but serves better than a
+   * leader that cannot. It does not pass the group back, because this node avoids leadership too.
+   */
+  private static void addFallbackTransfers(NodeObservation node, Map<Integer, Transfer> transfers) {
+    for (NodeObservation.HostedGroup group : node.listLedGroups()) {
+      List<Long> voterIds =
+          group.status().caughtUpMembers().stream()
+              .filter(group.status().configuration()::isVoter)
+              .toList();
+      if (group.isPartition() && voterIds.stream().noneMatch(node::isWarm)) {
+        voterIds.stream()
+            .filter(
+                id ->
+                    node.getReport(id).getState() == LEADERSHIP_WARMING_UP
+                        || node.getReport(id).getDegradation() != Degradation.DEGRADATION_NONE)
+            .findFirst()
+            .map(id -> new Transfer(id, "this node cannot serve, and no other voter is warm"))
+            .ifPresent(transfer -> transfers.putIfAbsent(group.getId(), transfer));
+      }
+    }
   }
 
   private void trackLedGroups(NodeObservation node, long nowMs) {

@@ -93,6 +93,22 @@ final class LeadershipPolicyTest {
   }
 
   @Test
+  void leaderThatCannotServePrefersAVoterThatIsWarmingUp() {
+    runFor(2_000);
+    warmingIds.add(B);
+    stoppingIds.add(C);
+    runFor(1_000);
+    assertThat(moves).noneMatch(move -> move.targetId() == B);
+
+    ineligibleIds.add(A);
+    runFor(TICK_MS);
+    assertThat(leaderIds).containsAllEntriesOf(Map.of(3, B, 6, B, 9, B));
+    moves.clear();
+    runFor(10_000);
+    assertThat(moves).isEmpty();
+  }
+
+  @Test
   void nodeThatIsSlowWheneverItLeadsGetsLeadershipLessAndLessOften() {
     for (int second = 0; second < 1_800; second++) {
       linkDelays.put(A, leaderIds.containsValue(A) ? 250L : 0L);
