@@ -85,6 +85,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [Loading releases](release-loading.md) | Holds |
 | [Retiring, collecting and upgrading](release-lifecycle.md) | Holds |
 | [Coordinating a takeover](takeover.md) | Amended by [standby](standby.md) and [rollback](rollback.md) |
+| [Kubernetes](kubernetes.md) | Holds |
 | [Rollbacks and finalizations](rollback-fence.md) | A rollback hands off first, and a finalization continues from snapshots |
 | [One route for each schema](conversion-routes.md) | Holds |
 | [Background replay and state checksums](background-replay.md) | Holds |

@@ -5,9 +5,11 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.PlacementSettings;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Lookups in a cluster map. */
@@ -69,5 +71,14 @@ public final class ClusterMaps {
                 group.getReplicaNodeIdsList().contains(nodeId)
                     || group.getRetiringNodeIdsList().contains(nodeId))
         .toList();
+  }
+
+  /** Returns the removed nodes that every group has replaced. Those can never return. */
+  public static Set<Long> listBannedIds(ClusterMap map) {
+    Set<Long> nodeIds = new HashSet<>(map.getRemovedNodeIdsList());
+    if (!nodeIds.isEmpty()) {
+      map.getGroupsList().forEach(group -> listHostIds(group).forEach(nodeIds::remove));
+    }
+    return nodeIds;
   }
 }

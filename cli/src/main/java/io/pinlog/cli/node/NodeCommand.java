@@ -15,6 +15,7 @@ import io.pinlog.client.Credentials;
 import io.pinlog.importer.cutover.FenceWatchdog;
 import io.pinlog.importer.cutover.SourceProber;
 import io.pinlog.server.membership.ClusterIdFile;
+import io.pinlog.server.membership.DataDirectory;
 import io.pinlog.server.node.NodeConfig;
 import io.pinlog.server.node.NodeServer;
 import io.pinlog.server.security.NodeSecurity;
@@ -58,6 +59,14 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
       description =
           "Holds the ID of the only cluster that the node may be in, and is written when it joins. Put it on another disk than DIR. Default: DIR.cluster-id.")
   private @Nullable Path clusterIdFile;
+
+  // It is off because it deletes data. Turn it on where volumes outlive their nodes
+  // (journal/kubernetes.md).
+  @Option(
+      names = "--rejoin-if-removed",
+      description =
+          "If DIR belongs to a node that the cluster has removed, empty it and join as a new node.")
+  private boolean rejoinIfRemoved;
 
   @Option(
       names = "--listen",
@@ -183,6 +192,11 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
     Precompiler.compileTrainedMethods(
         inProcessWorker ? Precompiler.Role.STORE_AND_WORKER : Precompiler.Role.STORE);
     try {
+      if (rejoinIfRemoved) {
+        try (DataDirectory directory = DataDirectory.open(dataDirectory)) {
+          directory.clearIfBanned();
+        }
+      }
       startedServer.complete(
           new NodeServer(
               config,

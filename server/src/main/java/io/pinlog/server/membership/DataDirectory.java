@@ -4,7 +4,9 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.primitives.Ints;
+import io.pinlog.api.ClusterMaps;
 import io.pinlog.api.PrivateFiles;
 import io.pinlog.api.v1.NodeFile;
 import io.pinlog.core.replica.CorruptDataException;
@@ -126,6 +128,31 @@ public final class DataDirectory implements Closeable {
               .formatted(path));
     }
     return NodeFile.newBuilder().setNodeId(new SecureRandom().nextLong(1, Long.MAX_VALUE)).build();
+  }
+
+  /**
+   * Empties the directory if its node is banned. The node files go last, so a repetition ends it.
+   */
+  public void clearIfBanned() throws IOException {
+    NodeFile file = loadNodeFile();
+    if (!ClusterMaps.listBannedIds(file.getClusterMap()).contains(file.getNodeId())) {
+      return;
+    }
+    LOG.info(
+        "Node {} was removed from the cluster; deleting its data to join as a new node",
+        ClusterMaps.formatNodeId(file.getNodeId()));
+    List<Path> lastPaths = List.of(path.resolve("node.copy"), path.resolve("node"));
+    for (Path entry : MoreFiles.listFiles(path)) {
+      if (!lastPaths.contains(entry) && !entry.equals(path.resolve("lock"))) {
+        MoreFiles.deleteRecursively(entry, RecursiveDeleteOption.ALLOW_INSECURE);
+      }
+    }
+    for (Path entry : lastPaths) {
+      try (FileChannel directory = FileChannel.open(path)) {
+        directory.force(true);
+      }
+      Files.deleteIfExists(entry);
+    }
   }
 
   public synchronized void saveNodeFile(NodeFile nodeFile) {

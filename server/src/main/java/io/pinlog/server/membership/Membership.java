@@ -67,16 +67,7 @@ public final class Membership {
                   file.getLostNodeIdsList().stream(),
                   file.getClusterMap().getRemovedNodeIdsList().stream())
               .collect(toUnmodifiableSet()),
-          listBannedIds(file.getClusterMap()));
-    }
-
-    private static Set<Long> listBannedIds(ClusterMap map) {
-      Set<Long> nodeIds = new HashSet<>(map.getRemovedNodeIdsList());
-      if (!nodeIds.isEmpty()) {
-        map.getGroupsList()
-            .forEach(group -> ClusterMaps.listHostIds(group).forEach(nodeIds::remove));
-      }
-      return nodeIds;
+          ClusterMaps.listBannedIds(file.getClusterMap()));
     }
 
     /** Returns the file without the groups and nodes that this node needs no connection to. */

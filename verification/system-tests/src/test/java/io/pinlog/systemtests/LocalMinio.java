@@ -2,11 +2,9 @@ package io.pinlog.systemtests;
 
 import com.github.davidmoten.aws.lw.client.Client;
 import com.github.davidmoten.aws.lw.client.HttpMethod;
-import com.google.common.base.Splitter;
 import io.pinlog.local.cluster.FreePorts;
 import io.pinlog.local.cluster.LocalClusterOptions;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -31,9 +29,7 @@ public final class LocalMinio implements AutoCloseable {
   private Process process;
 
   public static boolean isInstalled() {
-    return Splitter.on(':')
-        .splitToStream(System.getenv("PATH"))
-        .anyMatch(directory -> Files.isExecutable(Path.of(directory, "minio")));
+    return Programs.isInstalled("minio");
   }
 
   public void configureNodes(LocalClusterOptions options) {
