@@ -41,7 +41,7 @@ class OneCoreNodeTest {
         .untilAsserted(
             () -> {
               ProcessHandle worker = node.findWorkerProcess().orElseThrow();
-              assertThat(readNiceness(node.findStoreProcess().orElseThrow(), "pinlog-raft"))
+              assertThat(readNiceness(node.findStoreProcess().orElseThrow(), "pinlog-loop"))
                   .isGreaterThanOrEqualTo(6);
               assertThat(readNiceness(worker, "ForkJoinPool")).isEqualTo(inheritedNiceness);
             });
