@@ -1,5 +1,6 @@
 package io.pinlog.benchmarks;
 
+import io.pinlog.benchmarks.throughput.SearchScenario;
 import io.pinlog.benchmarks.backup.BackupScenario;
 import io.pinlog.benchmarks.deploy.DeployScenario;
 import io.pinlog.benchmarks.deploy.ReplayScenario;
@@ -59,6 +60,7 @@ import picocli.CommandLine.ScopeType;
       ResizeScenario.class,
       RestartScenario.class,
       RetentionScenario.class,
+      SearchScenario.class,
       StepsScenario.class,
       UpgradeScenario.class,
       VersionsScenario.class,
