@@ -1,5 +1,7 @@
 package io.pinlog.systemtests.gateway;
 
+import io.pinlog.systemtests.monitoring.BrowserTests;
+import java.util.Map;
 import static io.pinlog.client.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -150,6 +152,16 @@ class TransportTest {
       leader.start();
       CLUSTER.getCluster().waitUntilHealthy();
     }
+  }
+
+  @Test
+  void consoleSearchesAndLinksParentsAndChildren() throws Exception {
+    String quote = QUOTE_DATA.replace("Acme", "Console");
+    runCommand("workflow", "signal", "transport/console", "QuoteRequested", quote);
+    runCommand("workflow", "signal", "transport/console", "QuoteAccepted", "--wait=60");
+    runCommand("index", "create", "transport", "main", "--fields", "customer,cents,absent");
+    BrowserTests.runFiles(
+        "transport.test.js", Map.of("CONSOLE_URL", "http://" + http.address() + "/"));
   }
 
   private static Payload createPayload(String type, String json) {
