@@ -1,6 +1,5 @@
 package io.pinlog.benchmarks;
 
-import io.pinlog.benchmarks.throughput.SearchScenario;
 import io.pinlog.benchmarks.backup.BackupScenario;
 import io.pinlog.benchmarks.deploy.DeployScenario;
 import io.pinlog.benchmarks.deploy.ReplayScenario;
@@ -24,6 +23,7 @@ import io.pinlog.benchmarks.throughput.CapacityScenario;
 import io.pinlog.benchmarks.throughput.HotStreamScenario;
 import io.pinlog.benchmarks.throughput.LatencyScenario;
 import io.pinlog.benchmarks.throughput.OverloadScenario;
+import io.pinlog.benchmarks.throughput.SearchScenario;
 import io.pinlog.benchmarks.throughput.StepsScenario;
 import io.pinlog.benchmarks.upgrade.UpgradeScenario;
 import picocli.CommandLine;

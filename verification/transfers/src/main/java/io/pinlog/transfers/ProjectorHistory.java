@@ -24,6 +24,10 @@ final class ProjectorHistory {
   private final Map<SaleRelease, Long> firstNumbers = new HashMap<>();
 
   private final List<Generation> generations = new ArrayList<>();
+
+  /** The last generation in which each JAR was offered beside another version of the rows. */
+  private final Map<SaleRelease, Long> offerNumbers = new HashMap<>();
+
   private long versionChangeNumber;
 
   ProjectorHistory(Consumer<ProjectorPath> pathCounter) {
@@ -58,6 +62,9 @@ final class ProjectorHistory {
   /** A ramping JAR has projectors although it need not serve a version. */
   void addRelease(SaleRelease release) {
     deployedReleases.add(release);
+    if (release.getRowVersion() != getLastGeneration().current().getRowVersion()) {
+      offerNumbers.put(release, getLastGeneration().number());
+    }
   }
 
   /** Returns every deployed projector of {@code rowVersion}. */
@@ -112,7 +119,7 @@ final class ProjectorHistory {
     }
     List<Optional<String>> entries = new ArrayList<>();
     listProjectors(current.getRowVersion()).stream()
-        .filter(other -> other.logicVersion() > current.logicVersion() && other.readsEvent(event))
+        .filter(other -> isNewer(other, generation) && other.readsEvent(event))
         .forEach(other -> entries.add(Optional.of(other + " " + event)));
     SaleRelease writer = generation.writers().get(writerVersion);
     if (writer == null
@@ -122,6 +129,12 @@ final class ProjectorHistory {
       entries.add(Optional.empty());
     }
     return entries;
+  }
+
+  /** After a rollback, any logic can ramp beside the outdated rows of {@code generation}. */
+  private boolean isNewer(SaleRelease release, Generation generation) {
+    return release.logicVersion() > generation.current().logicVersion()
+        || offerNumbers.getOrDefault(release, 0L) > generation.number();
   }
 
   private long getFirstNumber() {

@@ -54,7 +54,8 @@ public final class SearchScenario extends PinnedScenario {
       runTrials(run, target, "indexed");
       stopwatch.reset().start();
       Polling.waitUntil(
-          () -> search.searchWorkflows(INDEX.getStreamType(), "total = 0").getLagMs() == 0, TIMEOUT);
+          () -> search.searchWorkflows(INDEX.getStreamType(), "total = 0").getLagMs() == 0,
+          TIMEOUT);
       run.putResult("catchUpSeconds", stopwatch.elapsed().toMillis() / 1e3);
 
       measureSearches(run, search);

@@ -1,7 +1,5 @@
 package io.pinlog.systemtests.gateway;
 
-import io.pinlog.systemtests.monitoring.BrowserTests;
-import java.util.Map;
 import static io.pinlog.client.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -21,8 +19,10 @@ import io.pinlog.client.WorkflowClient;
 import io.pinlog.local.cluster.Examples;
 import io.pinlog.local.cluster.LocalNode;
 import io.pinlog.systemtests.ClusterExtension;
+import io.pinlog.systemtests.monitoring.BrowserTests;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.BeforeAll;
