@@ -22,7 +22,9 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [Scrubbing, replica comparison, and full and slow disks](disk-faults.md) | Holds |
 | [Replicas compare the hashes of their writes](write-hashes.md) | Holds |
 | [A late upload has no key](archive-keys.md) | Holds |
-| [Backup and restore](backup.md) | Holds |
+| [Backup and restore](backup.md) | Amended by [backup-layers](backup-layers.md) |
+| [Nodes write and restore backups](backup-layers.md) | Holds |
+| [A standby region](standby-region.md) | Design; not built |
 | [A build implements two feature levels](feature-levels.md) | Holds |
 
 ## Cluster

@@ -5,6 +5,8 @@
 A backup must be online and incremental, and restore into a cluster with another identity. Records contain their epoch and log index
 and must not change, but a new cluster's Raft log starts at 1.
 
+From feature level 4, [layers](backup-layers.md) replace what the next section chose. The rest holds for both.
+
 ## What to copy
 
 These options were compared on paper; only the last was built.
@@ -54,8 +56,7 @@ Neither command was profiled, and a backup's effect on step latency was not meas
 
 ## Not done
 
-Restore into another partition count (the log indexes of merged partitions would collide), resuming an import, pruning old backups,
-and resuming a partly written backup.
+Restore into another partition count (the log indexes of merged partitions would collide), resuming an import, and pruning old backups.
 
 ## Effect keys after a restore
 

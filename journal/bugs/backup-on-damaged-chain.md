@@ -16,7 +16,7 @@ It verifies their SHA-256 first, and fails on a mismatch.
 
 ## Cost
 
-Each increment reads all files of the previous backup.
+Each increment reads all files of the previous backup. From feature level 4 it [reads only those that were modified later](../backup-layers.md#checking-the-chain).
 
 ## Test
 

@@ -16,6 +16,7 @@
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-client</artifactId></dependency>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-importer</artifactId></dependency>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-local-cluster</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-object-store</artifactId></dependency>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-storage</artifactId></dependency>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-test-support</artifactId></dependency>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-testkit</artifactId></dependency>

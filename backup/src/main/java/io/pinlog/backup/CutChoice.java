@@ -1,5 +1,8 @@
 package io.pinlog.backup;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import io.pinlog.api.v1.Deployment;
 import static java.util.Objects.requireNonNull;
 
 import io.pinlog.api.PinlogException;
@@ -77,7 +80,20 @@ final class CutChoice implements AutoCloseable {
 
   /** Has the leaders keep only the chosen commits, and returns each one's catalog and log index. */
   List<BackupResponse> selectCommits() {
-    return runStep(Step.SELECT).stream().map(HoldResponse::getPartition).toList();
+    // The catalogs of a thousand partitions have the same deployments, which can be large.
+    Interner<Deployment> deployments = Interners.newStrongInterner();
+    return Parallel.mapConcurrently(
+        partitions,
+        partition -> {
+          BackupResponse.Builder commit =
+              sendStep(partition, Step.SELECT, STEP_TIMEOUT).getPartition().toBuilder();
+          for (var application : commit.getCatalogBuilder().getApplicationsBuilderList()) {
+            List<Deployment> shared =
+                application.getDeploymentsList().stream().map(deployments::intern).toList();
+            application.clearDeployments().addAllDeployments(shared);
+          }
+          return commit.build();
+        });
   }
 
   @Override

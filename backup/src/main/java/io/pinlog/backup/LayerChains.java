@@ -65,10 +65,11 @@ final class LayerChains {
       for (BackupLayer layer : listLayers(index)) {
         List<BackupPiece> pieces =
             layer.getKind() == kind ? restrictLayer(layer, slots).getPiecesList() : List.of();
+        BackupLayer header = layer.toBuilder().clearPieces().build();
         for (int pieceIndex = 0; pieceIndex < pieces.size(); pieceIndex++) {
           staged.add(
               StagedPiece.newBuilder()
-                  .setKind(kind)
+                  .setLayer(header)
                   .setPiece(pieces.get(pieceIndex))
                   .setEndsLayer(pieceIndex == pieces.size() - 1)
                   .build());

@@ -185,7 +185,10 @@ final class PartitionUpload {
             .setProbeName(context.probeName());
     UploadResponse response = context.nodes().limitRelays(isRelayed, request, this::sendUpload);
     if (!response.getIsBoundaryLost()) {
-      layer.addAllPieces(response.getPiecesList());
+      layer
+          .setLowIndex(range.getStart().getLogIndex())
+          .setHighIndex(end.getLogIndex())
+          .addAllPieces(response.getPiecesList());
       upload.setNextKey(response.getNextKey()).setIsFinished(response.getNextKey().isEmpty());
     } else if (layer.getIsFull()) {
       // The state at the end marker is gone. A later layer, or the tail, copies all of it.

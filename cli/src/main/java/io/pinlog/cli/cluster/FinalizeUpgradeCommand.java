@@ -1,5 +1,10 @@
 package io.pinlog.cli.cluster;
 
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ProjectionResponse;
+import java.util.List;
+import java.util.Optional;
+import picocli.CommandLine.Option;
 import static io.pinlog.client.Futures.await;
 
 import io.pinlog.api.FeatureLevels;
@@ -24,57 +29,81 @@ import picocli.CommandLine.Command;
         "Enable the formats of the build that every node runs. This ends the option to roll back.")
 public final class FinalizeUpgradeCommand extends ClientCommand {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
-  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
 
   record FinalizationJson(int featureLevel) {}
+
+  @Option(
+      names = "--skip-searches",
+      description =
+          "Do not wait for projections to search for missed state changes. Their reads fail until they have.")
+  private boolean skipsSearches;
 
   @Override
   protected void runCommand(PinlogClient client) throws InterruptedException {
     ClusterClient cluster = new ClusterClient(client);
     if (FeatureLevels.getActiveLevel(await(cluster.getClusterMap())) < FeatureLevels.FOURTH_LEVEL) {
-      awaitSearches(client, Set.of(SearchState.SEARCH_RUNNING));
+      awaitSearches(client, Set.of(SearchState.SEARCH_RUNNING))
+          .ifPresent(FinalizeUpgradeCommand::refuseFinalization);
     }
     int level = FeatureLevels.getActiveLevel(await(cluster.finalizeUpgrade()));
     if (level >= FeatureLevels.FOURTH_LEVEL) {
-      awaitSearches(client, Set.of(SearchState.SEARCH_RUNNING, SearchState.SEARCH_FOUND));
+      awaitSearches(client, Set.of(SearchState.SEARCH_RUNNING, SearchState.SEARCH_FOUND))
+          .ifPresent(this::printProgress);
     }
     printResult(
         new FinalizationJson(level),
         "The cluster is at feature level " + level + ", the highest that its nodes support.");
   }
 
-  /**
-   * At feature level 4, a projection's reads fail until its search for missed state changes has
-   * ended. Waiting first only avoids that, so a projection without a status is skipped.
-   */
-  private void awaitSearches(PinlogClient client, Set<SearchState> awaitedStates)
-      throws InterruptedException {
-    RequestExecutor executor = client.withTimeout(STATUS_TIMEOUT);
-    try {
-      for (ApplicationState state : await(new DeployClient(client).listApplications())) {
-        for (ProjectionManifest projection : state.getDeployment().getProjectionsList()) {
-          awaitSearch(new ProjectionClient(executor), projection.getName(), awaitedStates);
-        }
-      }
-    } catch (PinlogException e) {
-      printProgress("Cannot list the projections: " + e.getMessage());
-    }
+  private static void refuseFinalization(String problem) {
+    throw new PinlogException(
+        ErrorCode.CONFLICT, problem + "\nCorrect that, or pass --skip-searches");
   }
 
-  private void awaitSearch(ProjectionClient projections, String name, Set<SearchState> awaited)
+  /**
+   * At feature level 4, a projection's reads fail until its search for missed state changes has
+   * ended. Describes a search that an error holds up.
+   */
+  private Optional<String> awaitSearches(PinlogClient client, Set<SearchState> awaitedStates)
       throws InterruptedException {
-    try {
-      for (int pollCount = 0;
-          await(projections.getStatus(name)).getPartitionsList().stream()
-              .anyMatch(partition -> awaited.contains(partition.getSearchState()));
-          pollCount++) {
-        if (pollCount == 0) {
-          printProgress("Waiting for projection " + name + " to search for missed state changes");
-        }
-        Thread.sleep(POLL_INTERVAL);
+    if (skipsSearches) {
+      return Optional.empty();
+    }
+    ProjectionClient projections = new ProjectionClient(client);
+    Optional<String> problem = Optional.empty();
+    for (ApplicationState state : await(new DeployClient(client).listApplications())) {
+      for (ProjectionManifest projection : state.getDeployment().getProjectionsList()) {
+        Optional<String> cause = awaitSearch(projections, projection.getName(), awaitedStates);
+        problem =
+            cause.isEmpty()
+                ? problem
+                : Optional.of(
+                    "Projection %s cannot search for missed state changes: %s"
+                        .formatted(projection.getName(), cause.get()));
       }
-    } catch (PinlogException e) {
-      printProgress("Projection " + name + " has no status: " + e.getMessage());
+    }
+    return problem;
+  }
+
+  private Optional<String> awaitSearch(
+      ProjectionClient projections, String name, Set<SearchState> awaitedStates)
+      throws InterruptedException {
+    for (int pollCount = 0; ; pollCount++) {
+      List<ProjectionResponse> partitions;
+      try {
+        partitions = await(projections.getStatus(name)).getPartitionsList();
+      } catch (PinlogException e) {
+        return Optional.of(e.getFailure().getMessage());
+      }
+      if (partitions.stream().noneMatch(found -> awaitedStates.contains(found.getSearchState()))) {
+        return partitions.stream()
+            .filter(found -> found.getSearchState() == SearchState.SEARCH_BLOCKED)
+            .map(found -> found.getError().isEmpty() ? found.getWarning() : found.getError())
+            .findFirst();
+      } else if (pollCount == 0) {
+        printProgress("Waiting for projection " + name + " to search for missed state changes");
+      }
+      Thread.sleep(POLL_INTERVAL);
     }
   }
 }

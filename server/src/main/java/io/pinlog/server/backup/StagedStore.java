@@ -146,7 +146,7 @@ final class StagedStore {
       if (content == null) {
         return false;
       }
-      session.loader.loadPiece(staged.getKind(), content);
+      session.loader.loadPiece(staged.getLayer(), content);
       if (staged.getEndsLayer()) {
         session.loader.finishLayer();
       }

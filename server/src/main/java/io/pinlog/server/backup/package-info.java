@@ -1,4 +1,4 @@
-/** A node's part in a backup and in a restore. journal/backup.md explains the design. */
+/** A node's part in a backup and in a restore. journal/backup-layers.md explains the design. */
 @NullMarked
 package io.pinlog.server.backup;
 

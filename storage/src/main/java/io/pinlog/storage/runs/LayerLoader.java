@@ -1,5 +1,7 @@
 package io.pinlog.storage.runs;
 
+import io.pinlog.api.v1.BackupLayer;
+import io.pinlog.core.replica.CorruptDataException;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.LayerKind;
@@ -24,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  * exception, the store is incomplete. Not thread-safe; blocks.
  */
 public final class LayerLoader implements AutoCloseable {
-  /** Merges leave a run of this many blocks alone. */
-  private static final int RECORD_RUN_BLOCK_COUNT = 1 << 20;
-
   /** The size of a run of request IDs, which is sorted in memory. */
   private static final int REQUEST_RUN_BLOCK_COUNT = 2048;
 
@@ -35,13 +34,10 @@ public final class LayerLoader implements AutoCloseable {
   private final SlotRange slots;
   private final long hashSeed;
 
-  /** The open run, and the state that precedes it. */
-  private @Nullable RunWriter writer;
+  /** The open layer, and the state that precedes it. */
+  private @Nullable DividingWriter writer;
 
   private RunView earlier;
-  private long runBytes;
-  private long minLogIndex = Long.MAX_VALUE;
-  private long maxLogIndex;
 
   /** The hash and the location of each request ID that has not been written. */
   private long[] pairs = new long[0];
@@ -63,38 +59,38 @@ public final class LayerLoader implements AutoCloseable {
     earlier = (RunView) store.openView();
   }
 
-  /** Adds the next piece of the current layer. */
-  public void loadPiece(LayerKind kind, byte[] content) throws IOException {
+  /** Adds the next piece of {@code layer}, which must be the same until {@link #finishLayer}. */
+  public void loadPiece(BackupLayer layer, byte[] content) throws IOException {
     if (!Merge.hasSpace(store, 4L * content.length + Merge.getStepBytes(store))) {
       throw new IOException("The disk of " + store.files.directory + " is full");
     }
-    boolean isState = kind == LayerKind.LAYER_STATE;
+    boolean isState = layer.getKind() == LayerKind.LAYER_STATE;
     if (writer == null) {
+      // A run of the state ends at no commit of the new partition.
       writer =
-          new RunWriter(
-              store.files, isState ? RunKind.STATE : RunKind.RECORDS, hashSeed, RunOrigin.MERGE);
+          new DividingWriter(
+              store.files,
+              isState ? RunKind.STATE : RunKind.RECORDS,
+              hashSeed,
+              slots,
+              slots,
+              isState ? Long.MAX_VALUE : layer.getLowIndex() + 1,
+              isState ? 0 : layer.getHighIndex());
     }
-    runBytes += content.length;
     writer.copyEntries(
-        new PieceCursor(content, isState ? _ -> true : this::indexChunk),
+        new PieceCursor(content, entry -> isState || indexChunk(layer, entry)),
         new EntryFilter(List.of(earlier.layout.runs.state), hashSeed, isState ? slots : null),
         Long.MAX_VALUE);
     if (pairCount * RequestIds.ITEM_BYTES >= REQUEST_RUN_BLOCK_COUNT * options.blockBytes()) {
       saveRequestIds();
     }
-    if (!isState && runBytes >= (long) RECORD_RUN_BLOCK_COUNT * options.blockBytes()) {
-      finishLayer();
-    }
   }
 
   public void finishLayer() throws IOException {
     if (writer != null) {
-      store.installMergedRuns(List.of(), writer.finishRun(slots, minLogIndex, maxLogIndex), null);
+      store.installMergedRuns(List.of(), writer.finishRuns(), null);
     }
     writer = null;
-    runBytes = 0;
-    minLogIndex = Long.MAX_VALUE;
-    maxLogIndex = 0;
     earlier.close();
     earlier = (RunView) store.openView();
   }
@@ -106,17 +102,17 @@ public final class LayerLoader implements AutoCloseable {
     store.beginTransaction().commit(1, descriptor);
   }
 
-  /** Deletes the open run. The caller closes the store. */
+  /** Deletes the open layer. The caller closes the store. */
   @Override
   public void close() throws IOException {
     earlier.close();
     if (writer != null) {
-      writer.discardRun();
+      writer.discardRuns();
     }
   }
 
-  /** Returns whether the store gets {@code chunk}, and then notes its indexes and request IDs. */
-  private boolean indexChunk(Cursor chunk) {
+  /** Returns whether the store gets {@code chunk}, and then notes its request IDs. */
+  private boolean indexChunk(BackupLayer layer, Cursor chunk) {
     if (!ChunkReader.hasStreamKey(chunk, streamKey)) {
       streamKey = ChunkReader.copyStreamKey(chunk);
       streamHash = earlier.hashKey(streamKey);
@@ -124,8 +120,11 @@ public final class LayerLoader implements AutoCloseable {
     }
     for (ChunkReader records = new ChunkReader(chunk);
         isStreamIncluded && records.advanceRecord(); ) {
-      minLogIndex = Math.min(minLogIndex, records.logIndex);
-      maxLogIndex = Math.max(maxLogIndex, records.logIndex);
+      if (records.logIndex <= layer.getLowIndex() || records.logIndex > layer.getHighIndex()) {
+        throw new CorruptDataException(
+            "Expected a log index above %d and up to %d, found %d"
+                .formatted(layer.getLowIndex(), layer.getHighIndex(), records.logIndex));
+      }
       long hash = RunKeys.hashRequestId(records.readRequestId(), streamHash);
       if (hash != 0) {
         pairs = Longs.ensureCapacity(pairs, 2 * pairCount + 2, pairs.length);

@@ -1,5 +1,7 @@
 package io.pinlog.storage.runs;
 
+import io.pinlog.api.v1.BackupLayer;
+import io.pinlog.api.v1.LayerRangeOrBuilder;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -37,7 +39,19 @@ class LayerTest {
   private static final int PIECE_BYTES = 700;
   private static final Table TABLE = Table.TASKS;
 
-  private record Layer(LayerKind kind, List<byte[]> pieces) {}
+  private record Layer(LayerRangeOrBuilder range, List<byte[]> pieces) {
+    LayerKind kind() {
+      return range.getKind();
+    }
+
+    BackupLayer describeLayer() {
+      return BackupLayer.newBuilder()
+          .setKind(kind())
+          .setLowIndex(range.getStart().getLogIndex())
+          .setHighIndex(range.getEnd().getLogIndex())
+          .build();
+    }
+  }
 
   private final StoreFixture fixture = new StoreFixture();
   private final List<PowerLossDirectory> directories =
@@ -224,7 +238,7 @@ class LayerTest {
       }
       applyEntries(random.nextInt(8) == 0 ? 1 : 0, /* deletes= */ false);
     } while (!key.isEmpty());
-    layers.add(new Layer(range.getKind(), pieces));
+    layers.add(new Layer(range, pieces));
     return true;
   }
 
@@ -241,7 +255,7 @@ class LayerTest {
       while (reader.hasNextPiece()) {
         pieces.add(reader.readPiece(PIECE_BYTES).content());
       }
-      layers.add(new Layer(kind, pieces));
+      layers.add(new Layer(range, pieces));
     }
   }
 
@@ -253,7 +267,7 @@ class LayerTest {
       for (LayerKind kind : List.of(LayerKind.LAYER_STATE, LayerKind.LAYER_RECORDS)) {
         for (Layer layer : layers.stream().filter(found -> found.kind() == kind).toList()) {
           for (byte[] piece : layer.pieces()) {
-            loader.loadPiece(kind, piece);
+            loader.loadPiece(layer.describeLayer(), piece);
             fixture.runRandomTask(random);
           }
           loader.finishLayer();

@@ -1,5 +1,6 @@
 package io.pinlog.worker.projection;
 
+import io.pinlog.api.v1.SearchState;
 import static io.pinlog.client.Futures.await;
 
 import com.google.common.base.Suppliers;
@@ -150,6 +151,10 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     if (targets.findBuild(Role.PENDING).isPresent()
         || findBuild(current, Role.PENDING).isPresent()) {
       response.addBuilds(describeUnpublished(current, Role.PENDING));
+    }
+    if (!isKnown && targets.findDeployed().isEmpty()) {
+      // The database has the only record of the search.
+      response.setSearchState(SearchState.SEARCH_BLOCKED);
     }
     if (!isKnown && !hasReportedTables) {
       response.clearStreamType();

@@ -244,6 +244,7 @@ abstract class ProjectionRunner implements AutoCloseable {
   /** Describes the rows that reads get, which {@code served} and {@code progress} belong to. */
   ProjectionResponse.Builder describeRows(ProjectionBuild served, BuildProgress progress) {
     String declaredType = manifest.getStreamType();
+    SearchState searchState = MissedStateChanges.getState(served);
     return ProjectionResponse.newBuilder()
         .setApplication(ownership.deployment().getApplication())
         .setGeneration(ownership.deployment().getGeneration())
@@ -260,9 +261,10 @@ abstract class ProjectionRunner implements AutoCloseable {
         .setError(progress.getError())
         .setIncompleteReason(targets.explainIncompleteness(served))
         .setSearchState(
-            loading.findFailure().or(searchStep::findFailure).isEmpty()
-                ? MissedStateChanges.getState(served)
-                : SearchState.SEARCH_IDLE)
+            searchState == SearchState.SEARCH_RUNNING
+                    && loading.findFailure().or(searchStep::findFailure).isPresent()
+                ? SearchState.SEARCH_BLOCKED
+                : searchState)
         .setWarning(
             cleanup.findFailure().or(searchStep::findFailure).map(Failure::getMessage).orElse(""));
   }

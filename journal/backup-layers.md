@@ -1,0 +1,70 @@
+# Nodes write and restore backups
+
+## Problem
+
+In 0.3.0 every record passed through the command: 26 MB/s on two cores, or days for 35 TB. An increment first hashed the whole previous backup,
+a split or an interruption started the copy again, and a restore sent every record through Raft. Snapshots were lost, so each first step replayed its whole history.
+
+## What a leader uploads
+
+The first three options were rejected on paper.
+
+| Option | Verdict |
+|---|---|
+| Its run files | Replicas merge independently and have their own hash seeds, so a new leader shares no file with the old one. A merge rewrites old records, which an increment would upload again. The store's format would become a backup format for good |
+| A copy of the state, then the log | Increments are exact, but only while the log reaches back to the previous backup. Every later release would have to keep this level's state machine to restore it |
+| Records by log index, with the state derived again | As before. It cannot keep snapshots, and each table needs code of its own |
+| **Sorted entries between two replicated markers** | Chosen. A layer depends only on two log indexes, so any replica continues it from a key, also in either half of a split. A new table needs no code |
+
+A marker is a log entry at which every replica ends its memtable. Merges by size do not cross the last four, so the runs after a marker are exactly what changed, deletions included.
+Without that, a merge drops a tombstone together with the old entry, and the change is unknowable. Records need no boundary to be correct, because each has its log index; it only saves reading old ones.
+A purge, a state transfer or a third of garbage can still remove a boundary. The state is then copied in full, and the records stay incremental.
+
+The marker's random ID also proves that the partition has the previous backup's history, which `HistoryTail` had to infer from records that a deletion could remove.
+
+## The cut
+
+The cut of 0.3.0 is chosen afterwards, by lowering log indexes. That is free for records, but a state exists only at the commits that somebody kept.
+
+| Option | Verdict |
+|---|---|
+| Pause deliveries while all partitions take a marker | Steps wait, for as long as any partition lacks a leader |
+| Send the marker's number with each delivery and its answer | It changes the step path of three processes for a rare operation |
+| Replay the log from the marker to the cut | A second state machine on the leader, or the log in the backup |
+| **Keep a view of every commit for the three rounds, and lower the cut to one of them** | Chosen. A view is two offsets into a memtable. The bulk is uploaded before, so the hold lasts seconds |
+
+The leaders now find the signals in their own commits. They also report refusals, which have no record; 0.3.0 patched those in afterwards.
+Deletions and changes of the configuration during the rounds still repeat the choice. The tail from the marker to the cut belongs to one backup, and the next one uploads those seconds again.
+
+## Restoring
+
+| Option | Verdict |
+|---|---|
+| Large log entries | Every byte is written to the log, flushed and merged |
+| The leader builds the state, and its followers copy it | The leader's network carries it three times, and one disk holds the only copy after the entry commits |
+| **Each replica builds it in a staging store, and one entry adopts it** | Chosen. The nodes verify every piece before the cluster changes. A replica without the staged state treats the entry as corruption, and copies a peer's |
+
+The staged store is durable before the entry is proposed, on a majority. It is not part of the replica's own store, whose restart deletes unlisted runs.
+
+## Checking the chain
+
+An increment cannot both read every earlier file and read at most twice the new bytes. It now lists them, compares their sizes, and reads those that are newer than their manifest.
+That finds a missing, truncated or overwritten file. Only `backup verify` finds silent corruption, which `create` used to find.
+
+## Directories that nodes do not share
+
+Requiring a shared directory would break every cron job of 0.3.0. A node first looks for a probe that the command has written, and otherwise returns the piece in its answer.
+The same path covers missing S3 credentials and a failed upload.
+
+## Wrong guesses
+
+- A test that showed an increment of three times the new bytes was blamed on garbage merges. The test had miscounted. The rule that came of it, to reclaim the runs before a boundary first, stayed because deleted tasks do accumulate over many increments.
+- Writing the data was expected to be the cost. In a profile of one node, SHA-256 was 40% of a backup's Java samples and 30% of a restore's. CRC32C would be faster, but cannot name files.
+
+## Not done
+
+- `backup verify` reads everything in one process.
+- A layer is read through the page cache, and one partition's by one thread.
+- An index lists every piece, and is written again by each backup: about 6 KB for each GB.
+- Chains are never merged, so a location grows until it is replaced.
+- A restarted node builds its unfinished partitions from the start.
