@@ -1,13 +1,13 @@
 package io.pinlog.backup;
 
-import com.google.common.collect.Interner;
-import com.google.common.collect.Interners;
-import io.pinlog.api.v1.Deployment;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BackupRequest;
 import io.pinlog.api.v1.BackupResponse;
+import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.HoldRequest;

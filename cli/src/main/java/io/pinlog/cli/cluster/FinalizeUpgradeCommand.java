@@ -1,17 +1,13 @@
 package io.pinlog.cli.cluster;
 
-import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.api.v1.ProjectionResponse;
-import java.util.List;
-import java.util.Optional;
-import picocli.CommandLine.Option;
 import static io.pinlog.client.Futures.await;
 
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
-import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ProjectionManifest;
+import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.api.v1.SearchState;
 import io.pinlog.cli.ClientCommand;
 import io.pinlog.client.ClusterClient;
@@ -19,8 +15,11 @@ import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.ProjectionClient;
 import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
 
 /** {@code pinlog cluster finalize-upgrade}. */
 @Command(

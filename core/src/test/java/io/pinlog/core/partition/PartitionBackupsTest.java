@@ -153,7 +153,8 @@ class PartitionBackupsTest extends PartitionFixture {
 
   private BackupMarker addMarker(long id, long parentId) {
     BackupRequest.Builder request =
-        BackupRequest.newBuilder().setMark(BackupMarker.newBuilder().setId(id).setParentId(parentId));
+        BackupRequest.newBuilder()
+            .setMark(BackupMarker.newBuilder().setId(id).setParentId(parentId));
     return applyEntry(Request.newBuilder().setBackupRequest(request).build())
         .getFirst()
         .getBackupReply()

@@ -13,6 +13,7 @@ import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.ReplicaReport;
+import io.pinlog.core.partition.PartitionStateMachine;
 import io.pinlog.core.placement.ClusterHealth;
 import io.pinlog.core.placement.MapUpdates;
 import io.pinlog.core.replica.ReplicaStatus;
@@ -119,8 +120,7 @@ final class StatusReporter {
         .setDisk(disk.getDiskStatus())
         .setDiskUsage(disk.getDiskUsage())
         .setScrub(disk.getScrubService().getStatus())
-        .addAllReplicas(
-            groups.getGroups().stream().map(group -> createReport(group.getStatus())).toList())
+        .addAllReplicas(groups.getGroups().stream().map(this::createReport).toList())
         .build();
   }
 
@@ -202,7 +202,8 @@ final class StatusReporter {
             .build();
   }
 
-  private ReplicaReport createReport(ReplicaStatus status) {
+  private ReplicaReport createReport(GroupRuntime group) {
+    ReplicaStatus status = group.getStatus();
     return ReplicaReport.newBuilder()
         .setGroupId(status.groupId())
         .setStateLost(
@@ -211,6 +212,9 @@ final class StatusReporter {
         .setServing(status.leaderReady())
         .setSuccessor(leadership.isSuccessor(status.groupId()))
         .setRecovering(status.recovering())
+        .setRestoring(
+            group.getStateMachine() instanceof PartitionStateMachine partition
+                && partition.getCatalog().getRestoring())
         .setLeaderNodeId(status.leaderId())
         .setTerm(status.term())
         .setCommitIndex(status.commitIndex())

@@ -1,12 +1,12 @@
 package io.pinlog.storage.runs;
 
-import io.pinlog.api.v1.BackupLayer;
-import io.pinlog.core.replica.CorruptDataException;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.BackupLayer;
 import io.pinlog.api.v1.LayerKind;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.history.HistoryStore;
+import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.storage.runs.file.Bytes;
 import io.pinlog.storage.runs.file.ChunkReader;
 import io.pinlog.storage.runs.file.Cursor;

@@ -1,16 +1,16 @@
 package io.pinlog.storage.runs;
 
-import io.pinlog.api.v1.BackupLayer;
-import io.pinlog.api.v1.LayerRangeOrBuilder;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Slots;
 import io.pinlog.api.Splits;
+import io.pinlog.api.v1.BackupLayer;
 import io.pinlog.api.v1.BackupMarker;
 import io.pinlog.api.v1.LayerKind;
 import io.pinlog.api.v1.LayerRange;
+import io.pinlog.api.v1.LayerRangeOrBuilder;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.core.history.BackupMarkerTable;

@@ -1,6 +1,5 @@
 package io.pinlog.worker.projection;
 
-import io.pinlog.api.v1.SearchState;
 import static io.pinlog.client.Futures.await;
 
 import com.google.common.base.Suppliers;
@@ -16,6 +15,7 @@ import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.ProjectionRequest;
 import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.api.v1.ReportedTables;
+import io.pinlog.api.v1.SearchState;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.SubscriptionCursor;
 import io.pinlog.client.ClusterClient;

@@ -59,9 +59,12 @@ public final class FailoverPreparation {
         node.getReplicasList().stream()
             .filter(replica -> replica.getGroupId() != Protocol.METADATA_GROUP_ID)
             .filter(replica -> replica.getLeaderNodeId() != 0 && replica.getAppliedIndex() > 0)
+            .filter(replica -> !replica.getRestoring())
             .toList();
     readStates(replicas.stream().map(ReplicaReport::getGroupId).toList());
-    if (readGroupIds.isEmpty()) {
+    // A node that restarts during a restore has nothing to prepare, and must become ready.
+    if (readGroupIds.isEmpty()
+        && node.getReplicasList().stream().noneMatch(ReplicaReport::getRestoring)) {
       // After a power failure, requests arrive as soon as a partition has a leader.
       return node.getReplicasCount() > 1 ? START_INTERVAL : UNASSIGNED_INTERVAL;
     } else if (!preloader.loadReleases()) {

@@ -1,29 +1,29 @@
 package io.pinlog.benchmarks.backup;
 
-import com.google.common.io.MoreFiles;
-import io.pinlog.benchmarks.system.DataFiles;
-import io.pinlog.local.load.CounterWorkload;
-import io.pinlog.local.load.LatencySummary;
-import io.pinlog.objectstore.ObjectStores;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import static io.pinlog.client.Futures.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.io.MoreFiles;
 import io.pinlog.benchmarks.scenario.Scenario;
 import io.pinlog.benchmarks.scenario.ScenarioRun;
+import io.pinlog.benchmarks.system.DataFiles;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.local.cluster.Examples;
 import io.pinlog.local.cluster.LocalCluster;
+import io.pinlog.local.load.CounterWorkload;
+import io.pinlog.local.load.LatencySummary;
 import io.pinlog.local.load.LoadGenerator;
 import io.pinlog.local.load.StoreHistoryReader;
+import io.pinlog.objectstore.ObjectStores;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -37,7 +37,9 @@ public final class BackupScenario extends Scenario {
   private static final Duration STEADY_DURATION = Duration.ofSeconds(5);
   private static final int MAX_REPLICA_COUNT = 3;
 
-  @Option(names = "--streams", description = "Workflows, each with " + RECORDS_PER_STREAM + " steps.")
+  @Option(
+      names = "--streams",
+      description = "Workflows, each with " + RECORDS_PER_STREAM + " steps.")
   private int streamCount = 10_000;
 
   @Option(names = "--payload-bytes", description = "The approximate size of a signal.")
@@ -48,7 +50,9 @@ public final class BackupScenario extends Scenario {
       description = "s3://BUCKET/PREFIX, with the PINLOG_S3 variables. Default: a local directory.")
   private @Nullable String url;
 
-  @Option(names = "--rate", description = "Steps per second during a second full backup. 0 omits it.")
+  @Option(
+      names = "--rate",
+      description = "Steps per second during a second full backup. 0 omits it.")
   private int rate = 1_000;
 
   private record Outcome(JsonNode json, double seconds) {}

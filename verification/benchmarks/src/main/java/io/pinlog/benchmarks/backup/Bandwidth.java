@@ -33,7 +33,8 @@ record Bandwidth(double writeMbPerSecond, double readMbPerSecond) {
                   return true;
                 });
     ObjectStores.findDirectory(url).ifPresent(DataFiles::evictPages);
-    double readRate = measureRate(objectCount, index -> () -> store.findObject(PREFIX + index).isPresent());
+    double readRate =
+        measureRate(objectCount, index -> () -> store.findObject(PREFIX + index).isPresent());
     store.deleteObjects(PREFIX);
     return new Bandwidth(writeRate, readRate);
   }
