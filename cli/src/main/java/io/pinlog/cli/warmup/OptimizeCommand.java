@@ -56,6 +56,7 @@ public final class OptimizeCommand implements TopLevelCommand, Callable<Integer>
   private static final int STREAM_COUNT = 1_000;
   private static final int HTTP_SIGNAL_COUNT = 300;
   private static final int HTTP_CONNECTION_COUNT = 30;
+  private static final int MIX_BURST_COUNT = 20;
   private static final int STEPS_PER_SECOND = 500;
 
   /**
@@ -229,7 +230,7 @@ public final class OptimizeCommand implements TopLevelCommand, Callable<Integer>
     }
   }
 
-  /** Serves a takeover, a restart and a failover under load. */
+  /** Serves a takeover, a restart and a failover under load, the last with a realistic mix. */
   private static void runTraining(Path directory) throws IOException {
     NodeServer.WorkerLauncher launcher =
         (address, credentials, link) ->
@@ -247,6 +248,8 @@ public final class OptimizeCommand implements TopLevelCommand, Callable<Integer>
       DeployClient deploys = new DeployClient(cluster.getClient());
       await(deploys.deployRelease(Examples.getReleaseJar("counter-v1")));
       await(deploys.deployRelease(Examples.getReleaseJar("freight-v1")));
+      ScratchLoad.deployRelease(cluster, TrainingLogic.class, directory.resolve("training.jar"));
+      TrainingLoad mix = new TrainingLoad(cluster.getClient());
       load.preloadStreams(_ -> 2);
       // At a low priority, the cluster may not sustain the rate.
       load.setMaxInFlightCount(STREAM_COUNT);
@@ -254,7 +257,9 @@ public final class OptimizeCommand implements TopLevelCommand, Callable<Integer>
       cluster.restartFirstNode();
       await(deploys.deployTakeover(Examples.getReleaseJar("counter-v2")));
       sendHttpRequests(cluster.getFirstAddress());
+      mix.sendBursts(MIX_BURST_COUNT);
       cluster.switchLeader();
+      mix.sendBursts(MIX_BURST_COUNT);
       load.preloadStreams(_ -> 20);
       load.auditHistories(new StoreHistoryReader(cluster.getClient()));
     }

@@ -58,10 +58,10 @@ final class ScratchLoad {
     workflows = new WorkflowClient(cluster.getClient());
   }
 
-  /** Writes the release of {@link ScratchLogic} to {@code jar}, and deploys it. */
-  void deployRelease(Path jar) throws IOException {
+  /** Writes the release of {@code logic} and its members to {@code jar}, and deploys it. */
+  static void deployRelease(ScratchCluster cluster, Class<?> logic, Path jar) throws IOException {
     try (ZipOutputStream output = new ZipOutputStream(Files.newOutputStream(jar))) {
-      for (Class<?> member : ScratchLogic.class.getNestMembers()) {
+      for (Class<?> member : logic.getNestMembers()) {
         String name = member.getName().replace('.', '/') + ".class";
         output.putNextEntry(new ZipEntry(name));
         Resources.copy(Resources.getResource(member, "/" + name), output);

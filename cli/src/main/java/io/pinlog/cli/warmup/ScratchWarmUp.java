@@ -102,7 +102,7 @@ public final class ScratchWarmUp implements WarmUp {
       cluster.startNodes();
       cluster.sendHealthCheck();
       ScratchLoad load = new ScratchLoad(cluster);
-      load.deployRelease(directory.resolve("release.jar"));
+      ScratchLoad.deployRelease(cluster, ScratchLogic.class, directory.resolve("release.jar"));
       boolean settled = false;
       while (!settled && load.getStepCount() < MAX_STEP_COUNT && !ended.getAsBoolean()) {
         long startNanos = System.nanoTime();
