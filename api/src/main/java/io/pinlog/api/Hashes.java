@@ -33,7 +33,7 @@ public final class Hashes {
 
   public static int computeCrc32c(ByteString bytes) {
     CRC32C checksum = new CRC32C();
-    checksum.update(bytes.asReadOnlyByteBuffer());
+    ByteSlices.visitSlices(bytes, checksum::update);
     return (int) checksum.getValue();
   }
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonToken;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.ByteSlices;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -39,7 +40,7 @@ final class JsonReader {
 
   JsonReader(ByteString json) {
     this.json = json;
-    this.bytes = json.toByteArray();
+    this.bytes = ByteSlices.peekBytes(json);
   }
 
   /** Returns null at the end of the text. */

@@ -216,12 +216,17 @@ final class JsonWriter {
   }
 
   private void ensureCapacity(long addedBytes) {
-    if (length + addedBytes > MAX_CAPACITY) {
-      throw new OutOfMemoryError("The JSON text exceeds " + MAX_CAPACITY + " bytes");
-    } else if (length + addedBytes > bytes.length) {
-      long capacity = Math.max(length + addedBytes + MIN_CAPACITY, 2L * length);
-      bytes = Arrays.copyOf(bytes, (int) Math.min(capacity, MAX_CAPACITY));
+    if (length + addedBytes > bytes.length) {
+      growBuffer(length + addedBytes);
     }
+  }
+
+  private void growBuffer(long minCapacity) {
+    if (minCapacity > MAX_CAPACITY) {
+      throw new OutOfMemoryError("The JSON text exceeds " + MAX_CAPACITY + " bytes");
+    }
+    long capacity = Math.max(minCapacity + MIN_CAPACITY, 2L * length);
+    bytes = Arrays.copyOf(bytes, (int) Math.min(capacity, MAX_CAPACITY));
   }
 
   /** The writer must not be used afterwards. */

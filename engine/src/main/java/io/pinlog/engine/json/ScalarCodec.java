@@ -258,6 +258,12 @@ final class ScalarCodec extends Codec {
     }
   }
 
+  /** Each read of a primitive field creates another box. */
+  @Override
+  boolean haveSameContent(Object left, Object right) {
+    return left.equals(right) || super.haveSameContent(left, right);
+  }
+
   /** Enums sort by name, so that reordering their constants changes nothing. */
   @Override
   @SuppressWarnings("unchecked") // Every other scalar type is comparable to itself.

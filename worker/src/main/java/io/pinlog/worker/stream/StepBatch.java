@@ -276,7 +276,7 @@ final class StepBatch {
     }
     StepExecution execution = StepExecution.beginUnlessParked(session);
     if (execution == null) {
-      refuseAllSteps(session.createParkedFailure());
+      refuseAllSteps(StreamParking.createParkedFailure(session));
       return;
     }
     Lookup lookup = earlyLookup;

@@ -95,7 +95,7 @@ final class StepExecution {
       execution = new StepExecution(session, session.getState(ByteString.EMPTY), null);
     }
     if (session.getHead().hasParking()) {
-      session.unparkStream();
+      StreamParking.unparkStream(session);
     }
     return execution;
   }

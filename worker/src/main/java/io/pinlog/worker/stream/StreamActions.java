@@ -156,7 +156,7 @@ final class StreamActions {
   /** Only an explicit unpark may end an import's quarantine of the stream. */
   static void requireNoQuarantine(StreamSession session) {
     if (isQuarantined(session)) {
-      throw new PinlogException(session.createParkedFailure());
+      throw new PinlogException(StreamParking.createParkedFailure(session));
     }
   }
 
@@ -172,7 +172,7 @@ final class StreamActions {
       } catch (ParkingRequiredException e) {
         if (isQuarantined(session)) {
           // Ends the quarantine, which would refuse every repair of the stream.
-          session.parkStream(e);
+          StreamParking.parkStream(session, e);
         }
         throw new PinlogException(
             ErrorCode.STREAM_PARKED,

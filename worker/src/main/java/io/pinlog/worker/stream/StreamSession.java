@@ -39,8 +39,6 @@ import java.util.concurrent.Future;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Exclusive access to one stream: its ownership, its states and its writes. Methods block. One that
@@ -48,9 +46,7 @@ import org.slf4j.LoggerFactory;
  * and {@link #runOperation} starts the operation again.
  */
 final class StreamSession {
-  private static final Logger LOG = LoggerFactory.getLogger(StreamSession.class);
   private static final int MAX_ATTEMPT_COUNT = 16;
-  private static final int MAX_REASON_LENGTH = 1000;
 
   /** A snapshot's size understates the heap use of a state that has many small values. */
   private static final int MAX_UNMEASURED_BYTES = 4 << 10;
@@ -137,7 +133,7 @@ final class StreamSession {
           return operation.get();
         } catch (ParkingRequiredException e) {
           if (hasRequiredParking) {
-            parkStream(e);
+            StreamParking.parkStream(this, e);
             if (!hasRecords()) {
               return startFailureHandler.apply(e.getFailure());
             }
@@ -214,6 +210,10 @@ final class StreamSession {
         && assignment != null
         && loader.canComputeState(assignment.getRelease())
         && loader.canComputeState(assignment.getShadowRelease());
+  }
+
+  OwnedPartition getPartition() {
+    return partition;
   }
 
   StreamHead getHead() {
@@ -505,21 +505,9 @@ final class StreamSession {
     return true;
   }
 
-  void unparkStream() {
-    setParking(null, null);
-    LOG.info("Stream {} resumed under generation {}", streamId, getDeployment().getGeneration());
-    services.listener().onStreamResumed(partition.getGroupId());
-  }
-
   /** Follows the commit of a record that may have closed a workflow with links. */
   void reportDueLinks() {
     services.listener().onStreamResumed(partition.getGroupId());
-  }
-
-  Failure createParkedFailure() {
-    return Failures.createFailure(
-        ErrorCode.STREAM_PARKED,
-        "Stream %s is parked: %s".formatted(streamId, getHead().getParking().getReason()));
   }
 
   Failure createUnservedFailure(String subject) {
@@ -557,40 +545,11 @@ final class StreamSession {
     headConfirmed = true;
   }
 
-  void parkStream(ParkingRequiredException cause) {
-    Failure failure = cause.getFailure();
-    Deployment deployment = getDeployment();
-    if (hasRecords()) {
-      String reason = failure.getCode() + ": " + failure.getMessage();
-      setParking(
-          Parking.newBuilder()
-              .setReason(reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)))
-              .setGeneration(deployment.getGeneration())
-              .setTimeMs(partition.getEnvironment().getTimeMs())
-              .setShadowMismatch(cause.isShadowMismatch())
-              .build(),
-          hasFourthLevel() ? cause.createKeptResult() : null);
-      LOG.error("Stream {} parked: {}", streamId, reason);
-    }
-    VersionAssignment assignment = findAssignment();
-    if (cause.isShadowMismatch() && assignment != null) {
-      services
-          .listener()
-          .onShadowMismatch(
-              new ShadowMismatch(
-                  deployment.getApplication(),
-                  deployment.getGeneration(),
-                  assignment.getRelease(),
-                  streamId,
-                  failure.getMessage()));
-    }
-  }
-
   boolean hasFourthLevel() {
     return partition.getFeatureLevel() >= FeatureLevels.FOURTH_LEVEL;
   }
 
-  private void setParking(@Nullable Parking parking, @Nullable RecordAttemptsRequest keptResult) {
+  void setParking(@Nullable Parking parking, @Nullable RecordAttemptsRequest keptResult) {
     var request =
         SetParkingRequest.newBuilder()
             .setStreamId(streamId)
