@@ -36,6 +36,7 @@ the state, the next replayed event modified the constant, which live execution n
 collections that the engine created are kept.
 
 Still linear per replayed event: byte arrays, and collections whose elements are themselves mutable.
+Large collections have since become [shared between states](worker-step-path.md).
 
 ## Why not Jackson's data binding
 
