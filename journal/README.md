@@ -17,6 +17,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [The first history store](history-store.md) | Replaced by [run-store](run-store.md) |
 | [The run store](run-store.md) | Holds |
 | [Reclaiming and erasing deleted streams](reclamation.md) | Holds |
+| [Costs that follow the change, not the history](history-size.md) | Holds |
 | [The append path](append-path.md) | Amended by [store-stalls](store-stalls.md) |
 | [The store's stalls](store-stalls.md) | Holds |
 | [Scrubbing, replica comparison, and full and slow disks](disk-faults.md) | Holds |

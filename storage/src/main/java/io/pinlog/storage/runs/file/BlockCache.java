@@ -8,9 +8,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A node's cache of decoded frames. Thread-safe.
  *
- * <p>Summaries, indexes and filters are referenced by their runs, so that a hit costs one load.
- * This class only evicts them, in insertion order. Data blocks are left to the operating system's
- * cache, except for a few recent ones: many short-lived blocks would lengthen GC pauses.
+ * <p>Summaries, filters and the indexes of state runs are referenced by their runs, so that a hit
+ * costs one load. This class only evicts them, in insertion order. Other blocks are left to the
+ * operating system's cache, except for a few recent ones: many short-lived blocks would lengthen GC
+ * pauses.
  */
 public final class BlockCache {
   private static final int ENTRY_OVERHEAD_BYTES = 80;

@@ -160,6 +160,11 @@ public final class RunFile {
   }
 
   public Block getIndex(Summary summary, int section) {
+    if (info.kind() != RunKind.STATE) {
+      // These indexes grow with the history, and no step needs them, so only recent ones are kept.
+      return readDataBlock(
+          summary.block.getFrameOffset(section), summary.block.getFrameBytes(section, 0));
+    }
     Block index = summary.indexes.get(section);
     if (index != null) {
       return index;

@@ -1,0 +1,73 @@
+# Costs that follow the change, not the history
+
+## Problem
+
+A node of the target cluster stores 260 GB in 500M records, on one core and 4 GiB. The largest test had 12 GB. `scripts/bench history` on 0.3.0, at 1.5M and 15M
+records with a 128 MiB heap, showed what breaks first (one run, four shared cores):
+
+| Field | 0.3.0 | Cause |
+|---|---|---|
+| `stepRateRatio` | 0.17 (55,600 to 9,300 steps/s) | The filters of request IDs, 2.5 bytes per record, no longer fit in a sixth of the heap |
+| `liveHeapRatio` | 1.73 | The same cache |
+| `catchUpBytesRatio` | 5.2 (4.8 GB for 0.9 GB) | Beyond 512 MiB of log, a transfer copied the whole partition, and again after a change of leader |
+
+RESULTS
+
+## Deduplication
+
+| Option | Result |
+|---|---|
+| Filters on the heap, as in 0.3.0 | Needs 7.6 GB of heap for 500M records. A miss reads 10 KB, so a cache of half the filters still misses half the time |
+| Order the items by stream, so that memory follows the active streams | Not built. It was the first idea, but the target's streams stay open for months, and all are active. With steady traffic a stream's share of the IDs equals its share of the lookups, so every filter byte is equally hot, even under skew. It also needs a new format, and old items do not name their stream |
+| Map the filters, and let the page cache hold them | Not built. A page that is read again is not verified, and one wrong bit admits a duplicate. A checksum for each cache line needs a new format, and a page fault delays safepoints |
+| A bounded window | Weakens the promise |
+| **Keep some of each filter's four words, off the heap** | **Chosen.** The stored format already is four independent filters of 5 bits per key, so old runs gain at once. A quarter of the memory removes seven eighths of the reads |
+
+A layer saves equally many reads in any run, so small runs get theirs first. A first design had a level with only the block locations in memory. It costs one read per lookup, as reading
+the filter from the file does, and was dropped. Freed layers are shared arenas, not pooled pages: a late reader then gets an exception, where a recycled page would give it another run's bits.
+
+With the filters gone, the live heap still grew from 25 to 33 MB between 0.6M and 6M records. The same cache was filling with the indexes of record runs, which now share the small cache of recent blocks.
+
+`scripts/bench large-node`, single runs on a busy machine, with the files evicted every 100 ms:
+
+LARGE
+
+The 6M-record node has the same latency on one core, so that is the pacing of rounds, not the history. A tenth of the budget stands for ten times the records. Its cost is the number of large runs, about six per store;
+merging the top tier more eagerly would lower it, and was not tried.
+
+## The log
+
+| Option | Result |
+|---|---|
+| Always keep hours of log | Deleted data and disk use linger in a healthy cluster, and no segment is recycled until the limit, which doubles the log's writes. Rejected |
+| Each node tracks its peers' applied indexes | Two followers may have no connection, and an unknown index would hold the log forever. Rejected |
+| **The leader names the lowest index of a member in its heartbeats** | **Chosen.** Raft does not change, and a follower of 0.3.0 is served too |
+| A summary file for each old segment | Needs a second read of each segment. Deriving it from the live index loses a later reset or truncation. Rejected |
+| **One snapshot of the index, at a segment boundary** | **Chosen.** Recovery replays from there, so it is the same computation |
+
+The index had 12 bytes per entry, which is 240 MB for six hours of single-step entries. Spans make it about 100 bytes per MiB. A read scans a span's other groups without verifying them,
+so their damage does not spread. Each group still reads the whole shared log to catch up, as before.
+
+## Transfers
+
+| Option | Result |
+|---|---|
+| Send the run files that the receiver lacks | Replicas merge independently and have different hash seeds, so no file is common, and no offset survives a change of leader. Rejected |
+| Stack the leader's newer state runs on the receiver's | Wrong: a merge drops a deletion together with the entry that it deletes, which the receiver may still have |
+| **Records by windows of log indexes, and the state as entries or hashes** | **Chosen.** The cursor means the same on every replica. The receiver verifies each hash against its own entry, so a wrong guess costs a retry, not a wrong state |
+
+The receiver pays for indexing request IDs and for compressing again. A restore loads records out of log order, so a restoring partition is copied whole.
+
+Staged records omit the streams that their sender had deleted, so they fit only a state at or after that sender's index. The first version refused older states, and the simulator found a deadlock at seed 484:
+after a power failure, the new leader could not commit, and so not reach that index, without the receiver. The receiver now discards its staged runs instead.
+
+## Scrubs, purges and splits
+
+A scrub verified the files and then hashed them, for hours on one snapshot. It now does both in one pass, by slots. The hash of all slots is unchanged, so replicas of 0.3.0 still compare.
+It failed during a repair because the transfer skipped the marker's entry. A replaced state now fails the marker at once, and the leader repeats the part.
+
+Dividing large merges into 16 slot ranges needed no new format. In `DividedRunsTest`, a purge of one long-lived stream rewrites under a quarter of the store, and a split under a sixth; both rewrote all of it.
+Runs of half a flush made too many files, so a flush is the minimum.
+
+A purge failed while a pending build waited for disk space. Cancelling that build would have guessed the operator's choice. A subscription delivers deletions ahead of records, so a page of one change
+lets the build remove the rows, which a full disk accepts.
