@@ -11,8 +11,6 @@ records with a 128 MiB heap, showed what breaks first (one run, four shared core
 | `liveHeapRatio` | 1.73 | The same cache |
 | `catchUpBytesRatio` | 5.2 (4.8 GB for 0.9 GB) | Beyond 512 MiB of log, a transfer copied the whole partition, and again after a change of leader |
 
-RESULTS
-
 ## Deduplication
 
 | Option | Result |
@@ -30,9 +28,15 @@ With the filters gone, the live heap still grew from 25 to 33 MB between 0.6M an
 
 `scripts/bench large-node`, single runs on a busy machine, with the files evicted every 100 ms:
 
-LARGE
+| Records | Cores | Filter budget | Longest round | p50; p99 | CPU per step | Read per step | Live heap |
+|---|---|---|---|---|---|---|---|
+| 6M | 1 | 512 MiB | 24 ms | 24; 42 ms | 92 µs | 3 KB | 35 MB |
+| 500M | 1 | 512 MiB | 24 ms | 25; 44 ms | 112 µs | 5 KB | 48 MB |
+| 500M | 1 | 512 MiB | 8 ms | 10; 22 ms | 146 µs | 13 KB | 57 MB |
+| 500M | 2 | 512 MiB | 8 ms | 7; 19 ms | 196 µs | 9 KB | 52 MB |
+| 500M | 2 | 51 MiB | 8 ms | 10; 50 ms | 325 µs | 64 KB | 57 MB |
 
-The 6M-record node has the same latency on one core, so that is the pacing of rounds, not the history. A tenth of the budget stands for ten times the records. Its cost is the number of large runs, about six per store;
+The first runs missed a p99 of 25 ms. The small node missed it equally, so the cause was the pacing of rounds, which is now shorter for a node with few peers. With many peers, one core still paces at 24 ms. A tenth of the budget stands for ten times the records. Its cost is the number of large runs, about six per store;
 merging the top tier more eagerly would lower it, and was not tried.
 
 ## The log

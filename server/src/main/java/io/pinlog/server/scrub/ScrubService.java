@@ -158,6 +158,7 @@ public final class ScrubService implements Closeable {
   void recordDivergence(int groupId, String problem, boolean isRebuilt) {
     findings.recordProblem(groupId, problem, isRebuilt, /* divergent= */ true);
     if (!isRebuilt) {
+      progress.saveProgress(groupId, null);
       schedule.requestScrub(groupId);
     }
   }

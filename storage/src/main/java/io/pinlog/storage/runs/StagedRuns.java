@@ -59,6 +59,7 @@ final class StagedRuns {
     try {
       byte[] content = openFile(files).loadContent();
       if (content == null) {
+        deleteFile(files);
         return null;
       }
       Manifest manifest = files.openManifest(content, runNames);
@@ -78,8 +79,11 @@ final class StagedRuns {
 
   /** Is durable with the next sync of the directory. */
   static void deleteFile(StoreFiles files) throws IOException {
-    if (files.directory.listFiles().contains(FILE_NAME)) {
-      files.directory.deleteFile(FILE_NAME);
+    // The temporary file of an interrupted save names a stream too.
+    for (String name : files.directory.listFiles()) {
+      if (name.startsWith(FILE_NAME)) {
+        files.directory.deleteFile(name);
+      }
     }
   }
 

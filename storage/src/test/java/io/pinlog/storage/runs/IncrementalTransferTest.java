@@ -344,7 +344,7 @@ class IncrementalTransferTest {
 
   private void assertNoUnusedFiles() {
     assertThat(directory.listFiles())
-        .doesNotContain("staged")
+        .doesNotContain("staged", "staged.tmp")
         .filteredOn(name -> name.endsWith(".run"))
         .hasSameSizeAs(((RunStore) target).files.getManifest().runs().all);
     assertThat(fixture.fatalErrors).isEmpty();

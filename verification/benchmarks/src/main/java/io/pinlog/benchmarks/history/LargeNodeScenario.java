@@ -40,7 +40,7 @@ public final class LargeNodeScenario extends Scenario {
   private static final int WORKFLOW_COUNT = 20_000;
   private static final Duration SAMPLE_INTERVAL = Duration.ofSeconds(1);
 
-  @Option(names = "--records", description = "Each takes about 40 bytes of disk.")
+  @Option(names = "--records", description = "Each takes up to 50 bytes of disk.")
   private long recordCount = 500_000_000;
 
   @Option(names = "--streams", description = "The streams of those records.")
