@@ -54,6 +54,8 @@ final class GrayFailureDetector {
   private boolean slow;
   private int contradictionCount;
   private boolean leading;
+  private boolean lossPending;
+  private boolean suspect;
   private long lastTransferMs;
   private long lastLossMs;
   private long lastStallEndMs;
@@ -73,6 +75,11 @@ final class GrayFailureDetector {
   /** Returns the median round trip to the fastest peer that shares a group, or 0. */
   long getRoundTripMs() {
     return roundTripMs;
+  }
+
+  /** Returns whether the last sample was slow, so that the node should not ask for partitions. */
+  boolean isSuspect() {
+    return suspect;
   }
 
   void recordTransfer(long nowMs) {
@@ -146,6 +153,7 @@ final class GrayFailureDetector {
     // A peer of release 0.3.0 reports none, which is no evidence that its links are faster.
     List<LeadershipReport> measured =
         peers.stream().filter(LeadershipReport::hasRoundTripMs).toList();
+    suspect = false;
     if (measured.isEmpty()) {
       return;
     }
@@ -156,6 +164,9 @@ final class GrayFailureDetector {
         Math.max(
             saturated && !slow ? SATURATED_SLOW_ROUND_TRIP_MS : SLOW_ROUND_TRIP_MS,
             SLOW_RATIO * computeMedian(measured, LeadershipReport::getRoundTripMs));
+    suspect =
+        roundTripsByPeerId.keySet().stream()
+            .allMatch(peerId -> node.roundTripsMs().getOrDefault(peerId, 0L) >= limitMs);
     boolean contradicted =
         slow ? roundTripMs < limitMs / 2 : roundTripMs >= limitMs && isException(peers);
     contradictionCount = contradicted ? contradictionCount + 1 : 0;
@@ -174,11 +185,18 @@ final class GrayFailureDetector {
         (node.canServe() && !node.eligible())
             || nowMs < probationEndMs
             || nowMs - lastTransferMs < SAME_EVENT_MS;
-    if (leading && !hasPartitions && !leavesByChoice && nowMs - lastLossMs >= SAME_EVENT_MS) {
-      if (nowMs - Math.max(lastLossMs, probationEndMs) < REPEATED_LOSS_MS && isException(peers)) {
-        startProbation(nowMs);
+    lossPending = !hasPartitions && (lossPending || (leading && !leavesByChoice));
+    if (lossPending && !isIsolated(node)) {
+      lossPending = false;
+      // Peers that are not warm by now have restarted, which explains the loss.
+      long warmCount =
+          peers.stream().filter(peer -> NodeObservation.isWarm(peer.getState())).count();
+      if (2 * warmCount > peers.size() && nowMs - lastLossMs >= SAME_EVENT_MS) {
+        if (nowMs - Math.max(lastLossMs, probationEndMs) < REPEATED_LOSS_MS && isException(peers)) {
+          startProbation(nowMs);
+        }
+        lastLossMs = nowMs;
       }
-      lastLossMs = nowMs;
     }
     leading = hasPartitions && (leading || node.eligible());
   }

@@ -104,6 +104,9 @@ public final class LeadershipPolicy {
     }
     report.setState(updateState(node, warmingUp, nowMs));
     List<Integer> standbyGroupIds = requests.requestGroups(node, report, nowMs);
+    if (grayFailures.isSuspect()) {
+      report.clearRequestedGroupIds();
+    }
     report.setDefersReturns(report.getDefersReturns() || degraded);
     boolean awaitsStandby = hasRequiredOffer(report);
     return new Decision(

@@ -170,6 +170,30 @@ final class LeadershipPolicyTest {
   }
 
   @Test
+  void lossesThatRestartedPeersExplainCauseNoProbation() {
+    for (int restart = 0; restart < 3; restart++) {
+      runFor(20_000);
+      assertThat(leaderIds).containsValue(A);
+      warmingIds.add(B);
+      runFor(TICK_MS * 2);
+      leaderIds.replaceAll((_, leaderId) -> leaderId == A ? C : leaderId);
+      runFor(1_000);
+      warmingIds.clear();
+      assertThat(listDegradations()).containsOnly(Degradation.DEGRADATION_NONE);
+    }
+  }
+
+  @Test
+  void nodeRequestsNoPartitionFromItsFirstSlowSample() {
+    runFor(10_000);
+    leaderIds.put(3, B);
+    runFor(4_000);
+    linkDelays.put(A, 250L);
+    runFor(20_000);
+    assertThat(moves).extracting(Move::targetId).doesNotContain(A);
+  }
+
+  @Test
   void slowNodeLeadsIfNoOtherCan() {
     linkDelays.put(A, 250L);
     runFor(30_000);
