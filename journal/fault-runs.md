@@ -402,6 +402,40 @@ The slowed run filled 71 GB of 80 GiB. After its takeover it served only 97,000 
 Not run on this build: any audit with all 25 faults, the audit's seeds 1683319890, 27909526 and 1846352214, the seeds 637249765 and 712859851 of `bench faults`,
 isolation with 300 s per fault, and the fleet's schedule. [The cost of the fixes](fix-costs.md#failover) has three more runs of `bench failover` at each load.
 
+## Runs with gray faults
+
+`scripts/bench faults` with its defaults and fresh seeds, at 9001befd, which has [self-healing](self-healing.md) and 33 kinds of fault. Five runs shared an otherwise idle AMD EPYC machine, each pinned to
+6 or 7 cores. That was a mistake: they used 26.7 of the 32 cores on average, and took up to 12 minutes instead of the 5 that we had planned for. So only five of twenty runs finished.
+A sixth, seed 1314603239, was ended by our time limit in its 13th fault, after recovering from twelve. All five recovered from every fault, and none lost or changed a write.
+
+| Seed | Cores | Acknowledged | Longest waits with a quorum, in ms |
+|---|---|---|---|
+| 1217012348 | 6 | 947,129 | `LATENT_CORRUPTION` 1,633; `PARTITION_PEERS` 1,609; `NEW_IP_ADDRESS` 1,428 |
+| 1977354292 | 7 | 706,630 | `METADATA_LOSS` **3,656**; `SLOW_LINKS` 1,665; `FLAPPING_LINKS` 1,534 |
+| 2069795494 | 7 | 881,624 | `METADATA_LOSS` **3,635**; `SLOW_LINKS` **2,193**; `RESTART_WITH_NODE_DOWN` 1,146 |
+| 2106368492 | 6 | 917,744 | `METADATA_LOSS` **3,994**; `CORRUPT_DISK` **2,723**; `RESTORE_WITH_LAGGING_PEER` **2,070** |
+| 200462962 | 6 | 845,102 | `WIPE_DISK` **5,912**; `NEW_IP_ADDRESS` **2,696**; `POWER_OFF` **2,668** |
+
+| Wait | What the nodes logged | Cause |
+|---|---|---|
+| 3,656 and 3,635 | The killed worker's node kept seven partitions until its next worker was available, 3.2 s later | Acquisition. Their only other running voter avoided leadership. Seed 1473339915 with `--kinds METADATA_LOSS --faults 6` repeated it with 2,221 ms, and showed that voter's 15 s of probation. A leader that cannot serve now transfers to such a voter, and one run of that seed took 362 ms |
+| 2,193 | A rollback, and transfers from and to the node with 161 ms of delay | Each step is several slow round trips. Not fixed |
+| 3,994 | No election for most of the wait, while two restarted nodes ran their warm-ups | Probably a backlog on saturated cores |
+| 5,912 and 2,723 | Both began before their fault, and the killed node's connections closed only 1.8 s into them. Elections followed within 0.3 s. The first came right after a power failure, while partitions were returning | Probably a backlog; not shown |
+| 2,696 | Nothing for 2.1 s, then the handoff of a takeover, among rolling restarts | Not traced |
+| 2,668 and 2,070 | Not kept. Both followed the end of an outage | Not traced |
+
+Other runs used four cores of a busy machine and `--small-jvms`, so only their verdicts count:
+
+| Run | Seed | Result |
+|---|---|---|
+| Each of the eight new kinds once, at 300 steps/s | 592145424 | Recovered; 1,944 ms at most |
+| Fourteen disk, power, move and restart faults, a mix like the one that stopped 7 of 17 runs of 0.3.0 | 482899591 | Recovered; 1,044 ms at most |
+| `SLOW_LINKS` and `PAUSE_NODE` on one overloaded core, to test the tracing | 168453067 | Recovered; 11,578 ms |
+| `scripts/audit` with five of the new kinds | 1293072137 | P6 failed with 6.5 s, and P13 with timers 1.5 s late. All other promises held |
+
+No audit has run on idle cores with these kinds.
+
 ## An unexplained failure of `StoredDataTest`
 
 It had one error in a full run at 07eb106c, whose log was lost. At 9487cbea it passed 30 of 30 runs alone, most on overloaded cores, and one full run.

@@ -53,7 +53,7 @@ Two first attempts failed:
 ## Checks
 
 `RestartModel` searches every schedule of three voters with atomic elections and appends. It found no loss in 2 terms, 2 entries and 2 restarts, which `scripts/test` runs, nor in 3 of any one of them (up to 4.7 million states).
-It has no delayed messages and no membership changes. The simulator has both, with three new faults and `RESTART_SAFETY`.
+It has no delayed messages and no membership changes. The simulator has both, with three new faults and `RESTART_SAFETY`. Its seeds 1 to 10,000 pass.
 
 | Safeguard removed | Model | Random seeds | Scripted test |
 |---|---|---|---|

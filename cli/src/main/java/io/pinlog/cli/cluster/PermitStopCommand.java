@@ -24,7 +24,8 @@ public final class PermitStopCommand extends NodeChangeCommand {
 
   @Override
   protected void changeNodes(ClusterClient cluster, ClusterMap map, Set<Long> nodeIds) {
-    createPoller(cluster).waitUntilDone(_ -> requestPermits(cluster, nodeIds));
+    createPoller(cluster)
+        .waitUntilDone(_ -> requestPermits(cluster, nodeIds), "No permit was granted");
     printResult(
         new PermitJson(formatNodeIds(nodeIds), !cancel),
         describeNodes(map, nodeIds, cancel ? "has no permit" : "may stop"));

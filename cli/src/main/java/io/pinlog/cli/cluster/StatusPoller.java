@@ -23,6 +23,12 @@ record StatusPoller(
 
   /** Returns the first status for which {@code pendingWork} describes nothing. */
   ClusterStatus waitUntilDone(Function<ClusterStatus, Optional<String>> pendingWork) {
+    return waitUntilDone(pendingWork, "The cluster keeps trying; see `pinlog cluster status`");
+  }
+
+  /** {@code timeoutAdvice} ends the error message of a timeout. */
+  ClusterStatus waitUntilDone(
+      Function<ClusterStatus, Optional<String>> pendingWork, String timeoutAdvice) {
     String lastDescription = "";
     long progressNanos = System.nanoTime();
     while (true) {
@@ -38,8 +44,8 @@ record StatusPoller(
       } else if (System.nanoTime() - progressNanos > progressTimeout.toNanos()) {
         throw new PinlogException(
             ErrorCode.UNAVAILABLE,
-            "Waited %d s for %s. The cluster keeps trying; see `pinlog cluster status`"
-                .formatted(progressTimeout.toSeconds(), lastDescription));
+            "Waited %d s for %s. %s"
+                .formatted(progressTimeout.toSeconds(), lastDescription, timeoutAdvice));
       }
       Polling.sleepFor(
           POLL_INTERVAL.plus(POLL_INTERVAL_PER_NODE.multipliedBy(status.getNodesCount())));
