@@ -20,6 +20,17 @@ Details that mattered:
 - Statuses are not indexed. The partition filters by the current head, so a closed workflow is never listed as open.
 - A field without a value has an entry too, so `IS NULL` and the count of those workflows need no pass over the heads.
 
+## Cost
+
+One run of `scripts/bench search --runs 1 --seconds 10 --server-cores 3 --rate 5000 --in-flight 4096 --disk-gb 4`, with 1M workflows on a busy machine, so the differences are not separated from noise:
+
+| Figure | Result |
+|---|---|
+| A page of 100 matches, without load | p50 5 ms, p99 16 ms |
+| The first build | 30 s |
+| Steps/s at the peak, without and with the index | 48,300 and 45,100. The index fell behind, and needed 3.7 s after 8 s of that load |
+| p99 of steps at 5,000/s | 20 and 41 ms |
+
 ## Tests
 
 `SearchTest` takes an index through steps, a split, a reset, a deletion, a takeover, a rollback and a migration on three nodes.
