@@ -22,6 +22,12 @@ A purge, a state transfer or a third of garbage can still remove a boundary. The
 
 The marker's random ID also proves that the partition has the previous backup's history, which `HistoryTail` had to infer from records that a deletion could remove.
 
+That proof covered too little at first. A layer of records omits the streams that are deleted when it is written, so it also depends on the history *after* its marker.
+A model tester returned the disk to a snapshot between the two. The next increment found the marker, and the backup had a head without records.
+Keeping those streams is impossible, because a merge may have dropped them. A second marker from the command could already be on the other history.
+So a leader that has seen such a deletion commits a witness after its read: its process's random ID, which no later history can repeat. Each request must find the previous one.
+A restore now also compares the heads' positions with the count of its records.
+
 ## The cut
 
 The cut of 0.3.0 is chosen afterwards, by lowering log indexes. That is free for records, but a state exists only at the commits that somebody kept.
@@ -58,6 +64,8 @@ The same path covers missing S3 credentials and a failed upload.
 
 ## Wrong guesses
 
+- A count of loaded pieces was taken to mean the same to every command. After a split of the empty target it counts another list, and a resumed restore skipped records. A staging session now belongs to one slot range.
+- A node that restarted between the adoption and the activation never became ready. The replica that lacked its staged state was suspected, but had copied its peers within a second. The worker was waiting to preload releases from partitions that answer no query.
 - A test that showed an increment of three times the new bytes was blamed on garbage merges. The test had miscounted. The rule that came of it, to reclaim the runs before a boundary first, stayed because deleted tasks do accumulate over many increments.
 - Writing the data was expected to be the cost. In a profile of one node, SHA-256 was 40% of a backup's Java samples and 30% of a restore's. CRC32C would be faster, but cannot name files.
 

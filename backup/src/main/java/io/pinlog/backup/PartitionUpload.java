@@ -75,18 +75,19 @@ final class PartitionUpload {
 
   /** Finishes the layers that an interrupted run has begun, or adds ones up to a new marker. */
   void extendChain() throws IOException {
-    if (hasOpenLayers()) {
-      try {
-        uploadLayers();
-        return;
-      } catch (PinlogException e) {
-        if (e.getCode() != ErrorCode.NOT_FOUND) {
-          throw e;
-        }
-      }
+    if (!hasOpenLayers()) {
+      startLayers();
     }
-    startLayers();
-    uploadLayers();
+    try {
+      uploadLayers();
+    } catch (PinlogException e) {
+      if (e.getCode() != ErrorCode.NOT_FOUND) {
+        throw e;
+      }
+      // The open layers are of another history.
+      startLayers();
+      uploadLayers();
+    }
   }
 
   /** Returns the partition's backup, up to the commit that the hold has selected. */
@@ -108,7 +109,8 @@ final class PartitionUpload {
     BackupMarker.Builder requested =
         BackupMarker.newBuilder()
             .setId(NodeRequests.createId())
-            .setParentId(progress.getChain().getMarker().getId());
+            .setParentId(progress.getChain().getMarker().getId())
+            .setParentWitness(progress.getChain().getWitness());
     BackupMarker marker =
         context
             .nodes()
@@ -121,10 +123,11 @@ final class PartitionUpload {
               .formatted(partition.getGroupId(), previousLogIndex, marker.getLogIndex()));
     } else if (marker.getParentId() == 0) {
       // After all nodes have returned to old disks, the same log indexes hold other records.
-      progress.getChainBuilder().clearMarker().clearLayers();
+      progress.getChainBuilder().clearMarker().clearLayers().clearWitness();
     }
     progress
         .setTarget(marker)
+        .clearWitness()
         .setState(createUpload(LayerKind.LAYER_STATE))
         .setRecords(createUpload(LayerKind.LAYER_RECORDS));
   }
@@ -147,8 +150,13 @@ final class PartitionUpload {
       layers.removeIf(layer -> layer.getKind() == LayerKind.LAYER_STATE);
     }
     LayerChains.addLayer(layers, progress.getRecords().getLayer());
-    progress.getChainBuilder().setMarker(progress.getTarget()).clearLayers().addAllLayers(layers);
-    progress.clearTarget().clearState().clearRecords();
+    progress
+        .getChainBuilder()
+        .setMarker(progress.getTarget())
+        .setWitness(progress.getWitness())
+        .clearLayers()
+        .addAllLayers(layers);
+    progress.clearTarget().clearWitness().clearState().clearRecords();
     // The next marker removes this one's parent, which the previous backup ends at.
     saveProgress();
   }
@@ -182,8 +190,15 @@ final class PartitionUpload {
             .setRange(range)
             .setHoldId(holdId)
             .setUrl(context.location().getUrl())
-            .setProbeName(context.probeName());
+            .setProbeName(context.probeName())
+            .setRequiredMarkerId(
+                holdId == 0 ? end.getId() : progress.getChain().getMarker().getId())
+            .setRequiredWitness(
+                holdId == 0 ? progress.getWitness() : progress.getChain().getWitness());
     UploadResponse response = context.nodes().limitRelays(isRelayed, request, this::sendUpload);
+    if (response.hasWitness()) {
+      progress.setWitness(response.getWitness());
+    }
     if (!response.getIsBoundaryLost()) {
       layer
           .setLowIndex(range.getStart().getLogIndex())

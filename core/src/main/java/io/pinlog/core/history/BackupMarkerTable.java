@@ -3,21 +3,21 @@ package io.pinlog.core.history;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.BackupMarker;
 import io.pinlog.api.v1.BackupMarkers;
+import io.pinlog.api.v1.HistoryWitness;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
 /** The markers from which backups can continue. Both halves of a split keep them. */
 public final class BackupMarkerTable {
-  private static final int MAX_MARKER_COUNT = 64;
+  private static final int MAX_ENTRY_COUNT = 64;
   private static final ByteString KEY = ByteString.copyFromUtf8("markers");
 
   private BackupMarkerTable() {}
 
   /** Returns them from oldest to newest. */
   public static List<BackupMarker> listMarkers(HistoryReader reader) {
-    BackupMarkers stored = reader.getMessage(Table.BACKUP_MARKERS, KEY, BackupMarkers.parser());
-    return stored == null ? List.of() : stored.getMarkersList();
+    return readTable(reader).getMarkersList();
   }
 
   public static Optional<BackupMarker> findMarker(HistoryReader reader, long markerId) {
@@ -34,17 +34,49 @@ public final class BackupMarkerTable {
       return existing.get();
     }
     BackupMarker parent =
-        findMarker(transaction, marker.getParentId()).orElse(BackupMarker.getDefaultInstance());
+        findMarker(transaction, marker.getParentId())
+            .filter(_ -> hasWitness(transaction, marker.getParentWitness()))
+            .orElse(BackupMarker.getDefaultInstance());
     List<BackupMarker> markers = new ArrayList<>(listMarkers(transaction));
     markers.removeIf(stored -> stored.getId() == parent.getParentId());
-    markers.add(marker.toBuilder().setParentId(parent.getId()).build());
-    if (markers.size() > MAX_MARKER_COUNT) {
-      markers.removeFirst();
-    }
-    transaction.putValue(
-        Table.BACKUP_MARKERS,
-        KEY,
-        BackupMarkers.newBuilder().addAllMarkers(markers).build().toByteString());
+    appendEntry(
+        markers, marker.toBuilder().setParentId(parent.getId()).clearParentWitness().build());
+    saveTable(
+        transaction, readTable(transaction).toBuilder().clearMarkers().addAllMarkers(markers));
     return markers.getLast();
+  }
+
+  public static boolean hasWitness(HistoryReader reader, HistoryWitness witness) {
+    return witness.getProcessId() == 0
+        || readTable(reader).getWitnessesList().stream()
+            .anyMatch(
+                stored ->
+                    stored.getProcessId() == witness.getProcessId()
+                        && stored.getLogIndex() >= witness.getLogIndex());
+  }
+
+  public static void addWitness(HistoryTransaction transaction, HistoryWitness witness) {
+    BackupMarkers table = readTable(transaction);
+    List<HistoryWitness> witnesses = new ArrayList<>(table.getWitnessesList());
+    witnesses.removeIf(stored -> stored.getProcessId() == witness.getProcessId());
+    appendEntry(witnesses, witness);
+    saveTable(transaction, table.toBuilder().clearWitnesses().addAllWitnesses(witnesses));
+  }
+
+  /** A backup that needs an evicted entry copies the partition in full. */
+  private static <T> void appendEntry(List<T> entries, T entry) {
+    entries.add(entry);
+    if (entries.size() > MAX_ENTRY_COUNT) {
+      entries.removeFirst();
+    }
+  }
+
+  private static BackupMarkers readTable(HistoryReader reader) {
+    BackupMarkers stored = reader.getMessage(Table.BACKUP_MARKERS, KEY, BackupMarkers.parser());
+    return stored == null ? BackupMarkers.getDefaultInstance() : stored;
+  }
+
+  private static void saveTable(HistoryTransaction transaction, BackupMarkers.Builder table) {
+    transaction.putValue(Table.BACKUP_MARKERS, KEY, table.build().toByteString());
   }
 }

@@ -78,17 +78,25 @@ public final class PartitionBackups {
     }
   }
 
+  /** Returns whether {@code view} lacks streams that existed at {@code logIndex}. */
+  public static boolean hasLaterDeletion(HistoryView view, long logIndex) {
+    return DeletionNotices.getLastDeletionIndex(view) > logIndex;
+  }
+
   Response applyCommand(CommandContext context, BackupRequest request) {
     FeatureLevels.requireFourthLevel(context.featureLevel, "backup_request");
     BackupReply.Builder reply = BackupReply.newBuilder();
     if (request.hasAdopt()) {
       markAdopted(context, request.getAdopt().getBackupId());
+    } else if (request.getWitness() != 0) {
+      reply.getWitnessBuilder().setProcessId(request.getWitness()).setLogIndex(context.logIndex);
+      BackupMarkerTable.addWitness(context.transaction, reply.getWitness());
     } else if (request.getMark().getId() != 0) {
       reply.setMarker(addMarker(context, request.getMark()));
     } else {
       throw createRefusal(
           ErrorCode.INVALID_ARGUMENT,
-          "Expected a marker's ID or an adoption, found %s",
+          "Expected a marker's ID, a witness or an adoption, found %s",
           request.getOperationCase());
     }
     return Response.newBuilder().setBackupReply(reply).build();
@@ -102,6 +110,7 @@ public final class PartitionBackups {
             BackupMarker.newBuilder()
                 .setId(requested.getId())
                 .setParentId(requested.getParentId())
+                .setParentWitness(requested.getParentWitness())
                 .setAppliedIndex(context.logIndex - context.getCatalog().toLogIndex(0))
                 .setLogIndex(context.logIndex)
                 .build());

@@ -9,12 +9,14 @@ import io.pinlog.api.SignalEvents;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.AdoptRequest;
 import io.pinlog.api.v1.BackupMarker;
+import io.pinlog.api.v1.BackupReply;
 import io.pinlog.api.v1.BackupRequest;
 import io.pinlog.api.v1.BackupResponse;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.HistoryWitness;
 import io.pinlog.api.v1.HoldResponse;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Request;
@@ -53,6 +55,20 @@ class PartitionBackupsTest extends PartitionFixture {
 
     assertThat(addMarker(4, 1).getParentId()).isZero();
     assertThat(addMarker(5, 2).getParentId()).isEqualTo(2);
+  }
+
+  @Test
+  void markerContinuesOnlyAParentWhoseWitnessThePartitionHas() {
+    addMarker(1, 0);
+    HistoryWitness first =
+        applyBackupRequest(BackupRequest.newBuilder().setWitness(7)).getWitness();
+    HistoryWitness.Builder later = first.toBuilder().setLogIndex(first.getLogIndex() + 1);
+
+    assertThat(addMarker(2, 1, later.build()).getParentId()).isZero();
+    applyBackupRequest(BackupRequest.newBuilder().setWitness(8));
+    assertThat(addMarker(3, 1, later.build()).getParentId()).isZero();
+    applyBackupRequest(BackupRequest.newBuilder().setWitness(7));
+    assertThat(addMarker(4, 1, first).getParentId()).isEqualTo(1);
   }
 
   @Test
@@ -152,13 +168,19 @@ class PartitionBackupsTest extends PartitionFixture {
   }
 
   private BackupMarker addMarker(long id, long parentId) {
-    BackupRequest.Builder request =
-        BackupRequest.newBuilder()
-            .setMark(BackupMarker.newBuilder().setId(id).setParentId(parentId));
+    return addMarker(id, parentId, HistoryWitness.getDefaultInstance());
+  }
+
+  private BackupMarker addMarker(long id, long parentId, HistoryWitness witness) {
+    BackupMarker.Builder marker =
+        BackupMarker.newBuilder().setId(id).setParentId(parentId).setParentWitness(witness);
+    return applyBackupRequest(BackupRequest.newBuilder().setMark(marker)).getMarker();
+  }
+
+  private BackupReply applyBackupRequest(BackupRequest.Builder request) {
     return applyEntry(Request.newBuilder().setBackupRequest(request).build())
         .getFirst()
-        .getBackupReply()
-        .getMarker();
+        .getBackupReply();
   }
 
   private static Request createRestore(RestoreCommand.Builder command) {

@@ -9,6 +9,7 @@ import io.pinlog.api.v1.AdoptRequest;
 import io.pinlog.api.v1.BackupReply;
 import io.pinlog.api.v1.BackupRequest;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.LayerKind;
 import io.pinlog.api.v1.LayerRange;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
@@ -16,12 +17,14 @@ import io.pinlog.api.v1.UploadRequest;
 import io.pinlog.api.v1.UploadResponse;
 import io.pinlog.core.history.BackupMarkerTable;
 import io.pinlog.core.history.HistoryView;
+import io.pinlog.core.partition.PartitionBackups;
 import io.pinlog.core.partition.PartitionStateMachine;
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.server.group.GroupRuntime;
 import io.pinlog.server.group.GroupTable;
 import io.pinlog.server.membership.Membership;
 import java.io.UncheckedIOException;
+import java.security.SecureRandom;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -44,6 +47,9 @@ public final class BackupService implements AutoCloseable {
   private final CutHolds holds = new CutHolds();
   private final LayerUploader uploader;
   private final Executor controlExecutor;
+
+  /** See {@code HistoryWitness}. */
+  private final long processId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
 
   /** Runs the uploads and the staging, which take seconds. */
   private final ExecutorService transferExecutor;
@@ -138,7 +144,7 @@ public final class BackupService implements AutoCloseable {
               .awaitReadBarrier()
               .thenAcceptAsync(_ -> checkStaged(group, backup.getAdopt()), controlExecutor)
               .thenCompose(_ -> proposeCommand(group, request));
-      case OPERATION_NOT_SET ->
+      case WITNESS, OPERATION_NOT_SET ->
           refuseRequest(ErrorCode.INVALID_ARGUMENT, "The backup request has no known operation");
     };
   }
@@ -153,18 +159,41 @@ public final class BackupService implements AutoCloseable {
   private UploadResponse upload(GroupRuntime group, Request request) {
     UploadRequest upload = request.getBackupRequest().getUpload();
     if (upload.getHoldId() != 0) {
-      return holds.useSelectedView(request, view -> uploader.uploadPieces(view, request));
+      return holds.useSelectedView(request, view -> uploadPieces(view, request));
     }
+    UploadResponse response;
     try (HistoryView view = getStateMachine(group).getBackups().openView()) {
-      Slots.checkPartitionSlots(view.getSlots(), request.getPartitionSlots());
+      response = uploadPieces(view, request);
       LayerRange range = upload.getRange();
-      // The disks may have returned to a snapshot since an interrupted backup stored the marker.
-      if (BackupMarkerTable.findMarker(view, range.getEnd().getId()).isEmpty()) {
-        throw new PinlogException(
-            ErrorCode.NOT_FOUND, "Partition " + group.getGroupId() + " lacks the backup's marker");
+      if (range.getKind() != LayerKind.LAYER_RECORDS
+          || !PartitionBackups.hasLaterDeletion(view, range.getEnd().getLogIndex())) {
+        return response;
       }
-      return uploader.uploadPieces(view, request);
     }
+    Response witness =
+        proposeCommand(
+                group,
+                request.toBuilder()
+                    .setBackupRequest(BackupRequest.newBuilder().setWitness(processId))
+                    .build())
+            .join();
+    if (witness.hasFailure()) {
+      throw new PinlogException(witness.getFailure());
+    }
+    return response.toBuilder().setWitness(witness.getBackupReply().getWitness()).build();
+  }
+
+  private UploadResponse uploadPieces(HistoryView view, Request request) {
+    UploadRequest upload = request.getBackupRequest().getUpload();
+    Slots.checkPartitionSlots(view.getSlots(), request.getPartitionSlots());
+    // The disks may have returned to a snapshot since the earlier pieces were written.
+    if (BackupMarkerTable.findMarker(view, upload.getRequiredMarkerId()).isEmpty()
+        || !BackupMarkerTable.hasWitness(view, upload.getRequiredWitness())) {
+      throw new PinlogException(
+          ErrorCode.NOT_FOUND,
+          "Partition " + request.getGroupId() + " lacks the history that the backup has copied");
+    }
+    return uploader.uploadPieces(view, request);
   }
 
   /** A replica without the staged state needs a peer's, so a majority must have it. */

@@ -12,6 +12,7 @@ import io.pinlog.api.v1.StageRequest;
 import io.pinlog.api.v1.StageResponse;
 import io.pinlog.api.v1.StagedPiece;
 import io.pinlog.core.history.HistoryStore;
+import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.objectstore.ObjectStores;
 import io.pinlog.storage.runs.LayerLoader;
@@ -21,6 +22,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -33,12 +35,17 @@ final class StagedStore {
 
   private static final class Session {
     final String backupId;
+
+    /** With the backup, they determine the pieces that {@code loadedCount} counts. */
+    final SlotRange slots;
+
     final HistoryStore store;
     final LayerLoader loader;
     int loadedCount;
 
     Session(String backupId, HistoryStore store, SlotRange slots) {
       this.backupId = backupId;
+      this.slots = slots;
       this.store = store;
       loader = new LayerLoader(store, slots);
     }
@@ -78,7 +85,9 @@ final class StagedStore {
     }
     try {
       Session current = session;
-      if (current == null || !current.backupId.equals(request.getBackupId())) {
+      if (current == null
+          || !current.backupId.equals(request.getBackupId())
+          || !current.slots.equals(slots)) {
         deleteState();
         mayExist = true;
         current = new Session(request.getBackupId(), stores.openStore(path), slots);
@@ -87,6 +96,7 @@ final class StagedStore {
       if (current.loadedCount == request.getFirstIndex()
           && loadPieces(current, request, response)
           && request.getIsLast()) {
+        checkRecordCount(current);
         current.loader.finishStore(ByteString.copyFromUtf8(current.backupId));
         closeSession();
         response.setIsComplete(useCompleteStore(current.backupId, _ -> {}));
@@ -125,6 +135,23 @@ final class StagedStore {
       } catch (IOException e) {
         throw new UncheckedIOException("Cannot close " + path + ": " + e.getMessage(), e);
       }
+    }
+  }
+
+  /** Checksums cannot show that the layers belong together. A missing record would stop nodes. */
+  private static void checkRecordCount(Session session) {
+    AtomicLong expectedCount = new AtomicLong();
+    try (HistoryView view = session.store.openView()) {
+      view.scanStreams(
+          ByteString.EMPTY,
+          null,
+          stream -> expectedCount.addAndGet(stream.getHead().getNextPosition()) >= 0);
+    }
+    if (expectedCount.get() != session.loader.getRecordCount()) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Backup %s is incomplete: expected %d records for the streams of a partition, found %d"
+              .formatted(session.backupId, expectedCount.get(), session.loader.getRecordCount()));
     }
   }
 

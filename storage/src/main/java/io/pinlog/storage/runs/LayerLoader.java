@@ -43,6 +43,7 @@ public final class LayerLoader implements AutoCloseable {
   private long[] pairs = new long[0];
 
   private int pairCount;
+  private long recordCount;
   private byte[] streamKey = Bytes.EMPTY;
   private long streamHash;
   private boolean isStreamIncluded;
@@ -95,6 +96,10 @@ public final class LayerLoader implements AutoCloseable {
     earlier = (RunView) store.openView();
   }
 
+  public long getRecordCount() {
+    return recordCount;
+  }
+
   /** Commits {@code descriptor}, which becomes durable after every run. */
   public void finishStore(ByteString descriptor) throws IOException {
     finishLayer();
@@ -125,6 +130,7 @@ public final class LayerLoader implements AutoCloseable {
             "Expected a log index above %d and up to %d, found %d"
                 .formatted(layer.getLowIndex(), layer.getHighIndex(), records.logIndex));
       }
+      recordCount++;
       long hash = RunKeys.hashRequestId(records.readRequestId(), streamHash);
       if (hash != 0) {
         pairs = Longs.ensureCapacity(pairs, 2 * pairCount + 2, pairs.length);

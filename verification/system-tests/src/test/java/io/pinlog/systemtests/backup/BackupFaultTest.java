@@ -30,18 +30,13 @@ import io.pinlog.systemtests.ClusterExtension;
 import io.pinlog.systemtests.LocalMinio;
 import io.pinlog.systemtests.worker.AccountClient;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -133,7 +128,7 @@ class BackupFaultTest extends BackupTestBase {
             request -> request.getBackupRequest().hasAdopt(),
             () -> {
               node.kill();
-              deleteDirectory(node.getDataDirectory().resolve("staging"));
+              MoreFiles.deleteRecursively(node.getDataDirectory().resolve("staging"));
             });
     assertThatThrownBy(
             () ->
@@ -191,21 +186,6 @@ class BackupFaultTest extends BackupTestBase {
     throw new PinlogException(ErrorCode.INTERNAL, "Interrupted");
   }
 
-  /** Runs {@code fault} before the first matching request. */
-  private static PinlogClient interceptOnce(
-      ClusterExtension cluster, Predicate<Request> trigger, Runnable fault) {
-    AtomicBoolean hasRun = new AtomicBoolean();
-    return cluster
-        .getClient()
-        .withInterceptor(
-            next ->
-                request ->
-                    trigger.test(request) && !hasRun.getAndSet(true)
-                        ? CompletableFuture.runAsync(fault, Thread::startVirtualThread)
-                            .thenCompose(_ -> next.execute(request))
-                        : next.execute(request));
-  }
-
   private BackupWriter.Result createBackup(PinlogClient client, String url) throws Exception {
     return new BackupWriter(client, openLocation(url)).writeBackup("", messages::add);
   }
@@ -256,13 +236,5 @@ class BackupFaultTest extends BackupTestBase {
         .filter(streamId -> 4 * Slots.computeSlot(streamId) / Slots.COUNT == quarter)
         .findFirst()
         .orElseThrow();
-  }
-
-  private static void deleteDirectory(Path directory) {
-    try {
-      MoreFiles.deleteRecursively(directory);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 }

@@ -9,6 +9,8 @@ import com.google.common.io.MoreFiles;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.backup.BackupLocation;
+import io.pinlog.backup.BackupWriter;
 import io.pinlog.client.RetentionClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.local.cluster.LocalNode;
@@ -79,6 +81,35 @@ class BackupHistoryTest extends BackupTestBase {
 
     runBackupCommand(target, "restore").requireSuccess();
     assertThat(readHistories(target)).hasSize(2).isEqualTo(readHistories(source));
+  }
+
+  /** The records that follow the marker omit a stream whose deletion the old disk has undone. */
+  @Test
+  void partitionThatHasTheMarkerButNotALaterDeletionIsCopiedInFull() throws Exception {
+    LocalNode node = source.getCluster().getNode(0);
+    Path snapshot = temporaryDirectory.resolve("snapshot");
+    createStreams("common", 3);
+    Fault fault =
+        () -> {
+          node.stop();
+          copyDirectory(node.getDataDirectory(), snapshot);
+          startNode(node);
+          await(new RetentionClient(source.getClient()).deleteStream("ledger/common-0"));
+        };
+    new BackupWriter(
+            interceptOnce(source, request -> request.getBackupRequest().hasUpload(), fault),
+            new BackupLocation(getBackupDirectory()))
+        .writeBackup("", _ -> {});
+    node.kill();
+    MoreFiles.deleteRecursively(node.getDataDirectory());
+    copyDirectory(snapshot, node.getDataDirectory());
+    startNode(node);
+    createStreams("second", 20);
+
+    createBackup(source);
+    runBackupCommand(target, "restore").requireSuccess();
+
+    assertThat(readHistories(target)).hasSize(23).isEqualTo(readHistories(source));
   }
 
   @Test

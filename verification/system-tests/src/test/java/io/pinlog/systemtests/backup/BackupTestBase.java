@@ -5,14 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.ListStreamsRequest;
+import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.client.PinlogClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.systemtests.ClusterExtension;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.io.TempDir;
@@ -34,6 +40,30 @@ abstract class BackupTestBase {
 
   JsonNode createBackup(ClusterExtension cluster) {
     return runBackupCommand(cluster, "create", "--json").requireSuccess().parseJson();
+  }
+
+  interface Fault {
+    void injectFault() throws IOException;
+  }
+
+  /** Returns a client that injects {@code fault} before the first matching request. */
+  static PinlogClient interceptOnce(
+      ClusterExtension cluster, Predicate<Request> trigger, Fault fault) {
+    AtomicBoolean hasRun = new AtomicBoolean();
+    return cluster
+        .getClient()
+        .withInterceptor(
+            next ->
+                request -> {
+                  try {
+                    if (trigger.test(request) && !hasRun.getAndSet(true)) {
+                      fault.injectFault();
+                    }
+                  } catch (IOException e) {
+                    throw new UncheckedIOException(e);
+                  }
+                  return next.execute(request);
+                });
   }
 
   static void assertFailure(CliProcess.Result result, String message) {
