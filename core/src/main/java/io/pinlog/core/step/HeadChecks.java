@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 
 /**
  * The heads of one partition on which the worker has computed responses. A head is confirmed if,
@@ -40,8 +41,9 @@ final class HeadChecks<T> {
     return reads.isEmpty();
   }
 
-  CompletableFuture<?> startReads(StepHost host, int groupId) {
-    responses = host.executeRequests(groupId, reads);
+  CompletableFuture<?> startReads(
+      Function<List<Request>, List<CompletableFuture<Response>>> executor) {
+    responses = executor.apply(reads);
     return CompletableFuture.allOf(responses.toArray(CompletableFuture<?>[]::new));
   }
 

@@ -337,7 +337,7 @@ public final class StepDriver {
   private void checkHeads(int groupId, HeadChecks<Append> checks) {
     if (!checks.isEmpty()) {
       continueAfter(
-          checks.startReads(host, groupId),
+          checks.startReads(reads -> host.executeRequests(groupId, reads)),
           _ -> {
             checks.visitResults(
                 (check, isConfirmed) ->
