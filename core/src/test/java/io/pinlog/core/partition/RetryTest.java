@@ -148,7 +148,16 @@ class RetryTest extends PartitionFixture {
         applySuccessfully(createCommand(StoreCommand.OperationCase.STORE_OUTCOME, epoch));
         yield RequestOutcomesTest.createSweep(Long.MAX_VALUE, ByteString.EMPTY);
       }
-
+      case SEARCH -> {
+        StoreCommand.Builder command = StoreCommand.newBuilder();
+        command
+            .getSearchBuilder()
+            .getCreateBuilder()
+            .setStreamType("claim")
+            .setName("main")
+            .addFields("total");
+        yield createRequest(command);
+      }
       case WRITE_VALUES ->
           createRequest(
               StoreCommand.newBuilder()
