@@ -40,6 +40,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [Requests to every partition](fan-out.md) | Holds |
 | [One leadership policy](leadership-policy.md) | Amended by [leadership-standby](leadership-standby.md) |
 | [A standby before each planned move](leadership-standby.md) | Holds |
+| [A successor with 1,040 releases](cold-owner.md) | Holds |
 | [Nodes that are alive, but must not lead](gray-failures.md) | Holds |
 | [Warming a node before it leads](warm-up.md) | Holds. [leadership-standby](leadership-standby.md) extends its time limit |
 | [Compiling before the backlog arrives](precompilation.md) | Holds |

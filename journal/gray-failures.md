@@ -20,7 +20,10 @@ A node compares the round trip to its *fastest* peer with what the peers report 
 Round trips say nothing about a link that flaps, because its connection is replaced. So the second signal is the symptom itself: losing all partitions repeatedly.
 
 Round trips alone were too slow for a node that was stopped for 96% of the time. Detection took about 4 s and the standbys 3 s more, while its backlog grew: steps waited 3.8 and 6.0 s.
-So the policy also measures the gaps between its own runs, which costs nothing, and yields at once after two long ones.
+So the policy also measures the gaps between its own runs, which costs nothing, and yields at once after two long ones. Two runs then had 2.3 and 1.8 s.
+With 250 ms on its links, a node's steps took up to 1.96 s before its partitions had left. A client that could not reach a leader waited 1.8 s instead of the whole fault.
+
+The first version counted every loss of all partitions. A node whose peers had been killed twice then went on probation, and a leader without a worker had no target for 3.6 s. A loss now counts only if the peers are warm when the node sees a leader again.
 
 A degraded node tells its peers that it is ineligible. That reuses the planned moves of a drain, and nodes of 0.3.0 understand it.
 

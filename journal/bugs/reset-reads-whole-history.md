@@ -12,7 +12,7 @@ The search for the target, the replay and the plan all run in the stream's queue
 
 ## Fix
 
-`ResetPlans` reads a long history outside of the queue, and catches up until 256 records remain. The target is fixed when the reset starts, and every later input is reapplied. A reset that would lose one fails instead.
+`ResetPlans` reads a long history outside of the queue, and catches up until 256 records remain. The target is fixed when the reset starts, and every later input is reapplied. A reset that would lose one fails instead. With a million records, no signal then waited 0.2 s.
 
 A first attempt only moved the reading, and was undone. Signals that were acknowledged during the read then preceded the reset: `--to` and `--exact` discarded them, and `--undo-signal` discarded such a signal in place of the intended one.
 
