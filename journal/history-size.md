@@ -11,6 +11,17 @@ records with a 128 MiB heap, showed what breaks first (one run, four shared core
 | `liveHeapRatio` | 1.73 | The same cache |
 | `catchUpBytesRatio` | 5.2 (4.8 GB for 0.9 GB) | Beyond 512 MiB of log, a transfer copied the whole partition, and again after a change of leader |
 
+With all the changes below, in single runs on the same shared cores:
+
+| Field | 15M records, catch-up from the log | 6M records, 64 MiB of log, so by transfers |
+|---|---|---|
+| `stepRateRatio` | 1.79 (36,000 to 64,300 steps/s) | 1.25 |
+| `liveHeapRatio` | 1.24 | 1.31, before the change to the index cache |
+| `catchUpBytesRatio` | 1.24, in 51 s | 0.79, in 17 s |
+
+Ratios above 1 come from the machine's changing load and from the JIT compiler; history makes no step faster. Catching up from the log is not faster than 0.3.0's copy at this size (19 s), because the
+node applies each entry. Its time follows the outage, where the copy's followed the store.
+
 ## Deduplication
 
 | Option | Result |
