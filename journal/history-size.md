@@ -63,6 +63,8 @@ merging the top tier more eagerly would lower it, and was not tried.
 The index had 12 bytes per entry, which is 240 MB for six hours of single-step entries. Spans make it about 100 bytes per MiB. A read scans a span's other groups without verifying them,
 so their damage does not spread. Each group still reads the whole shared log to catch up, as before.
 
+With a 64 MiB heap, a returning node ran out of memory at every start: the cache of entries had a fixed limit of 64 MiB, and a long catch-up fills it. It is now at most an eighth of the heap.
+
 ## Transfers
 
 | Option | Result |

@@ -24,6 +24,18 @@ public record ReplicaOptions(
   public static final ReplicaOptions DEFAULT =
       new ReplicaOptions(RaftOptions.DEFAULT, 64L << 20, 64L << 20, 4, 20_000, 1_500, 1_000);
 
+  /** A replica that catches up fills the cache, because entries arrive faster than they apply. */
+  public ReplicaOptions limitToHeap(long heapBytes) {
+    return new ReplicaOptions(
+        raft,
+        Math.min(maxCacheBytes, heapBytes / 8),
+        maxPendingBytes,
+        maxStateTransfers,
+        stateTransferTimeoutMs,
+        slowDiskMs,
+        compactionIntervalMs);
+  }
+
   public ReplicaOptions withRaft(RaftOptions newRaft) {
     return new ReplicaOptions(
         newRaft,

@@ -142,7 +142,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     host =
         new ReplicaHost(
             membership.getNodeId(),
-            ReplicaOptions.DEFAULT,
+            ReplicaOptions.DEFAULT.limitToHeap(config.memoryBytes()),
             new HostEnvironment(
                 log,
                 transport,
