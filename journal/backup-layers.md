@@ -52,6 +52,19 @@ Deletions and changes of the configuration during the rounds still repeat the ch
 
 The staged store is durable before the entry is proposed, on a majority. It is not part of the replica's own store, whose restart deletes unlisted runs.
 
+## Steps during a backup
+
+One node on one core, at 300 steps/s, during full backups of 0.3 to 0.8 GB to its own disk. The machine's other cores were saturated, and no run was audited. Without a backup, p99 was 10 to 20 ms.
+
+| Uploads | p99 of each backup, ms | Slowest step, ms |
+|---|---|---|
+| Sleep so as to use a third of the core | 54, 45, 89, 42 | 231 |
+| The same, to tmpfs | 57 | 104 |
+| Their threads at niceness 10 | 20, and 17 to tmpfs | 41 |
+| **Only reading and hashing at niceness 10** | 34, 24, 28 | 100 |
+
+The disk was the first suspect, but the cause was the CPU time of each piece. Whole threads were not chosen, because a thread that they start inherits the niceness: one of the store's flushes, or a carrier of virtual threads.
+
 ## Checking the chain
 
 An increment cannot both read every earlier file and read at most twice the new bytes. It now lists them, compares their sizes, and reads those that are newer than their manifest.

@@ -1,5 +1,6 @@
 package io.pinlog.server.backup;
 
+import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.pinlog.api.BackupPieces;
 import io.pinlog.api.Hashes;
@@ -14,6 +15,7 @@ import io.pinlog.objectstore.ObjectStore;
 import io.pinlog.objectstore.ObjectStores;
 import io.pinlog.server.group.GroupRuntime;
 import io.pinlog.server.group.GroupTable;
+import io.pinlog.server.transport.ShortSliceThreadFactory;
 import io.pinlog.storage.runs.LayerReader;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -22,6 +24,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +48,13 @@ final class LayerUploader {
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
+  private record Encoding(LayerReader.Piece piece, ByteString sha256, long cpuNanos) {}
+
+  /** Reads and hashes at a low priority. A write may start threads, so its caller does that. */
+  private final ExecutorService encoders =
+      Executors.newCachedThreadPool(
+          ShortSliceThreadFactory.createBackgroundFactory("backup-encode"));
+
   private final int pieceBytes;
   private final GroupTable groups;
   private final AtomicInteger activeCount = new AtomicInteger();
@@ -53,7 +65,7 @@ final class LayerUploader {
     this.groups = groups;
   }
 
-  /** Makes running and later requests end early. */
+  /** Makes running and later requests end early. The encoding threads end once they are idle. */
   void close() {
     isClosed = true;
   }
@@ -92,15 +104,16 @@ final class LayerUploader {
       UploadResponse.Builder response) {
     long startCpuNanos = THREADS.getCurrentThreadCpuTime();
     long startIndexSum = sumLogIndexes();
-    LayerReader.Piece read =
-        reader.readPiece(
-            store == null ? Math.min(pieceBytes, MAX_RELAYED_PIECE_BYTES) : pieceBytes);
+    int targetBytes = store == null ? Math.min(pieceBytes, MAX_RELAYED_PIECE_BYTES) : pieceBytes;
+    Encoding encoding =
+        CompletableFuture.supplyAsync(() -> encodePiece(reader, targetBytes), encoders).join();
+    LayerReader.Piece read = encoding.piece();
     byte[] content = read.content();
     if (content.length > 0) {
       BackupPiece piece =
           read.description().toBuilder()
               .setGroupId(groupId)
-              .setSha256(Hashes.computeSha256(content))
+              .setSha256(encoding.sha256())
               .setSizeBytes(content.length)
               .build();
       response.addPieces(piece);
@@ -116,8 +129,15 @@ final class LayerUploader {
       }
     }
     if (sumLogIndexes() != startIndexSum) {
-      yieldToSteps(THREADS.getCurrentThreadCpuTime() - startCpuNanos);
+      yieldToSteps(encoding.cpuNanos() + THREADS.getCurrentThreadCpuTime() - startCpuNanos);
     }
+  }
+
+  private static Encoding encodePiece(LayerReader reader, int targetBytes) {
+    long startCpuNanos = THREADS.getCurrentThreadCpuTime();
+    LayerReader.Piece piece = reader.readPiece(targetBytes);
+    ByteString sha256 = Hashes.computeSha256(piece.content());
+    return new Encoding(piece, sha256, THREADS.getCurrentThreadCpuTime() - startCpuNanos);
   }
 
   private void yieldToSteps(long cpuNanos) {

@@ -11,6 +11,7 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.Map;
+import java.util.concurrent.ThreadFactory;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,19 +30,37 @@ public final class ShortSliceThreadFactory extends DefaultThreadFactory {
   private static final long ATTRIBUTE_BYTES = 48;
   private static final long POLICY_OFFSET = 4;
   private static final long FLAGS_OFFSET = 8;
+  private static final long NICE_OFFSET = 16;
   private static final long RUNTIME_OFFSET = 24;
   private static final int SCHED_OTHER = 0;
   private static final long SCHED_FLAG_RESET_ON_FORK = 1;
 
+  /** A tenth of the weight of another thread, which still lets it release its locks. */
+  private static final int BACKGROUND_NICENESS = 10;
+
   private final long sliceNanos;
+  private final int minNiceness;
 
   public ShortSliceThreadFactory(String name) {
     this(name, 300_000);
   }
 
   public ShortSliceThreadFactory(String name, long sliceNanos) {
+    this(name, sliceNanos, Integer.MIN_VALUE);
+  }
+
+  private ShortSliceThreadFactory(String name, long sliceNanos, int minNiceness) {
     super(name, /* daemon= */ true);
     this.sliceNanos = sliceNanos;
+    this.minNiceness = minNiceness;
+  }
+
+  /**
+   * Returns the opposite: threads with the default slice and a low priority, which the others
+   * preempt. They must start no thread, because it would inherit that priority.
+   */
+  public static ThreadFactory createBackgroundFactory(String name) {
+    return new ShortSliceThreadFactory(name, /* sliceNanos= */ 0, BACKGROUND_NICENESS);
   }
 
   @Override
@@ -73,6 +92,8 @@ public final class ShortSliceThreadFactory extends DefaultThreadFactory {
         // Threads that this one starts must not inherit the slice.
         attributes.set(JAVA_LONG, FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
         attributes.set(JAVA_LONG, RUNTIME_OFFSET, sliceNanos);
+        attributes.set(
+            JAVA_INT, NICE_OFFSET, Math.max(minNiceness, attributes.get(JAVA_INT, NICE_OFFSET)));
         result = (long) syscall.invokeExact(setNumber.longValue(), 0L, attributes, 0L, 0L);
       }
       LOG.debug("Requesting a time slice of {} ns returned {}", sliceNanos, result);
