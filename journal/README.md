@@ -52,7 +52,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [Security](security.md) | Holds |
 | [Console and metrics](monitoring.md) | Holds |
 | [Upgrading Pinlog itself](upgrades.md) | Holds |
-| [One-core machines: the linger, the moves, and what broke at each size](fleet.md) | Holds |
+| [One-core machines: the linger, the moves, and what broke at each size](fleet.md) | Holds. [rounds](rounds.md) replaces its linger |
 
 ## Workflows
 
@@ -60,6 +60,8 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 |---|---|
 | [The worker's side of a step](worker-step-path.md) | Holds |
 | [The store drives the step](step-path.md) | Holds |
+| [The store drives the step](step-path.md) | Holds. [rounds](rounds.md) replaces its linger |
+| [Paced rounds](rounds.md) | Holds |
 | [Signals are routed through the store process](worker-link.md) | Signals still pass through the store. [step-path](step-path.md) replaces the link |
 | [The worker runtime](worker-runtime.md) | Partly replaced by [step-path](step-path.md) and [isolation](isolation.md) |
 | [The speed of a step](step-speed.md) | Partly replaced by [step-path](step-path.md) |
