@@ -22,7 +22,25 @@ Read barriers had none. The goal was 5.5 times the mix's rate at a p99 of 25 ms.
 
 ## Measurements
 
-RESULTS
+Release 0.3.0 and this design, with the [worker's changes](worker-step-path.md), alternated three times on 32 cores. Three clusters ran side by side on one disk, which was
+a mistake: a neighbor's peak gave a p99 of hundreds of milliseconds at any rate. The host withheld 1,067 s of CPU time in our second run.
+
+| | 0.3.0 | Now | Ratio of medians | Goal |
+|---|---|---|---|---|
+| Mix at a p99 of 25 ms | 2,311, 2,844, 3,078 | 9,424, 0, 10,165 | 3.3 | 5.5 |
+| Mix, peak | 24,663, 30,341, 32,834 | 30,158, 17,476, 32,529 | 1.0 | 2.7 |
+| Counters at a p99 of 25 ms | 40,491, 24,580, 5,594 | 55,631, 0, 31,368 | Within the noise | 2.7 |
+| Counters, peak | 99,672, 112,370, 59,672 | 89,011, 60,477, 71,701 | 0.7, within the noise | 2 |
+| Their CPU time at the peak, µs | 49, 51, 48 | 52, 73, 59 | 1.2 | |
+| The mix's CPU time at 8,000/s, µs, one run | 615 | 463 | | 150 |
+| An HTTP signal's CPU time, µs, one run | 342 | 248 | 1.9 times Java's 129 | 1.5 times |
+
+Every goal is missed, and a counter at the peak probably costs more than before. In a profile, the filters of request IDs had 4% of its samples, and the lookup of stored refusals 2%.
+A closed loop of 1,024 Java calls reached 13,991/s against 73,981 on 0.3.0, in one trial of 6 s with idle cores. We suspect the neighbors' writes, but did not prove it:
+alone on three cores, the same loop reached 34,874/s and saturated them.
+
+The changes were not timed one by one on a quiet machine. With `isolation --faults LOOPING_LOGIC,TIMER_BURST` on four cores, the worst steps were 674 and 689 ms, against
+710 and 750 ms on 0.3.0. An earlier run beside a build had 2,237 ms.
 
 ### Intervals
 
