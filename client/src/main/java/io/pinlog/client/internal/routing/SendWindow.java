@@ -83,20 +83,20 @@ public final class SendWindow<T extends SendWindow.Item> {
     return acquireWaitingItems(item -> false);
   }
 
-  /** During a long backlog, forgets each of those items for which {@code shedder} returns true. */
+  /** Forgets each item whose turn has come, but for which {@code shedder} returns true. */
   public List<T> acquireWaitingItems(Predicate<T> shedder) {
     if (waitingBytes == 0) {
       return List.of();
     }
     blockedItemsByCounter
         .entrySet()
-        .removeIf(entry -> unblockItems(entry.getKey(), entry.getValue()));
+        .removeIf(entry -> unblockItems(entry.getKey(), entry.getValue(), shedder));
     List<T> acquired = new ArrayList<>();
     while (sentBytes < creditBytes && !waitingItems.isEmpty()) {
       T item = waitingItems.remove();
       if (slotBytes[getCounter(item)] >= getMaxSlotBytes()) {
         getBlockedItems(item).add(item);
-      } else if (hasLongBacklog() && shedder.test(item)) {
+      } else if (shedder.test(item)) {
         waitingBytes -= item.getCostBytes();
       } else {
         waitingBytes -= item.getCostBytes();
@@ -118,10 +118,15 @@ public final class SendWindow<T extends SendWindow.Item> {
   }
 
   /** Moves as many items as the slot has room for, and returns whether none is left. */
-  private boolean unblockItems(int counter, Queue<T> blockedItems) {
+  private boolean unblockItems(int counter, Queue<T> blockedItems, Predicate<T> shedder) {
     for (long bytes = slotBytes[counter]; bytes < getMaxSlotBytes() && !blockedItems.isEmpty(); ) {
-      bytes += blockedItems.element().getCostBytes();
-      waitingItems.add(blockedItems.remove());
+      T item = blockedItems.remove();
+      if (shedder.test(item)) {
+        waitingBytes -= item.getCostBytes();
+      } else {
+        bytes += item.getCostBytes();
+        waitingItems.add(item);
+      }
     }
     return blockedItems.isEmpty();
   }

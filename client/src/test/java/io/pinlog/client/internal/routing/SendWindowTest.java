@@ -60,4 +60,19 @@ class SendWindowTest {
     }
     assertThat(sent).isEmpty();
   }
+
+  @Test
+  void shedItemsOfABusySlotUseNoneOfItsCredit() {
+    window.setSlotCreditBytes(1);
+    Item sent = new Item(7, 1, 0);
+    assertThat(window.tryAcquire(sent)).isTrue();
+    for (int index = 1; index <= 10; index++) {
+      window.addWaitingItem(new Item(7, 1, index));
+    }
+
+    window.releaseItem(sent);
+
+    assertThat(window.acquireWaitingItems(item -> item.getStartNanos() < 9))
+        .containsExactly(new Item(7, 1, 9));
+  }
 }
