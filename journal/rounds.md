@@ -72,6 +72,8 @@ time had been the projection's reads. Applying is mostly cache misses in the ind
 
 `overload --steps --factor 1.7 --caller-timeout-ms 1000` never drained. The client and the node both served the oldest request first, so the worker got only requests
 that were about to be given up and repeated. Newest-first would starve a closed loop of 16,384 calls, so both queues now skip only what cannot finish in time.
+On four busy cores, three runs then drained. Latency was normal again after 28 s, not within the limit of 30 s, and after 21 s, with a goodput of 55%, 70% and 44%.
+Only the last skipped the late calls of a busy slot, whose backlog had been too small to count. The generator never reached its rate, so the callers' process is probably the limit.
 A caller whose timeout is only on its own future still cannot be recognized.
 
 ## What remains

@@ -38,7 +38,8 @@ public final class FlatAppendComparison {
   private final ByteBuffer flatEntry = ByteBuffer.allocate(APPEND_COUNT * recordCopy.length);
 
   private FlatAppendComparison() {
-    StreamState.Builder head = StreamState.newBuilder().setNextPosition(POSITION).setDigest(release);
+    StreamState.Builder head =
+        StreamState.newBuilder().setNextPosition(POSITION).setDigest(release);
     head.getPinBuilder().setLogicVersion(1).setSchemaVersion(1).setEngineVersion(1);
     protobufHead = head.build().toByteString();
     ByteBuffer.wrap(flatHead).putLong(POSITION);
