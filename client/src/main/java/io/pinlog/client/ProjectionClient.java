@@ -257,6 +257,14 @@ public final class ProjectionClient {
       String name, GroupInfo partition, String streamType, int slot, long logIndex) {
     /** A watermark does not pass the records of other stream types while there is no lag. */
     boolean isReached(ProjectionResponse status) {
+      if (!status.getStreamType().isEmpty()
+          && !status.getStreamType().equals(streamType)
+          && !status.getPendingStreamType().equals(streamType)) {
+        throw new PinlogException(
+            ErrorCode.INVALID_ARGUMENT,
+            "Projection %s: expected a stream of type %s, found one of type %s"
+                .formatted(name, status.getStreamType(), streamType));
+      }
       return !status.getPendingStreamType().equals(streamType)
           && (status.getWatermark() >= logIndex || status.getLagMs() == 0);
     }

@@ -217,10 +217,17 @@ public final class RetentionClient {
     return readStatuses(policy.getStreamType())
         .thenCompose(
             statuses -> {
+              RetentionPolicy stored =
+                  statuses.isEmpty()
+                      ? RetentionPolicy.getDefaultInstance()
+                      : statuses.get(0).getPolicy();
+              // The notices of earlier deletions keep their period after a removal.
               RetentionPolicy next =
                   policy.toBuilder()
-                      .setRevision(
-                          statuses.isEmpty() ? 1 : statuses.get(0).getPolicy().getRevision() + 1)
+                      .setRevision(stored.getRevision() + 1)
+                      .setNoticePeriodMs(
+                          (RetentionPolicies.isActive(policy) ? policy : stored)
+                              .getNoticePeriodMs())
                       .build();
               RetentionRequest.Builder request = RetentionRequest.newBuilder().setSetPolicy(next);
               return executor

@@ -143,6 +143,9 @@ public final class Importer {
       try {
         lostFences = LostFences.findFences(buckets, source);
       } catch (PinlogException e) {
+        if (e.getCode() == ErrorCode.CONFLICT) {
+          throw e;
+        }
         LOG.warn(
             "The import is complete, but the source's fences cannot be checked; after a failover or a restore, pinlog import resync closes them: {}",
             e.getMessage());

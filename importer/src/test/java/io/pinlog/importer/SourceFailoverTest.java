@@ -193,6 +193,16 @@ final class SourceFailoverTest extends PostgresTestBase {
   }
 
   @Test
+  void schemaWithoutItsCommentIsNotTakenForAnAbsentOne() throws Exception {
+    RunningImporter importer = startStreaming();
+    administrator.requestCutover(256);
+    importer.awaitExit();
+    executeSql(
+        "COMMENT ON SCHEMA pinlog_test IS NULL; UPDATE pinlog_test.fence SET closed = false");
+    assertFails(ErrorCode.CONFLICT, "run COMMENT ON SCHEMA", () -> startImporter().awaitExit());
+  }
+
+  @Test
   void writeBeforeTheNodesCloseALostFenceIsReported() throws Exception {
     RunningImporter importer = startStreaming();
     createSnapshot();

@@ -373,9 +373,11 @@ final class ResetCommand extends BulkCommand {
             ? ""
             : "; already finished, and not undone: "
                 + formatList(
-                    reset.getIrreversibleTaskIdsList(),
-                    reset.getOmittedIrreversibleCount(),
-                    reset));
+                    reset.getIrreversibleTaskIdsList(), reset.getOmittedIrreversibleCount(), reset)
+                + (reset.getIrreversibleTaskIdsList().stream()
+                        .anyMatch(id -> id.startsWith("signal:"))
+                    ? " (a finished signal was delivered or refused; its record says which)"
+                    : ""));
   }
 
   /** A record from before feature level 3 has no operation, and does not count omitted entries. */

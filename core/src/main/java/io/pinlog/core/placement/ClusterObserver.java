@@ -76,7 +76,8 @@ public final class ClusterObserver {
       reachableIds.add(id);
       resources.put(id, report.getResources());
       groups.addAll(report.getLedGroupsList());
-      if (report.getAcceptsReplicas()) {
+      // A new replica could give its group a second voter that is about to stop.
+      if (report.getAcceptsReplicas() && node.getStopPermitProcessId() == 0) {
         accepting.put(id, acceptingSinceMs.getOrDefault(id, nowMs));
       }
     }

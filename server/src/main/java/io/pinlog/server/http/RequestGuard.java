@@ -49,6 +49,10 @@ final class RequestGuard {
 
   /** {@code session} is null on a plaintext connection. */
   AdmittedRequest admitRequest(HttpRequest head, @Nullable SSLSession session) {
+    if (head.uri().contains("#")) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT, "Expected %23 for each # in the request's path and query");
+    }
     convertAbsoluteForm(head);
     checkOrigin(head, session == null ? "http://" : "https://");
     String path =

@@ -29,6 +29,9 @@ final class ClusterClock {
   /** A peer that is down keeps its vote for as long as the clocks' drift is negligible. */
   private static final Duration MAX_SAMPLE_AGE = Duration.ofHours(1);
 
+  /** A running peer sends many probes within this time. */
+  private static final Duration RECENT_SAMPLE_AGE = Duration.ofSeconds(10);
+
   private record Sample(long offsetMs, long receiveTimeMs, @Nullable Long lastMajorityOffsetMs) {}
 
   private final LongSupplier wallClockMs;
@@ -108,6 +111,12 @@ final class ClusterClock {
         ClusterTime.newBuilder()
             .setMonotonicOffsetMs(corrected ? medianOffsetMs : localOffsetMs)
             .setDisputed(!confirmed && !corrected);
+    if (dependsOnStoppedPeers(offsetsMs, medianOffsetMs, localOffsetMs, nowMs)) {
+      return time.setMonotonicOffsetMs(localOffsetMs)
+          .setDisputed(true)
+          .setContradicted(true)
+          .build();
+    }
     if (!time.getDisputed() && !samples.isEmpty()) {
       lastMajorityOffsetMs = time.getMonotonicOffsetMs();
     }
@@ -130,6 +139,24 @@ final class ClusterClock {
       }
     }
     return time.build();
+  }
+
+  /**
+   * Returns whether only the votes of stopped peers move the majority away from the last one. They
+   * may all be former IDs of one machine, which stay members until they are removed.
+   */
+  private boolean dependsOnStoppedPeers(
+      List<Long> offsetsMs, long medianOffsetMs, long localOffsetMs, long nowMs) {
+    if (lastMajorityOffsetMs == null
+        || isWithinStepSkew(lastMajorityOffsetMs, medianOffsetMs)
+        || !hasStepMajority(offsetsMs, medianOffsetMs)) {
+      return false;
+    }
+    List<Long> recentOffsetsMs = new ArrayList<>(List.of(localOffsetMs));
+    samples.values().stream()
+        .filter(sample -> nowMs - sample.receiveTimeMs() <= RECENT_SAMPLE_AGE.toMillis())
+        .forEach(sample -> recentOffsetsMs.add(sample.offsetMs()));
+    return !hasStepMajority(recentOffsetsMs, medianOffsetMs);
   }
 
   /** A restart clears a node's last majority, so that of either node counts. */

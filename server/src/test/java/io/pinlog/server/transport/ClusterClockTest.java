@@ -51,6 +51,20 @@ class ClusterClockTest {
   }
 
   @Test
+  void formerIdsThatAreStillMembersDoNotMoveTheTime() {
+    Set<Long> memberIds = Set.of(1L, 2L, 3L, 4L);
+    receiveProbe(1, 0, 0);
+    assertThat(clock.readTime(memberIds).getDisputed()).isFalse();
+    for (long peerId = 2; peerId <= 4; peerId++) {
+      monotonicMs += 15_000;
+      receiveProbe(1, 0, 0);
+      receiveProbe(peerId, DAY_MS, 0);
+      assertThat(clock.readTime(memberIds).getMonotonicOffsetMs()).isEqualTo(TRUE_OFFSET_MS);
+    }
+    assertThat(clock.readTime(memberIds).getContradicted()).isTrue();
+  }
+
+  @Test
   void timeIsDisputedWithoutAMajority() {
     receiveProbe(1, DAY_MS, 0);
     assertTime(0, true);

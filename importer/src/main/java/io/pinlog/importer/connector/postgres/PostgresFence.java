@@ -183,6 +183,15 @@ final class PostgresFence implements Fence.Automatic {
   public Optional<Map<Integer, Long>> readOpenFences(SourceOwner owner) {
     try (Database.Session reader = database.createSession()) {
       if (reader.queryLong(
+              "SELECT count(*) FROM pg_namespace WHERE nspname = ? AND obj_description(oid, 'pg_namespace') IS NULL",
+              schema)
+          > 0) {
+        throw new PinlogException(
+            ErrorCode.CONFLICT,
+            "The source's fences may be open: schema %s has lost the comment that names its import, as in a dump without comments. If it is this import's, run COMMENT ON SCHEMA %1$s IS %s, and then pinlog import resync"
+                .formatted(schema, Database.quoteLiteral(commentByOwner.apply(owner))));
+      }
+      if (reader.queryLong(
               "SELECT count(*) FROM pg_namespace WHERE nspname = ? AND obj_description(oid, 'pg_namespace') = ?",
               schema,
               commentByOwner.apply(owner))

@@ -226,6 +226,11 @@ class ProjectionTest {
     assertThatThrownBy(
             () -> await(projections.awaitRecord("awaited", "awaited/0", 20, Duration.ZERO)))
         .hasMessage("Stream awaited/0 has no record at position 20");
+    new SampleApplication(CLUSTER, "unread").deployOriginal().incrementStreams(1);
+    assertThatThrownBy(
+            () ->
+                await(projections.awaitRecord("awaited", "unread/0", 0, SampleApplication.TIMEOUT)))
+        .hasMessageContaining("expected a stream of type awaited, found one of type unread");
     await(application.sendAdd("0", 0));
     assertThatThrownBy(
             () ->

@@ -51,6 +51,9 @@ class HttpApiTest {
     assertThat(responses.lines()).filteredOn(line -> line.startsWith("HTTP/1.1 200")).hasSize(4);
     assertThat(http.sendRawText(request.formatted("http://other.invalid/v1/cluster")))
         .startsWith("HTTP/1.1 403");
+    assertThat(
+            http.sendRawText(request.formatted("/v1/workflows?after=a#2"), /* halfClose= */ true))
+        .startsWith("HTTP/1.1 400");
   }
 
   @Test

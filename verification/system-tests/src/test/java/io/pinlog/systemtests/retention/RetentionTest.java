@@ -13,6 +13,7 @@ import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.RetentionPolicy;
 import io.pinlog.api.v1.StreamRecord;
@@ -142,6 +143,26 @@ class RetentionTest {
     assertDeleted(store.acquireStream("plain/a", "other"));
     assertThatThrownBy(() -> await(retention.setPolicy(createPolicy("plain", ""))))
         .hasMessageContaining("plain streams never close");
+  }
+
+  @Test
+  void removedPolicyKeepsItsNoticePeriod() throws Exception {
+    new TicketApplication(CLUSTER, "removed").deployVersion(1, "");
+    await(
+        retention.setPolicy(
+            createPolicy("removed", "").toBuilder().setNoticePeriodMs(90_000).build()));
+    await(retention.removePolicy("removed"));
+
+    Request.Builder request = Request.newBuilder().setSlot(0);
+    request.getRetentionBuilder().getGetStatusBuilder().setStreamType("removed");
+    RetentionPolicy stored =
+        await(CLUSTER.getClient().execute(request.build()))
+            .getRetention()
+            .getStatuses()
+            .getPolicies(0)
+            .getPolicy();
+    assertThat(stored.getClosedAfterMs()).isZero();
+    assertThat(stored.getNoticePeriodMs()).isEqualTo(90_000);
   }
 
   @Test
