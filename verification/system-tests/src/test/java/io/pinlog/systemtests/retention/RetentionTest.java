@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.pinlog.api.HistoryFile;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.ErrorCode;
@@ -153,7 +154,8 @@ class RetentionTest {
             createPolicy("removed", "").toBuilder().setNoticePeriodMs(90_000).build()));
     await(retention.removePolicy("removed"));
 
-    Request.Builder request = Request.newBuilder().setSlot(0);
+    Request.Builder request =
+        Request.newBuilder().setSlot(0).setPartitionSlots(Slots.createRange(0, 1));
     request.getRetentionBuilder().getGetStatusBuilder().setStreamType("removed");
     RetentionPolicy stored =
         await(CLUSTER.getClient().execute(request.build()))
