@@ -4,13 +4,19 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FieldRange;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
 
 /**
- * Encodes indexed values so that their unsigned byte order is their own, within each JSON type. No
+ * Encodes indexed values so that their unsigned byte order is their own, within each JSON type and {@link StringKind}. No
  * encoding is a prefix of another. docs/formats/store.md specifies it.
  */
 public final class SearchValues {
@@ -24,7 +30,8 @@ public final class SearchValues {
 
   private static final byte BOOLEAN_TAG = 1;
   private static final byte NUMBER_TAG = 2;
-  private static final byte STRING_TAG = 3;
+  private static final int TIME_LENGTH = 1 + Long.BYTES + Integer.BYTES;
+  private static final List<StringKind> STRING_KINDS = List.of(StringKind.values());
 
   private SearchValues() {}
 
@@ -57,17 +64,28 @@ public final class SearchValues {
     return ByteString.copyFrom(output.toByteArray());
   }
 
-  /** Strings are ordered by code point. UTF-8 would merge those with unpaired surrogates. */
+  /** ISO 8601 times and durations are ordered by value, and other strings by code point. UTF-8 would merge those with unpaired surrogates. */
   public static ByteString encodeString(String value) {
     if (value.length() > MAX_VALUE_BYTES) {
       return MISSING;
+    }
+    for (StringKind kind : STRING_KINDS) {
+      Duration offset = kind.pattern.matcher(value).matches() ? kind.parseOffset(value) : null;
+      if (offset != null) {
+        return ByteString.copyFrom(
+            ByteBuffer.allocate(TIME_LENGTH)
+                .put(kind.tag)
+                .putLong(offset.getSeconds() ^ Long.MIN_VALUE)
+                .putInt(offset.getNano())
+                .array());
+      }
     }
     byte[] bytes = value.getBytes(UTF_8);
     if (bytes.length > MAX_VALUE_BYTES || !new String(bytes, UTF_8).equals(value)) {
       return MISSING;
     }
     byte[] encoded = new byte[bytes.length + 2];
-    encoded[0] = STRING_TAG;
+    encoded[0] = StringKind.PERIOD.pattern.matcher(value).matches() ? StringKind.PERIOD.tag : StringKind.TEXT.tag;
     for (int index = 0; index < bytes.length; index++) {
       // UTF-8 has no byte 0xff, so this frees 0 for the terminator.
       encoded[index + 1] = (byte) (bytes[index] + 1);
@@ -80,6 +98,8 @@ public final class SearchValues {
     int tag = key.byteAt(offset);
     if (tag == 0 || tag == BOOLEAN_TAG || (tag == NUMBER_TAG && key.byteAt(offset + 1) == 1)) {
       return tag == 0 ? 1 : 2;
+    } else if (tag > StringKind.PERIOD.tag) {
+      return TIME_LENGTH;
     }
     byte terminator = (byte) (tag == NUMBER_TAG && key.byteAt(offset + 1) == 0 ? 0xff : 0);
     int length = tag == NUMBER_TAG ? 2 + Long.BYTES : 1;
@@ -96,12 +116,52 @@ public final class SearchValues {
     ByteString afterValue = value.concat(ByteString.copyFrom(new byte[] {(byte) 0xff}));
     return FieldRange.newBuilder()
         .setField(field)
+        .addAllIncomparableTags(listIncomparableTags(field, operator, value))
         .setStart(operator.equals(">") ? afterValue : operator.startsWith("<") ? typeStart : value)
         .setEnd(
             operator.startsWith(">")
                 ? ByteString.copyFrom(new byte[] {(byte) (value.byteAt(0) + 1)})
                 : operator.equals("<") ? value : afterValue)
         .build();
+  }
+
+  /** Equality is ambiguous only between a date, a local time on a date, and an instant. */
+  private static List<Integer> listIncomparableTags(String field, String operator, ByteString value) {
+    StringKind kind = StringKind.findByTag(value.byteAt(0));
+    boolean isEquality = operator.startsWith("=");
+    if (kind == null) {
+      return List.of();
+    } else if (kind == StringKind.PERIOD && !isEquality) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "where: periods have no order; compare %s with =, or with a duration such as 'PT24H'".formatted(field));
+    }
+    return STRING_KINDS.stream()
+        .filter(other -> other != kind && (!isEquality || (kind.hasDate() && other.hasDate())))
+        .map(other -> (int) other.tag)
+        .toList();
+  }
+
+  /**
+   * Throws {@code INVALID_ARGUMENT} if the field has a value that {@code range} cannot decide.
+   *
+   * @param hasValue returns whether the field has a value in the given range
+   */
+  public static void requireComparable(FieldRange range, Predicate<FieldRange> hasValue) {
+    for (int tag : range.getIncomparableTagsList()) {
+      FieldRange values =
+          FieldRange.newBuilder()
+              .setField(range.getField())
+              .setStart(ByteString.copyFrom(new byte[] {(byte) tag}))
+              .setEnd(ByteString.copyFrom(new byte[] {(byte) (tag + 1)}))
+              .build();
+      if (hasValue.test(values)) {
+        throw new PinlogException(
+            ErrorCode.INVALID_ARGUMENT,
+            "where: the condition on %s is ambiguous, because that field has %s, and the literal is of another kind"
+                .formatted(range.getField(), Objects.requireNonNull(StringKind.findByTag(tag)).description));
+      }
+    }
   }
 
   public static boolean containsValue(FieldRange range, ByteString value) {

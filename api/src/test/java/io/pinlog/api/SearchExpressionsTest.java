@@ -55,6 +55,64 @@ class SearchExpressionsTest {
     }
   }
 
+  /** The values of a row ascend, and those joined by {@code =} are equal. */
+  @ParameterizedTest
+  @CsvSource({
+    "-1000000000-01-01T00:00:00Z<1969-12-31T23:59:59.5Z<2027-01-10T09:00:00Z=2027-01-10T18:00+09:00"
+        + "=2027-01-10 09:00:00.000Z<2027-01-10T09:00:00.001Z<2027-01-10T08:00-05:00"
+        + "=2027-01-10T13:00Z[UTC]<+1000000000-12-31T23:59:59.999999999Z",
+    "2027-01-10T09:00=2027-01-10T09:00:00<2027-01-10T09:00:00.5<+10000-01-01T00:00",
+    "-0002-01-01<-0001-01-01<2027-01-10<+10000-01-01",
+    "09:00=09:00:00<09:00:00.1<10:00",
+    "PT-2H<PT-0.5S<PT0S<PT5M<PT30M<PT2H=PT120M<P1DT1H=PT25H",
+    "2027-13-01<25:00<PT<PTS"
+  })
+  void eachOperatorAgreesWithTheOrderOfTimes(String row) {
+    String[] groups = row.split("<", -1);
+    for (int left = 0; left < groups.length; left++) {
+      for (int right = 0; right < groups.length; right++) {
+        for (String value : groups[left].split("=", -1)) {
+          for (String literal : groups[right].split("=", -1)) {
+            checkOperators(SearchValues.encodeString(value), "'" + literal + "'", left - right);
+          }
+        }
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      quoteCharacter = '`',
+      textBlock =
+          """
+          f <= '2027-01-10',             2027-01-10T09:00Z, ambiguous
+          f = '2027-01-10',              2027-01-10T09:00,  ambiguous
+          f > '2027-01-10T08:00',        2027-01-10T09:00Z, ambiguous
+          f > '2027-01',                 2027-01-10,        ambiguous
+          f > 'PT1H' AND f < 'tomorrow', PT2H,              ambiguous
+          f > 'P2D',                     P10D,              periods have no order
+          """)
+  void ambiguousComparisonIsRefused(String expression, String value, String message) {
+    assertThatThrownBy(() -> matchesString(expression, value)).hasMessageContaining(message);
+  }
+
+  @Test
+  void equalityWorksInAFieldOfMixedStrings() {
+    List<String> strings = List.of("Acme", "P1D", "PT5M", "pt5m", "10:30", "2027-01-10", "");
+    for (String value : strings) {
+      for (String literal : strings) {
+        assertThat(matchesString("f = '" + literal + "'", value)).isEqualTo(value.equals(literal));
+      }
+    }
+  }
+
+  private static boolean matchesString(String expression, String string) {
+    FieldRange range = SearchExpressions.parseExpression(expression).get(0);
+    ByteString value = SearchValues.encodeString(string);
+    SearchValues.requireComparable(range, values -> SearchValues.containsValue(values, value));
+    return SearchValues.containsValue(range, value);
+  }
+
   /** A range must also hold for the value as the start of an entry's key. */
   private static void checkOperators(ByteString value, String literal, int order) {
     ByteString key = value.concat(ByteString.copyFromUtf8("type/key"));

@@ -381,6 +381,10 @@ public final class WorkflowTester implements AutoCloseable {
         .filter(
             streamId -> {
               List<ByteString> values = SearchFields.encodeFields(getInstance(streamId), fields);
+              for (int index = 0; index < ranges.size(); index++) {
+                ByteString value = values.get(index);
+                SearchValues.requireComparable(ranges.get(index), range -> SearchValues.containsValue(range, value));
+              }
               return IntStream.range(0, ranges.size())
                   .allMatch(
                       index -> SearchValues.containsValue(ranges.get(index), values.get(index)));

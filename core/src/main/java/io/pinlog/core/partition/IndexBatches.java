@@ -11,6 +11,7 @@ import io.pinlog.api.v1.StoredIndex;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.SubscriptionCursor;
+import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StreamKey;
@@ -41,7 +42,7 @@ final class IndexBatches {
   private final StoredIndex index;
   private final String typePrefix;
   private final long lastLogIndex;
-  private final Map<Integer, ByteString> releasesByVersion = new TreeMap<>();
+  private final Map<Integer, VersionAssignment> assignmentsByVersion = new TreeMap<>();
 
   IndexBatches(HistoryView view, Catalog catalog, StoredIndex index) {
     this.view = view;
@@ -57,7 +58,7 @@ final class IndexBatches {
     if (type != null) {
       Deployments.listAssignments(type)
           .forEach(
-              version -> releasesByVersion.put(version.getLogicVersion(), version.getRelease()));
+              version -> assignmentsByVersion.put(version.getLogicVersion(), version));
     }
   }
 
@@ -98,7 +99,7 @@ final class IndexBatches {
 
   /** Returns whether some rows may be those of a release that no longer serves their version. */
   boolean isRefreshing(IndexProgress progress) {
-    return releasesByVersion.keySet().stream()
+    return assignmentsByVersion.keySet().stream()
         .anyMatch(
             version ->
                 progress.getReleasesOrDefault(version, getFingerprint(version))
@@ -133,11 +134,12 @@ final class IndexBatches {
     heads.forEach(
         (streamId, head) -> {
           int version = head.getPin().getLogicVersion();
+          VersionAssignment assignment = assignmentsByVersion.getOrDefault(version, VersionAssignment.getDefaultInstance());
           batch
               .addRowsBuilder()
               .setStreamId(streamId)
               .setLogicVersion(version)
-              .setRelease(releasesByVersion.getOrDefault(version, ByteString.EMPTY))
+              .setRelease(assignment.getRelease()).addAllWithdrawnReleases(assignment.getWithdrawnReleasesList())
               .addAllValues(SearchRows.getValues(view, index.getId(), new StreamKey(streamId)));
         });
   }
@@ -149,7 +151,7 @@ final class IndexBatches {
       next.clearScan();
     }
     IndexScan.Builder scan = IndexScan.newBuilder();
-    for (int version : releasesByVersion.keySet()) {
+    for (int version : assignmentsByVersion.keySet()) {
       long fingerprint = getFingerprint(version);
       // The streams of a new version have records after the cursor.
       boolean isCurrent =
@@ -209,9 +211,16 @@ final class IndexBatches {
     }
   }
 
-  /** Is never 0, which marks a version that needs a scan. */
+  /** Covers every release that can compute a row. Is never 0, which marks a version that needs a scan. */
   private long getFingerprint(int version) {
-    ByteString release = releasesByVersion.get(version);
-    return release == null ? 1 : Keys.decodeLong(release, 0) | 1;
+    VersionAssignment assignment = assignmentsByVersion.get(version);
+    if (assignment == null) {
+      return 1;
+    }
+    long fingerprint = Keys.decodeLong(assignment.getRelease(), 0);
+    for (ByteString release : assignment.getWithdrawnReleasesList()) {
+      fingerprint = 31 * fingerprint + Keys.decodeLong(release, 0);
+    }
+    return fingerprint | 1;
   }
 }

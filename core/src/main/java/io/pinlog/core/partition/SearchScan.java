@@ -120,6 +120,7 @@ final class SearchScan {
       return result.setCursor(SearchCursor.newBuilder().setField(narrowest.getField())).build();
     }
     for (FieldRange range : search.getRangesList()) {
+      SearchValues.requireComparable(range, values -> !scanEntries(values, ByteString.EMPTY, _ -> false));
       result.putMissingCounts(
           range.getField(), SearchRows.countRows(view, index.getId(), getFieldNumber(range)));
     }

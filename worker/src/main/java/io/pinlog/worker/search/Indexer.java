@@ -163,6 +163,17 @@ final class Indexer {
           && e.getCode() != ErrorCode.LIMIT_EXCEEDED) {
         throw e;
       } else if (rows.size() == 1) {
+        List<ByteString> withdrawn = first.getWithdrawnReleasesList();
+        if (HistoryReplayer.isReplayFailure(e) && !withdrawn.isEmpty()) {
+          // Like a query, use the last withdrawn release that replays the stream.
+          IndexRow fallback =
+              first.toBuilder()
+                  .setRelease(withdrawn.getLast())
+                  .clearWithdrawnReleases()
+                  .addAllWithdrawnReleases(withdrawn.subList(0, withdrawn.size() - 1))
+                  .build();
+          return computeValues(List.of(fallback), fields);
+        }
         return List.of(isDeleted ? List.of() : missing);
       }
       List<List<ByteString>> values = new ArrayList<>();

@@ -103,6 +103,34 @@ class SearchTest {
     getPage("cents > 1", "").expectError(400, "INVALID_ARGUMENT", "pinlog index create order");
   }
 
+  @Test
+  void divergedWorkflowKeepsItsTimeAfterARollback() throws Exception {
+    String source =
+        """
+        import io.pinlog.sdk.*;
+        record Put(java.time.OffsetDateTime due) {}
+        record Seen() {}
+        @Workflow(application = "bill", type = "bill", version = 1, startsOn = Put.class)
+        class Bill implements Logic<Put, Put> {
+          public Put applyEvent(Put state, Put put, Context context) { %s return put; }
+        }
+        """;
+    DeployClient deploys = new DeployClient(CLUSTER.getClient());
+    await(deploys.deployRelease(compileRelease(source.formatted(""))));
+    runCommand("index", "create", "bill", "main", "--fields", "due");
+    await(deploys.deployTakeover(compileRelease(source.formatted("context.emitEvent(new Seen());"))));
+    runCommand("finalize", "bill");
+    await(sendPut("bill/1", "{\"due\": \"2027-01-10T18:00+09:00\"}"));
+    runCommand("rollback", "bill", "--to", "1");
+
+    var request = createRequest("due < '2027-01-10T12:00:00Z'").setStreamType("bill");
+    assertThat(search.searchWorkflows(request.build()).getHeadsList())
+        .extracting(StreamHead::getStreamId)
+        .containsExactly("bill/1");
+    http.sendGet("/v1/workflows?type=bill&where=" + URLEncoder.encode("due <= '2027-01-10'", UTF_8))
+        .expectError(400, "INVALID_ARGUMENT", "a time with an offset");
+  }
+
   private void checkInterfaces() throws Exception {
     String expression = "customer = 'c1' AND cents > 1190";
     List<String> expected = List.of("order/1192", "order/1195", "order/1198");
@@ -169,12 +197,16 @@ class SearchTest {
 
   private CompletableFuture<?> putOrder(int index, String customer, long cents) {
     String json = "{\"customer\": \"%s\", \"cents\": %d}".formatted(customer, cents);
+    return sendPut("order/" + index, json);
+  }
+
+  private CompletableFuture<?> sendPut(String streamId, String json) {
     var put =
         Payload.newBuilder()
             .setType("Put")
             .setSchemaVersion(1)
             .setData(ByteString.copyFromUtf8(json));
-    return workflows.sendSignal("order/" + index, UUID.randomUUID().toString(), put.build());
+    return workflows.sendSignal(streamId, UUID.randomUUID().toString(), put.build());
   }
 
   /** The migration of version 2 caps each amount. */
@@ -187,6 +219,10 @@ class SearchTest {
             .replace("$FIELD", hasLargeField ? ", boolean large" : "")
             .replace("$VALUE", hasLargeField ? ", state.cents() >= 1000" : "")
             .replace("$MIGRATION", version == 1 ? "" : migration);
+    return compileRelease(source);
+  }
+
+  private Path compileRelease(String source) throws IOException {
     return Files.write(
         Files.createTempFile(directory, "order", ".jar"), ReleaseCompiler.compileRelease(source));
   }
