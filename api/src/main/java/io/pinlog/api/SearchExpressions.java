@@ -119,7 +119,10 @@ public final class SearchExpressions {
 
   private static FieldRange intersectRanges(FieldRange left, FieldRange right) {
     return left.toBuilder()
-        .addAllIncomparableTags(right.getIncomparableTagsList().stream().filter(tag -> !left.getIncomparableTagsList().contains(tag)).toList())
+        .addAllIncomparableTags(
+            right.getIncomparableTagsList().stream()
+                .filter(tag -> !left.getIncomparableTagsList().contains(tag))
+                .toList())
         .setStart(Comparators.max(left.getStart(), right.getStart(), SearchValues.ORDER))
         .setEnd(Comparators.min(left.getEnd(), right.getEnd(), SearchValues.ORDER))
         .build();

@@ -16,8 +16,8 @@ import java.util.Objects;
 import java.util.function.Predicate;
 
 /**
- * Encodes indexed values so that their unsigned byte order is their own, within each JSON type and {@link StringKind}. No
- * encoding is a prefix of another. docs/formats/store.md specifies it.
+ * Encodes indexed values so that their unsigned byte order is their own, within each JSON type and
+ * {@link StringKind}. No encoding is a prefix of another. docs/formats/store.md specifies it.
  */
 public final class SearchValues {
   public static final Comparator<ByteString> ORDER = ByteString.unsignedLexicographicalComparator();
@@ -64,7 +64,10 @@ public final class SearchValues {
     return ByteString.copyFrom(output.toByteArray());
   }
 
-  /** ISO 8601 times and durations are ordered by value, and other strings by code point. UTF-8 would merge those with unpaired surrogates. */
+  /**
+   * ISO 8601 times and durations are ordered by value, and other strings by code point. UTF-8 would
+   * merge those with unpaired surrogates.
+   */
   public static ByteString encodeString(String value) {
     if (value.length() > MAX_VALUE_BYTES) {
       return MISSING;
@@ -85,7 +88,10 @@ public final class SearchValues {
       return MISSING;
     }
     byte[] encoded = new byte[bytes.length + 2];
-    encoded[0] = StringKind.PERIOD.pattern.matcher(value).matches() ? StringKind.PERIOD.tag : StringKind.TEXT.tag;
+    encoded[0] =
+        StringKind.PERIOD.pattern.matcher(value).matches()
+            ? StringKind.PERIOD.tag
+            : StringKind.TEXT.tag;
     for (int index = 0; index < bytes.length; index++) {
       // UTF-8 has no byte 0xff, so this frees 0 for the terminator.
       encoded[index + 1] = (byte) (bytes[index] + 1);
@@ -126,7 +132,8 @@ public final class SearchValues {
   }
 
   /** Equality is ambiguous only between a date, a local time on a date, and an instant. */
-  private static List<Integer> listIncomparableTags(String field, String operator, ByteString value) {
+  private static List<Integer> listIncomparableTags(
+      String field, String operator, ByteString value) {
     StringKind kind = StringKind.findByTag(value.byteAt(0));
     boolean isEquality = operator.startsWith("=");
     if (kind == null) {
@@ -134,7 +141,8 @@ public final class SearchValues {
     } else if (kind == StringKind.PERIOD && !isEquality) {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT,
-          "where: periods have no order; compare %s with =, or with a duration such as 'PT24H'".formatted(field));
+          "where: periods have no order; compare %s with =, or with a duration such as 'PT24H'"
+              .formatted(field));
     }
     return STRING_KINDS.stream()
         .filter(other -> other != kind && (!isEquality || (kind.hasDate() && other.hasDate())))
@@ -159,7 +167,9 @@ public final class SearchValues {
         throw new PinlogException(
             ErrorCode.INVALID_ARGUMENT,
             "where: the condition on %s is ambiguous, because that field has %s, and the literal is of another kind"
-                .formatted(range.getField(), Objects.requireNonNull(StringKind.findByTag(tag)).description));
+                .formatted(
+                    range.getField(),
+                    Objects.requireNonNull(StringKind.findByTag(tag)).description));
       }
     }
   }

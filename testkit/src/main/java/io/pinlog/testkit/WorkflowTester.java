@@ -383,7 +383,8 @@ public final class WorkflowTester implements AutoCloseable {
               List<ByteString> values = SearchFields.encodeFields(getInstance(streamId), fields);
               for (int index = 0; index < ranges.size(); index++) {
                 ByteString value = values.get(index);
-                SearchValues.requireComparable(ranges.get(index), range -> SearchValues.containsValue(range, value));
+                SearchValues.requireComparable(
+                    ranges.get(index), range -> SearchValues.containsValue(range, value));
               }
               return IntStream.range(0, ranges.size())
                   .allMatch(

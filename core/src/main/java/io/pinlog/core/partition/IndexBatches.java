@@ -2,6 +2,7 @@ package io.pinlog.core.partition;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ApplicationOwnership;
 import io.pinlog.api.v1.IndexBatch;
 import io.pinlog.api.v1.IndexProgress;
@@ -17,6 +18,7 @@ import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StreamKey;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -57,12 +59,11 @@ final class IndexBatches {
             : Deployments.findStreamType(application.getDeploymentsList().getLast(), streamType);
     if (type != null) {
       Deployments.listAssignments(type)
-          .forEach(
-              version -> assignmentsByVersion.put(version.getLogicVersion(), version));
+          .forEach(version -> assignmentsByVersion.put(version.getLogicVersion(), version));
     }
   }
 
-  static IndexWork getWork(HistoryView view, Catalog catalog, long indexId) {
+  static IndexWork getWork(HistoryView view, Catalog catalog, long indexId, boolean retryTimeouts) {
     IndexWork.Builder work = IndexWork.newBuilder().addAllIds(SearchIndexes.listIds(view));
     IndexProgress progress = SearchIndexes.getProgress(view, indexId);
     if (progress.getDeleted()) {
@@ -73,7 +74,7 @@ final class IndexBatches {
     }
     for (StoredIndex index : SearchIndexes.listIndexes(view, "")) {
       if (index.getId() == indexId) {
-        new IndexBatches(view, catalog, index).addBatch(progress, work);
+        new IndexBatches(view, catalog, index).addBatch(progress, retryTimeouts, work);
       }
     }
     return work.build();
@@ -106,15 +107,18 @@ final class IndexBatches {
                     != getFingerprint(version));
   }
 
-  private void addBatch(IndexProgress stored, IndexWork.Builder work) {
+  private void addBatch(IndexProgress stored, boolean retryTimeouts, IndexWork.Builder work) {
     IndexProgress.Builder next = stored.toBuilder();
     if (stored.getRevision() == 0) {
       // The scan reads heads that include every earlier record.
       next.setLowIndex(lastLogIndex);
     }
     planScan(next);
-    boolean hasNewPlan = !next.build().equals(stored);
     Map<String, StreamHead> heads = new LinkedHashMap<>();
+    if (retryTimeouts && next.getTimedOutStreamIdsCount() > 0) {
+      addTimedOutStream(next, heads);
+    }
+    boolean hasNewPlan = !next.build().equals(stored);
     addChangedStreams(next, heads);
     boolean isScanning = next.hasScan();
     if (isScanning) {
@@ -134,12 +138,14 @@ final class IndexBatches {
     heads.forEach(
         (streamId, head) -> {
           int version = head.getPin().getLogicVersion();
-          VersionAssignment assignment = assignmentsByVersion.getOrDefault(version, VersionAssignment.getDefaultInstance());
+          VersionAssignment assignment =
+              assignmentsByVersion.getOrDefault(version, VersionAssignment.getDefaultInstance());
           batch
               .addRowsBuilder()
               .setStreamId(streamId)
               .setLogicVersion(version)
-              .setRelease(assignment.getRelease()).addAllWithdrawnReleases(assignment.getWithdrawnReleasesList())
+              .setRelease(assignment.getRelease())
+              .addAllWithdrawnReleases(assignment.getWithdrawnReleasesList())
               .addAllValues(SearchRows.getValues(view, index.getId(), new StreamKey(streamId)));
         });
   }
@@ -163,6 +169,18 @@ final class IndexBatches {
     }
     if (!next.hasScan() && (scan.getReleasesCount() > 0 || !next.getBuilt())) {
       next.setScan(scan);
+    }
+  }
+
+  /** Dequeues one stream, since a retry can take a whole timeout. */
+  private void addTimedOutStream(IndexProgress.Builder next, Map<String, StreamHead> heads) {
+    List<String> streamIds = List.copyOf(next.getTimedOutStreamIdsList());
+    next.clearTimedOutStreamIds().addAllTimedOutStreamIds(streamIds.subList(1, streamIds.size()));
+    StreamKey stream = new StreamKey(streamIds.getFirst());
+    // A deletion or a split may have removed it.
+    if (Slots.containsSlot(view.getSlots(), stream.getSlot())
+        && view.getStreamState(stream) != null) {
+      heads.put(stream.getStreamId(), view.getStream(stream).getHead());
     }
   }
 
@@ -211,7 +229,10 @@ final class IndexBatches {
     }
   }
 
-  /** Covers every release that can compute a row. Is never 0, which marks a version that needs a scan. */
+  /**
+   * Covers every release that can compute a row. Is never 0, which marks a version that needs a
+   * scan.
+   */
   private long getFingerprint(int version) {
     VersionAssignment assignment = assignmentsByVersion.get(version);
     if (assignment == null) {

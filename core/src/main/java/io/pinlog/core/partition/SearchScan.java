@@ -74,7 +74,10 @@ final class SearchScan {
           case SEARCH -> result.setMatches(new SearchScan(view, query.getSearch()).run(catalog));
           case LIST_INDEXES ->
               result.setIndexes(SearchIndexes.listStatuses(view, query.getListIndexes()));
-          case GET_WORK -> result.setWork(IndexBatches.getWork(view, catalog, query.getGetWork()));
+          case GET_WORK ->
+              result.setWork(
+                  IndexBatches.getWork(
+                      view, catalog, query.getGetWork(), query.getRetryTimeouts()));
           case OPERATION_NOT_SET ->
               throw createRefusal(
                   ErrorCode.INVALID_ARGUMENT, "Expected a search query, found none");
@@ -120,7 +123,8 @@ final class SearchScan {
       return result.setCursor(SearchCursor.newBuilder().setField(narrowest.getField())).build();
     }
     for (FieldRange range : search.getRangesList()) {
-      SearchValues.requireComparable(range, values -> !scanEntries(values, ByteString.EMPTY, _ -> false));
+      SearchValues.requireComparable(
+          range, values -> !scanEntries(values, ByteString.EMPTY, _ -> false));
       result.putMissingCounts(
           range.getField(), SearchRows.countRows(view, index.getId(), getFieldNumber(range)));
     }

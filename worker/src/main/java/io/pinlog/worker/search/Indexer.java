@@ -18,14 +18,18 @@ import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StoreResponse;
 import io.pinlog.engine.SearchFields;
+import io.pinlog.engine.loading.InterruptChecks;
 import io.pinlog.worker.deploy.BackgroundLoop;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.logic.HistoryReplayer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -45,6 +49,16 @@ final class Indexer {
   /** The states that are held at a time. */
   private static final int REPLAY_BATCH_COUNT = 64;
 
+  /** Bounds an index's progress. Beyond it a batch fails, and is computed again. */
+  private static final int MAX_TIMED_OUT_COUNT = 1000;
+
+  private static final long MIN_BACKOFF_MS = 500;
+  private static final long MAX_BACKOFF_MS = 60_000;
+
+  /** Limits the time that a view which always times out takes from the other rows. */
+  private record Backoff(long delayMs, long endTimeMs) {}
+
+  private final Map<Long, Backoff> backoffsByIndexId = new HashMap<>();
   private final WorkerContext context;
   private final LedGroup group;
   private final BackgroundLoop loop;
@@ -84,14 +98,23 @@ final class Indexer {
     context.yieldToFailoverBacklog();
     try {
       if (indexIds.isEmpty()) {
-        indexIds = getWork(0).getIdsList();
+        indexIds = getWork(0, false).getIdsList();
       }
       boolean hasMore = false;
       for (long indexId : List.copyOf(indexIds)) {
-        IndexWork work = getWork(indexId);
+        Backoff backoff = backoffsByIndexId.getOrDefault(indexId, new Backoff(0, 0));
+        boolean retryTimeouts = context.getEnvironment().getTimeMs() >= backoff.endTimeMs();
+        IndexWork work = getWork(indexId, retryTimeouts);
         indexIds = work.getIdsList();
         if (work.hasBatch()) {
-          writeBatch(work.getBatch());
+          boolean hasNewTimeout = writeBatch(work.getBatch());
+          if (retryTimeouts && hasNewTimeout) {
+            long delayMs = Math.clamp(2 * backoff.delayMs(), MIN_BACKOFF_MS, MAX_BACKOFF_MS);
+            backoffsByIndexId.put(
+                indexId, new Backoff(delayMs, context.getEnvironment().getTimeMs() + delayMs));
+          } else if (retryTimeouts) {
+            backoffsByIndexId.remove(indexId);
+          }
           hasMore |= work.getBatch().getHasMore();
         }
       }
@@ -107,12 +130,19 @@ final class Indexer {
     }
   }
 
-  private IndexWork getWork(long indexId) {
-    var query = StoreQuery.newBuilder().setSearch(SearchQuery.newBuilder().setGetWork(indexId));
+  private IndexWork getWork(long indexId, boolean retryTimeouts) {
+    var query =
+        StoreQuery.newBuilder()
+            .setSearch(
+                SearchQuery.newBuilder().setGetWork(indexId).setRetryTimeouts(retryTimeouts));
     return execute(Request.newBuilder().setStoreQuery(query)).getSearch().getWork();
   }
 
-  private void writeBatch(IndexBatch batch) {
+  /** Returns whether a row of {@code batch} has timed out. */
+  private boolean writeBatch(IndexBatch batch) {
+    Set<String> timedOutIds = new LinkedHashSet<>(batch.getProgress().getTimedOutStreamIdsList());
+    batch.getRowsList().forEach(row -> timedOutIds.remove(row.getStreamId()));
+    int earlierCount = timedOutIds.size();
     List<String> fields = batch.getIndex().getIndex().getFieldsList();
     IndexBatch.Builder result = batch.toBuilder().clearRows();
     Map<Integer, List<IndexRow>> rowsByVersion =
@@ -122,7 +152,7 @@ final class Indexer {
                     IndexRow::getLogicVersion, TreeMap::new, Collectors.toList()));
     for (List<IndexRow> versionRows : rowsByVersion.values()) {
       for (List<IndexRow> rows : Lists.partition(versionRows, REPLAY_BATCH_COUNT)) {
-        List<List<ByteString>> values = computeValues(rows, fields);
+        List<List<ByteString>> values = computeValues(rows, fields, timedOutIds);
         for (int index = 0; index < rows.size(); index++) {
           IndexRow row = rows.get(index);
           if (!values.get(index).isEmpty() && !values.get(index).equals(row.getValuesList())) {
@@ -131,12 +161,22 @@ final class Indexer {
         }
       }
     }
+    if (timedOutIds.size() > MAX_TIMED_OUT_COUNT) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE, "More than " + MAX_TIMED_OUT_COUNT + " rows have timed out");
+    }
+    result.getProgressBuilder().clearTimedOutStreamIds().addAllTimedOutStreamIds(timedOutIds);
     var command = StoreCommand.newBuilder().setSearch(SearchCommand.newBuilder().setWrite(result));
     execute(Request.newBuilder().setStoreCommand(command));
+    return timedOutIds.size() > earlierCount;
   }
 
-  /** Returns the values of each of {@code rows}, which have one version; none if it is deleted. */
-  private List<List<ByteString>> computeValues(List<IndexRow> rows, List<String> fields) {
+  /**
+   * Returns the values of each of {@code rows}, which have one version; none if it is deleted. Adds
+   * the streams that exceed the deadline to {@code timedOutIds}.
+   */
+  private List<List<ByteString>> computeValues(
+      List<IndexRow> rows, List<String> fields, Set<String> timedOutIds) {
     IndexRow first = rows.getFirst();
     List<ByteString> missing = Collections.nCopies(fields.size(), SearchValues.MISSING);
     if (first.getRelease().isEmpty()) {
@@ -163,6 +203,10 @@ final class Indexer {
           && e.getCode() != ErrorCode.LIMIT_EXCEEDED) {
         throw e;
       } else if (rows.size() == 1) {
+        if (e.getFailure().getMessage().contains(InterruptChecks.DEADLINE_MESSAGE)) {
+          timedOutIds.add(first.getStreamId());
+          return List.of(missing);
+        }
         List<ByteString> withdrawn = first.getWithdrawnReleasesList();
         if (HistoryReplayer.isReplayFailure(e) && !withdrawn.isEmpty()) {
           // Like a query, use the last withdrawn release that replays the stream.
@@ -172,12 +216,12 @@ final class Indexer {
                   .clearWithdrawnReleases()
                   .addAllWithdrawnReleases(withdrawn.subList(0, withdrawn.size() - 1))
                   .build();
-          return computeValues(List.of(fallback), fields);
+          return computeValues(List.of(fallback), fields, timedOutIds);
         }
         return List.of(isDeleted ? List.of() : missing);
       }
       List<List<ByteString>> values = new ArrayList<>();
-      rows.forEach(row -> values.addAll(computeValues(List.of(row), fields)));
+      rows.forEach(row -> values.addAll(computeValues(List.of(row), fields, timedOutIds)));
       return values;
     }
   }

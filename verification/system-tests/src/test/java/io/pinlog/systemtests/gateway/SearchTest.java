@@ -7,11 +7,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
+import io.pinlog.api.v1.IndexWork;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.ResetWorkflowRequest;
+import io.pinlog.api.v1.SearchQuery;
 import io.pinlog.api.v1.SearchRequest;
 import io.pinlog.api.v1.SearchResponse;
 import io.pinlog.api.v1.SearchServiceGrpc;
+import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.client.Addresses;
 import io.pinlog.client.DeployClient;
@@ -118,7 +122,8 @@ class SearchTest {
     DeployClient deploys = new DeployClient(CLUSTER.getClient());
     await(deploys.deployRelease(compileRelease(source.formatted(""))));
     runCommand("index", "create", "bill", "main", "--fields", "due");
-    await(deploys.deployTakeover(compileRelease(source.formatted("context.emitEvent(new Seen());"))));
+    await(
+        deploys.deployTakeover(compileRelease(source.formatted("context.emitEvent(new Seen());"))));
     runCommand("finalize", "bill");
     await(sendPut("bill/1", "{\"due\": \"2027-01-10T18:00+09:00\"}"));
     runCommand("rollback", "bill", "--to", "1");
@@ -129,6 +134,50 @@ class SearchTest {
         .containsExactly("bill/1");
     http.sendGet("/v1/workflows?type=bill&where=" + URLEncoder.encode("due <= '2027-01-10'", UTF_8))
         .expectError(400, "INVALID_ARGUMENT", "a time with an offset");
+  }
+
+  @Test
+  void rowThatTimesOutIsQueuedAndDoesNotBlockOthers() throws Exception {
+    String source =
+        """
+        import io.pinlog.sdk.*;
+        record Put(long cents) {}
+        @Workflow(application = "slow", type = "slow", version = 1, startsOn = Put.class)
+        class Slow implements Logic<Put, Put> {
+          public Put applyEvent(Put state, Put put, Context context) { return put; }
+          public Put createView(Put state) { while (state.cents() == 0) {} return state; }
+        }
+        """;
+    await(new DeployClient(CLUSTER.getClient()).deployRelease(compileRelease(source)));
+    await(sendPut("slow/0", "{\"cents\": 0}"));
+    await(sendPut("slow/1", "{\"cents\": 1}"));
+    runCommand("index", "create", "slow", "main", "--fields", "cents");
+
+    SearchResponse response =
+        search.searchWorkflows(createRequest("cents >= 0").setStreamType("slow").build());
+    assertThat(response.getHeadsList())
+        .extracting(StreamHead::getStreamId)
+        .containsExactly("slow/1");
+    List<String> retriedIds = new ArrayList<>();
+    for (int groupId : response.getWatermarkMap().keySet()) {
+      for (long indexId : getWork(groupId, 0).getIdsList()) {
+        getWork(groupId, indexId)
+            .getBatch()
+            .getRowsList()
+            .forEach(row -> retriedIds.add(row.getStreamId()));
+      }
+    }
+    assertThat(retriedIds).contains("slow/0").doesNotContain("slow/1");
+    runCommand("index", "delete", "slow", "main");
+  }
+
+  private static IndexWork getWork(int groupId, long indexId) {
+    var query = SearchQuery.newBuilder().setGetWork(indexId).setRetryTimeouts(true);
+    var request =
+        Request.newBuilder()
+            .setGroupId(groupId)
+            .setStoreQuery(StoreQuery.newBuilder().setSearch(query));
+    return await(CLUSTER.getClient().execute(request.build())).getStore().getSearch().getWork();
   }
 
   private void checkInterfaces() throws Exception {
