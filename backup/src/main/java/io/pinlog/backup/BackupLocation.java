@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -108,7 +109,7 @@ public final class BackupLocation {
 
   /** Returns 0 if no backup is complete. */
   int findLatestNumber() throws IOException {
-    return store.describeObjects("").stream()
+    return describeObjects("").stream()
         .map(object -> MANIFEST_NAME.matcher(object.name()))
         .filter(Matcher::matches)
         .mapToInt(matcher -> Integer.parseInt(matcher.group(1)))
@@ -117,7 +118,7 @@ public final class BackupLocation {
   }
 
   Instant readManifestTime(int number) throws IOException {
-    return store.describeObjects("").stream()
+    return describeObjects("").stream()
         .filter(object -> object.name().equals(formatFileName(number, "manifest")))
         .map(ObjectInfo::modificationTime)
         .findAny()
@@ -185,8 +186,12 @@ public final class BackupLocation {
     retryUpload(content, () -> store.putObject(checkName(name), content));
   }
 
+  List<ObjectInfo> describeObjects(String directoryName) throws IOException {
+    return callStore(() -> store.describeObjects(directoryName));
+  }
+
   Optional<byte[]> findObject(String name) throws IOException {
-    Optional<byte[]> content = store.findObject(checkName(name));
+    Optional<byte[]> content = callStore(() -> store.findObject(checkName(name)));
     content.ifPresent(bytes -> readBytes.addAndGet(bytes.length));
     return content;
   }
@@ -230,21 +235,40 @@ public final class BackupLocation {
     return name;
   }
 
+  private interface StoreCall<T> {
+    T call() throws IOException;
+  }
+
+  /** A directory's errors name their file, and a bucket's do not. */
+  private <T> T callStore(StoreCall<T> call) throws IOException {
+    try {
+      return call.call();
+    } catch (IOException e) {
+      if (directory.isPresent()) {
+        throw e;
+      }
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE, "Cannot use " + url + ": " + ObjectStores.describeError(e), e);
+    }
+  }
+
   private interface Upload {
     void runUpload() throws IOException;
   }
 
+  /** A directory gets one attempt: after a failed fsync, another could succeed without writing. */
   private void retryUpload(byte[] content, Upload upload) throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {
-        upload.runUpload();
-        writtenBytes.addAndGet(content.length);
+        callStore(
+            () -> {
+              upload.runUpload();
+              return writtenBytes.addAndGet(content.length);
+            });
         return;
-      } catch (IOException e) {
-        // After a failed fsync, a repeated one could succeed without writing anything.
-        if (attempt == MAX_UPLOAD_COUNT || directory.isPresent()) {
-          throw new IOException(
-              "Cannot write to " + this + ": " + ObjectStores.describeError(e), e);
+      } catch (PinlogException e) {
+        if (attempt == MAX_UPLOAD_COUNT || !e.isRetryable()) {
+          throw e;
         }
       }
     }

@@ -71,7 +71,7 @@ public record BackupVerifier(BackupLocation location) {
     Map<String, ObjectInfo> objects = new HashMap<>();
     for (String directory :
         files.stream().map(BackupVerifier::getDirectory).collect(Collectors.toSet())) {
-      location.store.describeObjects(directory).forEach(found -> objects.put(found.name(), found));
+      location.describeObjects(directory).forEach(found -> objects.put(found.name(), found));
     }
     List<BackupFile> modified = new ArrayList<>();
     for (BackupFile file : files) {

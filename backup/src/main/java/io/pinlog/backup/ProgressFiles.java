@@ -41,7 +41,7 @@ final class ProgressFiles {
             .setPreviousBackupId(previousBackupId)
             .build();
     initialFiles =
-        location.store.describeObjects(DIRECTORY).stream()
+        location.describeObjects(DIRECTORY).stream()
             .collect(Collectors.toMap(ObjectInfo::name, Function.identity()));
   }
 
@@ -68,8 +68,7 @@ final class ProgressFiles {
   /** Also deletes the probes. A complete backup outdates these files, so this may fail. */
   void deleteFiles() throws IOException {
     Parallel.runAll(
-        location.store.describeObjects(DIRECTORY),
-        file -> location.store.deleteObjects(file.name()));
+        location.describeObjects(DIRECTORY), file -> location.store.deleteObjects(file.name()));
   }
 
   /** Damage costs only the progress, because the cluster still has the data. */
@@ -90,7 +89,12 @@ final class ProgressFiles {
       layers.addAll(List.of(progress.getState().getLayer(), progress.getRecords().getLayer()));
       new BackupVerifier(location).checkPieces(layers, file.modificationTime());
       return Optional.of(progress);
-    } catch (CorruptDataException | InvalidProtocolBufferException | PinlogException e) {
+    } catch (CorruptDataException | InvalidProtocolBufferException e) {
+      return Optional.empty();
+    } catch (PinlogException e) {
+      if (e.isRetryable()) {
+        throw e;
+      }
       return Optional.empty();
     }
   }

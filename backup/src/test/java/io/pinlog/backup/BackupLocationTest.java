@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.pinlog.api.v1.BackupFile;
 import io.pinlog.api.v1.BackupManifest;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -39,6 +41,22 @@ class BackupLocationTest {
     assertThatThrownBy(() -> location.writeManifest(first.toBuilder().setBackupId("other").build()))
         .hasMessageContaining("Another backup is writing");
     assertThat(location.readManifest(0)).isEqualTo(first);
+  }
+
+  @Test
+  void namesABucketThatDoesNotAnswer() throws IOException {
+    int port;
+    try (ServerSocket closed = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = closed.getLocalPort();
+    }
+    Map<String, String> variables =
+        Map.of(
+            "PINLOG_S3_ENDPOINT", "http://127.0.0.1:" + port,
+            "PINLOG_S3_ACCESS_KEY_ID", "test",
+            "PINLOG_S3_SECRET_ACCESS_KEY", "test");
+
+    assertThatThrownBy(() -> new BackupLocation("s3://backups", variables).readManifest(0))
+        .hasMessageContainingAll("Cannot use s3://backups", "Connection refused");
   }
 
   @ParameterizedTest
