@@ -30,9 +30,11 @@ The step path became faster between the runs. No run of the earlier code finishe
 | 1 | 7,143 | 3,863 | 2.0 s | 3.0 s | Backlog: the load was 92% of the survivors' peak. The first 3 s after each fault stayed below 1.0 s |
 | 2 | 8,885 | Not recorded | 1.4 s | 3.4 s | Backlog on a survivor, 2 to 5 s after the kill |
 | 3 | 9,931 | 8,842 | 1.0 s | 2.02 s | A full collection of 0.85 s in a survivor's worker, 7 s after the kill |
+| 4, with `-XX:SweeperThreshold=70` | 11,154 | 6,896 | 1.2 s | 2.8 s | A full collection of 1.07 s in a survivor's worker, 8 s after the kill |
 
 The first guess for those collections was metaspace. The log named the code cache: 1,040 copies of one workflow are compiled separately, and
-the serial collector runs a full collection for each 15% of that cache. One-core nodes now wait for 70%.
+the serial collector runs a full collection for each 15% of that cache. Raising that to 70% gained nothing, and was undone: the old generation then filled instead, about every 85 s.
+A concurrent collector on one core was not tried. The default of two cores per node, which selects one, has not been measured with 1,040 releases.
 
 ## Cost
 
