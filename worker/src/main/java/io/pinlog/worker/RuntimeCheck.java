@@ -14,6 +14,7 @@ import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.ListStreamsResponse;
 import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.PartitionState;
+import io.pinlog.api.v1.ReplicaReport;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.VersionAssignment;
@@ -141,8 +142,17 @@ final class RuntimeCheck {
       if (findsOtherRuntime(partitions, answeredIds)) {
         return true;
       }
-    } while (answeredIds.isEmpty() && !partitions.isEmpty() && pauseWithin(NODE_START_TIMEOUT));
+    } while (answeredIds.isEmpty()
+        && !partitions.isEmpty()
+        && !isRestoring()
+        && pauseWithin(NODE_START_TIMEOUT));
     return false;
+  }
+
+  /** A partition answers no query until its restore has ended, and has no owner then. */
+  private boolean isRestoring() {
+    return await(new ClusterClient(client).getNodeStatus()).getReplicasList().stream()
+        .anyMatch(ReplicaReport::getRestoring);
   }
 
   /** Returns false if the check has already run for {@code timeout}, or is interrupted. */
