@@ -22,6 +22,18 @@ With all the changes below, in single runs on the same shared cores:
 Ratios above 1 come from the machine's changing load and from the JIT compiler; history makes no step faster. Catching up from the log is not faster than 0.3.0's copy at this size (19 s), because the
 node applies each entry. Its time follows the outage, where the copy's followed the store.
 
+Three alternating runs on 16 cores of an idle machine, at 0.7M and 7M records with a 64 MiB heap, did not confirm the step rate. A backup benchmark used the same disk, with a much heavier load
+beside the new build, and a timeout of 160 s ended every run before its audit.
+
+| | 0.3.0 | New |
+|---|---|---|
+| Steps/s at 0.7M records | 89,000; 109,000; 120,000 | 76,800; 60,000; 72,300 |
+| `stepRateRatio` | No run reached 7M records | 0.71; 1.02; 0.65 |
+| Store CPU per step, larger against smaller | | 0.99; 0.76; 1.08 |
+| `liveHeapRatio` | | 1.04; 1.05; 1.24 |
+
+The flat CPU time suggests that the shared disk caused the low ratios, but that was not shown. Neither was the cause of the lower rate at the small size.
+
 ## Deduplication
 
 | Option | Result |
