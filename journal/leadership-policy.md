@@ -1,7 +1,7 @@
 # One leadership policy
 
 Seven classes, one of them in `raft`, decided when leadership moves, mostly by timers. Each leader paced its own returns, so two leaders
-could return partitions to one node at once. Nothing moved load off a slow node. [The policy](../docs/leadership.md) replaces them.
+could return partitions to one node at once. Nothing moved load off a slow node. [The policy](../docs/internals/leadership.md) replaces them.
 
 - **The target requests.** That makes "one at a time" hold across leaders without any coordination.
 - **The leader names its successors** in its heartbeat, from measured load. Before, every node planned every partition of the cluster after each map change.

@@ -18,7 +18,7 @@ acknowledged a write; then A stopped, B's disk was replaced, and B and C formed 
 - **Peers remember each node's position.** The only peer that knows may be the one that is down.
 - **The restore procedure assigns a new identity.** Safety would depend on the operator, and a
   reverted virtual machine follows no procedure.
-- **Distrust every restart.** Chosen; [docs/replication.md](../docs/replication.md) has the rule.
+- **Distrust every restart.** Chosen; [docs/replication.md](../docs/internals/replication.md) has the rule.
 
 The price is availability: with one of three nodes down, restarting another stops the group, where
 standard Raft continues.

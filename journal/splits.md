@@ -3,7 +3,7 @@
 ## Problem
 
 A cluster created with 3 nodes has 8 partitions, so most of 1,000 nodes would lead nothing. A
-partition can hold terabytes, and a split may stall its writes for 250 ms. [The docs](../docs/splits.md)
+partition can hold terabytes, and a split may stall its writes for 250 ms. [The docs](../docs/internals/splits.md)
 describe the result. The options below were compared by reasoning; only the chosen ones were built.
 
 ## A replica that misses the entry

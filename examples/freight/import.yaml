@@ -1,5 +1,5 @@
 # Imports the tables of legacy-schema.sql into the freight application's claim workflows.
-# Every setting is described in docs/import.md.
+# Every setting is described in docs/reference/import.md.
 name: legacy-claims
 streamPrefix: "claim/legacy:"
 

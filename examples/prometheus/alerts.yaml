@@ -1,4 +1,4 @@
-# Alert rules for one cluster, scraped as job "pinlog". docs/monitoring.md describes the metrics.
+# Alert rules for one cluster, scraped as job "pinlog". docs/reference/monitoring.md describes the metrics.
 groups:
   - name: pinlog
     rules:

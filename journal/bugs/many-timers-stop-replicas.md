@@ -6,7 +6,7 @@ Found by a model tester of the replicated store.
 
 **Cause.** A task stores its stream's ID three times, so a step of 5 MB wrote 1.3 GB. The page pool grew until the JVM refused, and the commit would have copied every due key to the heap.
 
-**Fix.** From feature level 3, a stream's tasks are [limited](../../docs/limits.md) by the length of its ID. That also bounds the commands that remove or park all of them.
+**Fix.** From feature level 3, a stream's tasks are [limited](../../docs/reference/limits.md) by the length of its ID. That also bounds the commands that remove or park all of them.
 A restore is exempt. At every level, pages beyond the pool's capacity come from an arena that the flush frees, and a transaction with more than 8 MiB of due keys
 rebuilds the queue cache instead of copying them.
 

@@ -17,6 +17,6 @@ Found by a model that read [the one-hour runs](../reclamation.md#results).
 
 **Fix.** None. The known issue is removed.
 
-**Cost and limits.** Tombstones are permanent, so their filters and indexes grow until [their budget](../../docs/storage.md#memory). The run did not reach that budget, and is too short to exclude a leak of a few bytes for each workflow.
+**Cost and limits.** Tombstones are permanent, so their filters and indexes grow until [their budget](../../docs/internals/storage.md#memory). The run did not reach that budget, and is too short to exclude a leak of a few bytes for each workflow.
 
 **Test.** None.

@@ -177,7 +177,7 @@ class Cluster:
             del self.processes[index]
 
     def replace_build(self, index, installation):
-        """Performs step 2 of docs/upgrades.md for one node."""
+        """Performs step 2 of docs/reference/upgrades.md for one node."""
         self.stop_node(index)
         self.start_node(index, installation)
         wait_until(lambda: send_request(self.ports[index], "/health/ready")[0] == 200, 150, "a ready node %d" % index)

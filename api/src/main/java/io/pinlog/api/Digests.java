@@ -10,7 +10,7 @@ import io.pinlog.api.v1.StreamRecordOrBuilder;
 import java.security.MessageDigest;
 
 /**
- * The decision digest, specified in docs/formats/digest.md. The encoding is frozen: any change
+ * The decision digest, specified in docs/internals/formats/digest.md. The encoding is frozen: any change
  * needs a new engine version.
  */
 public final class Digests {

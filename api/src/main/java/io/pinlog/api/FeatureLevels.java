@@ -8,7 +8,7 @@ import java.util.Optional;
 
 /**
  * The feature levels of this build and of a cluster. A level stands for a set of disk and wire
- * formats, and for the behavior of the replicated state machines (docs/upgrades.md).
+ * formats, and for the behavior of the replicated state machines (docs/reference/upgrades.md).
  */
 public final class FeatureLevels {
   /** The level of every map, log entry and replica that names none. */

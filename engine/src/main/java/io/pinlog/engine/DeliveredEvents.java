@@ -10,7 +10,7 @@ import java.util.Map;
 
 /**
  * Encodes the results of a conversion as a record's one delivered payload, as specified in
- * docs/formats/digest.md. Replay then needs no converter of another release.
+ * docs/internals/formats/digest.md. Replay then needs no converter of another release.
  */
 final class DeliveredEvents {
   /** No event can have this name. */

@@ -1,4 +1,4 @@
-/** Removes deleted data from the files of every node. docs/erasure.md explains it. */
+/** Removes deleted data from the files of every node. docs/reference/erasure.md explains it. */
 @NullMarked
 package io.pinlog.server.purge;
 

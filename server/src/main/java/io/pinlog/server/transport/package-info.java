@@ -1,4 +1,4 @@
-/** The connections between nodes; docs/formats/peer-protocol.md has their format. */
+/** The connections between nodes; docs/internals/formats/peer-protocol.md has their format. */
 @NullMarked
 package io.pinlog.server.transport;
 

@@ -10,7 +10,7 @@ import java.nio.ByteBuffer;
 
 /**
  * The chunks of an incremental transfer: a version byte, then a frame whose content starts with a
- * type byte. docs/formats/store.md has their fields. An instance builds them.
+ * type byte. docs/internals/formats/store.md has their fields. An instance builds them.
  */
 final class TransferChunks {
   static final byte FORMAT_VERSION = 2;

@@ -29,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One cluster's histories and releases under an archive URL; docs/formats/archive.md has the
+ * One cluster's histories and releases under an archive URL; docs/internals/formats/archive.md has the
  * format. Every object is read back when it is written, and checked when it is read. Thread-safe;
  * every method blocks.
  *

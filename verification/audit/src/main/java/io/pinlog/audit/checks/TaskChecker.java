@@ -41,7 +41,7 @@ final class TaskChecker {
     return positions;
   }
 
-  /** Derives the task IDs as docs/formats/digest.md specifies. */
+  /** Derives the task IDs as docs/internals/formats/digest.md specifies. */
   private static void checkPendingTasks(
       String streamId, List<StreamRecord> history, Findings findings) {
     Map<String, Decision> pendingTasks = new HashMap<>();

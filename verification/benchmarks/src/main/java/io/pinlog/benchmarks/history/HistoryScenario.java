@@ -35,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** {@code scripts/bench history}. docs/benchmarks.md defines its fields. */
+/** {@code scripts/bench history}. docs/internals/benchmarks.md defines its fields. */
 @Command(
     name = "history",
     description =

@@ -31,7 +31,7 @@ import java.util.concurrent.atomic.LongAdder;
 /**
  * A realistic mix of signals and queries to the workflows of {@link MixRelease}. Every second
  * signal is sent together with a query to another workflow, and counts as answered once both are.
- * docs/benchmarks.md has the distributions.
+ * docs/internals/benchmarks.md has the distributions.
  */
 final class MixWorkload implements Workload {
   static final int SHORT_LIVED_SIGNAL_COUNT = 4;

@@ -65,7 +65,7 @@ class DocumentedCommandsTest {
                 + " -Xmx512m -Dmaven.repo.local="
                 + createLocalRepository());
     MarkdownScript.runPage(
-        installation.resolve("docs/installation.md"), project, "cluster", environment);
+        installation.resolve("docs/reference/installation.md"), project, "cluster", environment);
     assertThat(
             project.resolve("order/target/surefire-reports/com.example.order.OrderLogicTest.txt"))
         .content()

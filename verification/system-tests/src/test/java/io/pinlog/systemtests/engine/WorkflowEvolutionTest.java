@@ -128,7 +128,7 @@ class WorkflowEvolutionTest {
     Path root = Path.of(System.getProperty("pinlog.root"));
     Matcher listing =
         Pattern.compile("(?s)```java\n(.*?)```")
-            .matcher(Files.readString(root.resolve("docs/workflows.md")));
+            .matcher(Files.readString(root.resolve("docs/reference/workflows.md")));
     assertThat(listing.find()).isTrue();
     Path source = Files.writeString(directory.resolve("Wallet.java"), listing.group(1));
     Path jar = directory.resolve("wallet.jar");

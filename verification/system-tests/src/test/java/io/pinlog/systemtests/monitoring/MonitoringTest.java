@@ -133,7 +133,7 @@ class MonitoringTest {
         new YAMLMapper().readTree(ROOT.resolve("examples/prometheus/alerts.yaml").toFile());
     Set<String> alertMetrics = findMetricNames(String.join(" ", rules.findValuesAsText("expr")));
     Set<String> documentedMetrics =
-        findMetricNames(Files.readString(ROOT.resolve("docs/monitoring.md")));
+        findMetricNames(Files.readString(ROOT.resolve("docs/reference/monitoring.md")));
     assertThat(alertMetrics).hasSizeGreaterThan(15);
 
     waitUntilAsserted(

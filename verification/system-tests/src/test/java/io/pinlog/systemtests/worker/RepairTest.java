@@ -30,7 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Follows the procedures of docs/repair.md with the command line, on three nodes. */
+/** Follows the procedures of docs/reference/repair.md with the command line, on three nodes. */
 class RepairTest {
   private static final int WORKFLOW_COUNT = 5000;
 
