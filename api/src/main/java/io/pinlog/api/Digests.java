@@ -10,8 +10,8 @@ import io.pinlog.api.v1.StreamRecordOrBuilder;
 import java.security.MessageDigest;
 
 /**
- * The decision digest, specified in docs/internals/formats/digest.md. The encoding is frozen: any change
- * needs a new engine version.
+ * The decision digest, specified in docs/internals/formats/digest.md. The encoding is frozen: any
+ * change needs a new engine version.
  */
 public final class Digests {
   /** The {@code engine_version} of new pins, and the only one that exists. */

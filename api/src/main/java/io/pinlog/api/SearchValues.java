@@ -17,7 +17,8 @@ import java.util.function.Predicate;
 
 /**
  * Encodes indexed values so that their unsigned byte order is their own, within each JSON type and
- * {@link StringKind}. No encoding is a prefix of another. docs/internals/formats/store.md specifies it.
+ * {@link StringKind}. No encoding is a prefix of another. docs/internals/formats/store.md specifies
+ * it.
  */
 public final class SearchValues {
   public static final Comparator<ByteString> ORDER = ByteString.unsignedLexicographicalComparator();

@@ -117,6 +117,7 @@ final class Search {
     PartitionSearch search = template.toBuilder().setCursor(cursor).build();
     List<Part> parts =
         await(Partitions.callEach(partitions, partition -> query(partition, search)));
+    parts.forEach(this::addCompleteness);
     if (isFirstRound) {
       parts.forEach(this::addFreshness);
     }
@@ -145,6 +146,7 @@ final class Search {
   private void countMatches(SearchCursor cursor) {
     List<Part> parts =
         await(Partitions.callEach(partitions, partition -> countPartition(partition, cursor)));
+    parts.forEach(this::addCompleteness);
     parts.forEach(this::addFreshness);
     response.setCount(parts.stream().mapToLong(part -> part.matches().getCount()).sum());
   }
@@ -157,13 +159,20 @@ final class Search {
                 !first.matches().hasCursor()
                     ? CompletableFuture.completedFuture(first)
                     : countPartition(partition, first.matches().getCursor())
-                        .thenApply(rest -> addCount(first, rest.matches().getCount())));
+                        .thenApply(rest -> addCount(first, rest.matches())));
   }
 
-  private static Part addCount(Part part, long count) {
+  private static Part addCount(Part part, PartitionMatches rest) {
     return new Part(
         part.groupId(),
-        part.matches().toBuilder().setCount(part.matches().getCount() + count).build());
+        part.matches().toBuilder()
+            .setCount(part.matches().getCount() + rest.getCount())
+            .setIncomplete(part.matches().getIncomplete() || rest.getIncomplete())
+            .build());
+  }
+
+  private void addCompleteness(Part part) {
+    response.setIncomplete(response.getIncomplete() || part.matches().getIncomplete());
   }
 
   private void addFreshness(Part part) {

@@ -6,7 +6,6 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.FieldChange;
 import io.pinlog.engine.json.JsonField;
-import io.pinlog.engine.loading.InterruptChecks;
 import io.pinlog.engine.loading.UserCode;
 import java.util.List;
 
@@ -41,9 +40,7 @@ public final class StateComparison {
 
   /** These errors may not recur, so they do not show that the baseline is faulty. */
   private static void rethrowIfTransient(PinlogException error) {
-    if (error.getCause() instanceof OutOfMemoryError
-        || error.getCause() instanceof InterruptedException
-        || error.getCause() instanceof InterruptChecks.DeadlineExceededError) {
+    if (UserCode.isResourceFailure(error)) {
       throw error;
     }
   }

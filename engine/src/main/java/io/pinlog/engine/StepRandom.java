@@ -8,8 +8,8 @@ import java.nio.ByteBuffer;
 import java.util.UUID;
 
 /**
- * SHA-256 in counter mode, seeded by the step. It is specified in docs/internals/formats/digest.md, and
- * frozen: any change needs a new engine version.
+ * SHA-256 in counter mode, seeded by the step. It is specified in docs/internals/formats/digest.md,
+ * and frozen: any change needs a new engine version.
  */
 final class StepRandom implements SeededRandom {
   static final int ID_DOMAIN = 1;

@@ -38,13 +38,21 @@ final class ListCommand extends ClientCommand {
   @Option(names = "--count", description = "With --where: print the number of matches.")
   private boolean count;
 
+  @Option(
+      names = "--allow-incomplete",
+      description =
+          "With --where: do not fail for workflows whose query result could not be indexed.")
+  private boolean allowIncomplete;
+
   @Override
   protected void runCommand(PinlogClient client) {
     if (expression != null) {
       searchWorkflows(client, expression);
       return;
-    } else if (count) {
-      throw new PinlogException(ErrorCode.INVALID_ARGUMENT, "Expected --where with --count");
+    } else if (count || allowIncomplete) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Expected --where with " + (count ? "--count" : "--allow-incomplete"));
     }
     int limit = paging.getLimit();
     StreamPager pager = new StreamPager(client, Futures::await);
@@ -73,6 +81,7 @@ final class ListCommand extends ClientCommand {
     SearchRequest.Builder request =
         SearchJson.createRequest(filter.createRequest(client).build(), where)
             .setCount(count)
+            .setAllowIncomplete(allowIncomplete)
             .setConsistent(true);
     SearchResponse.Builder result = SearchResponse.newBuilder().setCursor(paging.parseCursor());
     do {
@@ -95,6 +104,9 @@ final class ListCommand extends ClientCommand {
                 printProgress("%,d workflows have no value for %s".formatted(missingCount, field));
               }
             });
+    if (result.getIncomplete()) {
+      printProgress("The result is incomplete: some workflows could not be indexed");
+    }
     if (truncated) {
       printProgress(
           "More workflows may match. Continue with --cursor "

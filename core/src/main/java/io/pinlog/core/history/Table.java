@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The ordered key-value tables, in order of ID, with what a split, a backup and a stream's deletion
- * do to each. A purge erases what a deletion has removed from any table. docs/internals/formats/store.md
- * lists the keys and values.
+ * do to each. A purge erases what a deletion has removed from any table.
+ * docs/internals/formats/store.md lists the keys and values.
  *
  * <p>An ID and its {@link Split} are part of the disk format. IDs below 15 are internal to the
  * store, and those from 64 to 126 need feature level 4.

@@ -2,7 +2,6 @@ package io.pinlog.core.partition;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
-import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ApplicationOwnership;
 import io.pinlog.api.v1.IndexBatch;
 import io.pinlog.api.v1.IndexProgress;
@@ -18,7 +17,6 @@ import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StreamKey;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -26,8 +24,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 
 /**
- * Selects the streams whose rows an index needs next: those with new records, and those of a scan.
- * The worker computes each row at the stream's head, so many records cost one row.
+ * Selects the streams whose rows an index needs next: those with new records, those of a scan, and
+ * failed ones. The worker computes each row at the stream's head, so many records cost one row.
  */
 final class IndexBatches {
   private static final int MAX_STREAM_COUNT = 500;
@@ -63,7 +61,7 @@ final class IndexBatches {
     }
   }
 
-  static IndexWork getWork(HistoryView view, Catalog catalog, long indexId, boolean retryTimeouts) {
+  static IndexWork getWork(HistoryView view, Catalog catalog, long indexId, long timeMs) {
     IndexWork.Builder work = IndexWork.newBuilder().addAllIds(SearchIndexes.listIds(view));
     IndexProgress progress = SearchIndexes.getProgress(view, indexId);
     if (progress.getDeleted()) {
@@ -74,7 +72,7 @@ final class IndexBatches {
     }
     for (StoredIndex index : SearchIndexes.listIndexes(view, "")) {
       if (index.getId() == indexId) {
-        new IndexBatches(view, catalog, index).addBatch(progress, retryTimeouts, work);
+        new IndexBatches(view, catalog, index).addBatch(progress, timeMs, work);
       }
     }
     return work.build();
@@ -107,7 +105,7 @@ final class IndexBatches {
                     != getFingerprint(version));
   }
 
-  private void addBatch(IndexProgress stored, boolean retryTimeouts, IndexWork.Builder work) {
+  private void addBatch(IndexProgress stored, long timeMs, IndexWork.Builder work) {
     IndexProgress.Builder next = stored.toBuilder();
     if (stored.getRevision() == 0) {
       // The scan reads heads that include every earlier record.
@@ -115,16 +113,14 @@ final class IndexBatches {
     }
     planScan(next);
     Map<String, StreamHead> heads = new LinkedHashMap<>();
-    if (retryTimeouts && next.getTimedOutStreamIdsCount() > 0) {
-      addTimedOutStream(next, heads);
-    }
+    boolean hasRetry = addFailedStream(timeMs, heads);
     boolean hasNewPlan = !next.build().equals(stored);
     addChangedStreams(next, heads);
     boolean isScanning = next.hasScan();
     if (isScanning) {
       continueScan(next, heads);
     }
-    boolean hasMore = next.hasScan() || next.getLowIndex() < lastLogIndex;
+    boolean hasMore = hasRetry || next.hasScan() || next.getLowIndex() < lastLogIndex;
     if (heads.isEmpty()
         && !(hasNewPlan || isScanning || hasMore)
         && lastLogIndex - stored.getLowIndex() < MIN_STORED_ADVANCE) {
@@ -142,11 +138,11 @@ final class IndexBatches {
               assignmentsByVersion.getOrDefault(version, VersionAssignment.getDefaultInstance());
           batch
               .addRowsBuilder()
+              .mergeFrom(SearchRows.getRow(view, index.getId(), new StreamKey(streamId)))
               .setStreamId(streamId)
               .setLogicVersion(version)
               .setRelease(assignment.getRelease())
-              .addAllWithdrawnReleases(assignment.getWithdrawnReleasesList())
-              .addAllValues(SearchRows.getValues(view, index.getId(), new StreamKey(streamId)));
+              .addAllWithdrawnReleases(assignment.getWithdrawnReleasesList());
         });
   }
 
@@ -172,16 +168,17 @@ final class IndexBatches {
     }
   }
 
-  /** Dequeues one stream, since a retry can take a whole timeout. */
-  private void addTimedOutStream(IndexProgress.Builder next, Map<String, StreamHead> heads) {
-    List<String> streamIds = List.copyOf(next.getTimedOutStreamIdsList());
-    next.clearTimedOutStreamIds().addAllTimedOutStreamIds(streamIds.subList(1, streamIds.size()));
-    StreamKey stream = new StreamKey(streamIds.getFirst());
-    // A deletion or a split may have removed it.
-    if (Slots.containsSlot(view.getSlots(), stream.getSlot())
-        && view.getStreamState(stream) != null) {
-      heads.put(stream.getStreamId(), view.getStream(stream).getHead());
-    }
+  /** Adds at most one stream, since a retry can take a whole timeout. Returns whether it did. */
+  private boolean addFailedStream(long timeMs, Map<String, StreamHead> heads) {
+    SearchRows.scanFailures(
+        view,
+        index.getId(),
+        timeMs,
+        stream -> {
+          heads.put(stream.getStreamId(), view.getStream(stream).getHead());
+          return false;
+        });
+    return !heads.isEmpty();
   }
 
   private void addChangedStreams(IndexProgress.Builder next, Map<String, StreamHead> heads) {

@@ -159,7 +159,7 @@ final class SearchIndexes {
       Refusals.checkStream(context.slots, stream);
       // A stream that was deleted after the batch's read must leave no row.
       if (transaction.getStreamState(stream) != null) {
-        SearchRows.putValues(transaction, id, stream, row.getValuesList());
+        SearchRows.putRow(transaction, id, stream, row);
       }
     }
     putProgress(transaction, id, batch.getProgress());
@@ -175,7 +175,7 @@ final class SearchIndexes {
             (key, _) ->
                 streams.add(SearchRows.parseStream(key.substring(prefix.size())))
                     && streams.size() < MAX_REMOVED_COUNT);
-    streams.forEach(stream -> SearchRows.putValues(transaction, indexId, stream, List.of()));
+    streams.forEach(stream -> SearchRows.deleteRow(transaction, indexId, stream));
     if (isComplete) {
       transaction.deleteValue(Table.SEARCH_PROGRESS, Keys.encodeLong(indexId));
     }

@@ -11,12 +11,16 @@ import io.pinlog.core.history.KeyBuilder;
 import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.history.Table;
+import java.math.BigDecimal;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
 /**
- * Keeps a stream's row of an index, the row's entry for each field, and the counts of rows and of
- * missing values consistent. Every key has its slot, so a split divides all of them.
+ * Keeps a stream's row of an index, the row's entry for each field and for its failure, and the
+ * counts of rows and of missing values consistent. Every key has its slot, so a split divides all
+ * of them.
  */
 final class SearchRows {
   /** Takes the position of a field's number in the counter of all rows. */
@@ -25,19 +29,26 @@ final class SearchRows {
   /** Takes the position of a field's number in the key of a counter. */
   private static final int COUNTER_KEY = -1;
 
+  /**
+   * Takes the position of a field's number in the entry of a failure, whose value is its retry
+   * time.
+   */
+  private static final int FAILURE_KEY = -2;
+
   private SearchRows() {}
 
-  /** Returns the stream's encoded values; none if it has no row. */
-  static List<ByteString> getValues(HistoryReader reader, long indexId, StreamKey stream) {
-    IndexRow row =
-        reader.getMessage(Table.SEARCH_ROWS, createRowKey(indexId, stream), IndexRow.parser());
-    return row == null ? List.of() : row.getValuesList();
+  /** Returns a row without values if the stream has none. */
+  static IndexRow getRow(HistoryReader reader, long indexId, StreamKey stream) {
+    return Objects.requireNonNullElse(
+        reader.getMessage(Table.SEARCH_ROWS, createRowKey(indexId, stream), IndexRow.parser()),
+        IndexRow.getDefaultInstance());
   }
 
-  /** Replaces the stream's row, or deletes it if there are no {@code values}. */
-  static void putValues(
-      HistoryTransaction transaction, long indexId, StreamKey stream, List<ByteString> values) {
-    List<ByteString> previous = getValues(transaction, indexId, stream);
+  /** Replaces the stream's row, or deletes it if {@code row} has no values. */
+  static void putRow(HistoryTransaction transaction, long indexId, StreamKey stream, IndexRow row) {
+    IndexRow stored = getRow(transaction, indexId, stream);
+    List<ByteString> previous = stored.getValuesList();
+    List<ByteString> values = row.getValuesList();
     for (int field = 0; field < Math.max(previous.size(), values.size()); field++) {
       if (previous.isEmpty()
           || values.isEmpty()
@@ -50,6 +61,14 @@ final class SearchRows {
         }
       }
     }
+    if (stored.hasFailure()) {
+      ByteString time = encodeTime(stored.getFailure().getRetryTimeMs());
+      changeEntry(transaction, indexId, FAILURE_KEY, time, stream, -1);
+    }
+    if (row.hasFailure()) {
+      ByteString time = encodeTime(row.getFailure().getRetryTimeMs());
+      changeEntry(transaction, indexId, FAILURE_KEY, time, stream, 1);
+    }
     if (previous.isEmpty() != values.isEmpty()) {
       changeCount(transaction, indexId, ALL_ROWS, stream, values.isEmpty() ? -1 : 1);
     }
@@ -58,10 +77,34 @@ final class SearchRows {
       transaction.deleteValue(Table.SEARCH_ROWS, key);
     } else {
       transaction.putValue(
-          Table.SEARCH_ROWS,
-          key,
-          IndexRow.newBuilder().addAllValues(values).build().toByteString());
+          Table.SEARCH_ROWS, key, row.toBuilder().clearStreamId().build().toByteString());
     }
+  }
+
+  static void deleteRow(HistoryTransaction transaction, long indexId, StreamKey stream) {
+    putRow(transaction, indexId, stream, IndexRow.getDefaultInstance());
+  }
+
+  /**
+   * Visits the streams whose rows have failed and are due by {@code timeMs}, the earliest first.
+   */
+  static void scanFailures(
+      HistoryReader reader, long indexId, long timeMs, Predicate<StreamKey> visitor) {
+    ByteString prefix = startEntryKey(indexId, FAILURE_KEY).build();
+    ByteString lastTime = encodeTime(timeMs);
+    reader.scanPrefix(
+        Table.SEARCH_ENTRIES,
+        prefix,
+        (key, _) -> {
+          ByteString suffix = key.substring(prefix.size());
+          ByteString time = suffix.substring(0, SearchValues.measureValue(suffix, 0));
+          return SearchValues.ORDER.compare(time, lastTime) <= 0
+              && visitor.test(parseStream(suffix));
+        });
+  }
+
+  private static ByteString encodeTime(long timeMs) {
+    return SearchValues.encodeNumber(BigDecimal.valueOf(timeMs));
   }
 
   /** Deletes the stream's row in every index. */
@@ -70,7 +113,7 @@ final class SearchRows {
         Table.SEARCH_ROWS,
         stream.toBytes(),
         (key, _) -> {
-          putValues(transaction, Keys.decodeLong(key, stream.toBytes().size()), stream, List.of());
+          deleteRow(transaction, Keys.decodeLong(key, stream.toBytes().size()), stream);
           return true;
         });
   }

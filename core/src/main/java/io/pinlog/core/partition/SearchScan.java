@@ -76,8 +76,7 @@ final class SearchScan {
               result.setIndexes(SearchIndexes.listStatuses(view, query.getListIndexes()));
           case GET_WORK ->
               result.setWork(
-                  IndexBatches.getWork(
-                      view, catalog, query.getGetWork(), query.getRetryTimeouts()));
+                  IndexBatches.getWork(view, catalog, query.getGetWork(), query.getTimeMs()));
           case OPERATION_NOT_SET ->
               throw createRefusal(
                   ErrorCode.INVALID_ARGUMENT, "Expected a search query, found none");
@@ -122,6 +121,7 @@ final class SearchScan {
               .orElseThrow();
       return result.setCursor(SearchCursor.newBuilder().setField(narrowest.getField())).build();
     }
+    checkFailedRows();
     for (FieldRange range : search.getRangesList()) {
       SearchValues.requireComparable(
           range, values -> !scanEntries(values, ByteString.EMPTY, _ -> false));
@@ -160,6 +160,33 @@ final class SearchScan {
         .setWatermark(watermark)
         .setAppliedIndex(batches.getLastLogIndex())
         .setRefreshing(batches.isRefreshing(progress));
+  }
+
+  /**
+   * A failed row may match any condition, so only the filters can exclude it. Beyond {@code
+   * MAX_EXAMINED_COUNT} such rows, the rest are assumed to pass them.
+   */
+  private void checkFailedRows() {
+    AtomicInteger count = new AtomicInteger();
+    SearchRows.scanFailures(
+        view,
+        index.getId(),
+        Long.MAX_VALUE,
+        stream -> {
+          if (count.incrementAndGet() < MAX_EXAMINED_COUNT
+              && !matchesFilter(view.getStream(stream))) {
+            return true;
+          } else if (search.getRequest().getAllowIncomplete()) {
+            result.setIncomplete(true);
+            return false;
+          }
+          throw createRefusal(
+              ErrorCode.CONFLICT,
+              "Index %s: expected a row for each workflow that may match, found that the query result of %s failed with %s. It is retried, and `pinlog workflow show` has the cause. To search the other workflows, pass --allow-incomplete (allowIncomplete)",
+              index.getIndex().getName(),
+              stream.getStreamId(),
+              SearchRows.getRow(view, index.getId(), stream).getFailure().getCode());
+        });
   }
 
   private int probeRange(FieldRange range) {
@@ -219,7 +246,7 @@ final class SearchScan {
     if (search.getRangesCount() == 1) {
       return true;
     }
-    List<ByteString> values = SearchRows.getValues(view, index.getId(), stream);
+    List<ByteString> values = SearchRows.getRow(view, index.getId(), stream).getValuesList();
     return search.getRangesList().stream()
         .allMatch(range -> SearchValues.containsValue(range, values.get(getFieldNumber(range))));
   }

@@ -16,14 +16,12 @@ import org.objectweb.asm.Opcodes;
  * Release classes call {@link #checkInterrupt} on method entry and before each backward jump.
  */
 public final class InterruptChecks {
-  public static final String DEADLINE_MESSAGE = "the deadline was exceeded";
-
   private InterruptChecks() {}
 
   /** An error, so that a {@code catch (Exception e)} in the logic does not swallow it. */
   public static final class DeadlineExceededError extends Error {
     DeadlineExceededError() {
-      super(DEADLINE_MESSAGE);
+      super("the deadline was exceeded");
     }
   }
 

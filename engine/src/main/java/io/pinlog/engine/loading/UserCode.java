@@ -1,5 +1,6 @@
 package io.pinlog.engine.loading;
 
+import com.google.common.base.Throwables;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.engine.json.JsonException;
@@ -24,6 +25,16 @@ public final class UserCode {
       }
       throw new PinlogException(ErrorCode.LOGIC_FAILED, describeError(cause), cause);
     }
+  }
+
+  /** Returns whether the code lacked time or memory, so that {@code error} may not recur. */
+  public static boolean isResourceFailure(PinlogException error) {
+    return Throwables.getCausalChain(error).stream()
+        .anyMatch(
+            cause ->
+                cause instanceof OutOfMemoryError
+                    || cause instanceof InterruptedException
+                    || cause instanceof InterruptChecks.DeadlineExceededError);
   }
 
   public static String describeError(Throwable thrown) {

@@ -28,8 +28,8 @@ import java.util.Optional;
 /**
  * The decisions and payloads between a parent and a child. Each has a link task, which the close of
  * its workflow makes due, and which then decides an ordinary delivery. Every message names the
- * parent's link, because two starts may name one child. docs/internals/formats/digest.md freezes the
- * payloads.
+ * parent's link, because two starts may name one child. docs/internals/formats/digest.md freezes
+ * the payloads.
  */
 public final class Links {
   /** A larger query result is omitted from an outcome. */

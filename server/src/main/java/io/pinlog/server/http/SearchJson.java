@@ -36,7 +36,9 @@ public final class SearchJson {
     ObjectNode watermark = json.putObject("watermark");
     new TreeMap<>(page.getWatermarkMap())
         .forEach((groupId, logIndex) -> watermark.put(groupId.toString(), logIndex));
-    return json.put("lagMs", page.getLagMs()).put("refreshing", page.getRefreshing());
+    return json.put("lagMs", page.getLagMs())
+        .put("refreshing", page.getRefreshing())
+        .put("incomplete", page.getIncomplete());
   }
 
   public static ObjectNode formatIndex(IndexStatus status) {

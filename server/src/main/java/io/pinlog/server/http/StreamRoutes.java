@@ -31,7 +31,8 @@ import java.util.stream.Stream;
 /** The routes that a partition answers: reads, lists, appends, handoffs and subscriptions. */
 final class StreamRoutes {
   private static final long MAX_WAIT_MS = 60_000;
-  private static final List<String> SEARCH_FIELDS = List.of("where", "count", "consistent");
+  private static final List<String> SEARCH_FIELDS =
+      List.of("where", "count", "consistent", "allowIncomplete");
   private static final List<String> RECORD_FIELDS =
       List.of("requestId", "type", "schemaVersion", "data", "dataBase64");
 
@@ -160,7 +161,8 @@ final class StreamRoutes {
       var search =
           SearchJson.createRequest(request.build(), query.getString("where"))
               .setCount(query.getFlag("count"))
-              .setConsistent(query.getFlag("consistent"));
+              .setConsistent(query.getFlag("consistent"))
+              .setAllowIncomplete(query.getFlag("allowIncomplete"));
       return SearchJson.formatPage(
           call.forwarder().getSearchClient().searchWorkflows(search.build()));
     }

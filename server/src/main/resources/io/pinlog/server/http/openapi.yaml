@@ -230,6 +230,7 @@ paths:
         - $ref: "#/components/parameters/where"
         - $ref: "#/components/parameters/count"
         - $ref: "#/components/parameters/consistent"
+        - $ref: "#/components/parameters/allowIncomplete"
       responses:
         "200":
           description: Success.
@@ -685,6 +686,7 @@ components:
     where: {name: where, in: query, description: "Searches an index of type, as in customer = 'X' AND cents > 100.", schema: {type: string}}
     count: {name: count, in: query, description: "With where: returns the number of matches instead.", schema: {type: boolean}}
     consistent: {name: consistent, in: query, description: "With where: first waits until the index has every earlier record.", schema: {type: boolean}}
+    allowIncomplete: {name: allowIncomplete, in: query, description: "With where: does not fail for a workflow whose query result could not be indexed.", schema: {type: boolean}}
     firstTaskId: {name: firstTaskId, in: query, description: The nextTaskId of the previous response., schema: {type: string}}
     refused: {name: refused, in: query, description: List the refused deliveries instead of the pending ones., schema: {type: boolean}}
     sender: {name: sender, in: query, description: TYPE or TYPE/KEY., schema: {type: string}}
@@ -912,6 +914,7 @@ components:
         watermark: {type: object, description: "With where: a log index for each partition.", additionalProperties: {type: integer, format: int64}}
         lagMs: {type: integer, format: int64}
         refreshing: {type: boolean, description: Some rows are still those of a replaced release.}
+        incomplete: {type: boolean, description: "With allowIncomplete: a workflow that may match could not be indexed."}
     IndexFields:
       type: object
       required: [fields]

@@ -94,6 +94,10 @@ final class SearchChecker {
         balances.put(account.getId(), Entry.parseJson(state).required(FIELD).asLong());
       }
     }
+    checkEqual(
+        streamType + ", whether its searches are incomplete",
+        !missingIds.isEmpty(),
+        countMatches(streamType, FIELD + " = 0").getIncomplete());
     List<String> orderedIds = new ArrayList<>(balances.keySet());
     orderedIds.sort(Comparator.comparing(balances::get));
     checkEqual(streamType, orderedIds, searchAll(streamType, FIELD + " >= " + Long.MIN_VALUE));
@@ -155,6 +159,7 @@ final class SearchChecker {
     return SearchRequest.newBuilder()
         .setStreamType(streamType)
         .setWhere(expression)
+        .setAllowIncomplete(true)
         .setMaxStreamCount(PAGE_COUNT);
   }
 

@@ -29,9 +29,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One cluster's histories and releases under an archive URL; docs/internals/formats/archive.md has the
- * format. Every object is read back when it is written, and checked when it is read. Thread-safe;
- * every method blocks.
+ * One cluster's histories and releases under an archive URL; docs/internals/formats/archive.md has
+ * the format. Every object is read back when it is written, and checked when it is read.
+ * Thread-safe; every method blocks.
  *
  * <p>No store fences an upload, so one can be stored after its stream's deletion. Each upload of a
  * part therefore has a key of its own, which is discarded unless that upload is acknowledged.

@@ -16,6 +16,7 @@ import io.pinlog.client.StoreClient;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.engine.loading.UserCode;
 import io.pinlog.worker.logic.LogicRunner.CallKey;
 import io.pinlog.worker.logic.LogicRunner.CallKind;
 import java.util.ArrayList;
@@ -80,6 +81,16 @@ public final class HistoryReplayer {
       case DIGEST_MISMATCH, UNKNOWN_VERSION, LOGIC_FAILED, RELEASE_REFUSED -> true;
       default -> false;
     };
+  }
+
+  /**
+   * Like {@link #isReplayFailure}, but false if the release only lacked time or memory. Another
+   * release may then not compute the state in its place.
+   */
+  public static boolean isDivergence(PinlogException error) {
+    return isReplayFailure(error)
+        && !UserCode.isResourceFailure(error)
+        && !LogicWatchdog.isAbandonment(error);
   }
 
   /** Executes {@code request}, with a bound on the number of responses in flight. */

@@ -171,7 +171,8 @@ final class LogicCall {
           ? new HeapGrowthException()
           : new PinlogException(
               ErrorCode.LOGIC_FAILED,
-              "the logic exceeded its memory limit of " + maxHeapGrowthBytes + " bytes");
+              "the logic exceeded its memory limit of " + maxHeapGrowthBytes + " bytes",
+              new OutOfMemoryError());
     }
   }
 

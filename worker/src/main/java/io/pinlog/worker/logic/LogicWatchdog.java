@@ -111,6 +111,10 @@ public final class LogicWatchdog implements AutoCloseable {
         handler -> runWithoutDeadline(() -> caller.apply(new LogicRunner(this, handler))));
   }
 
+  public static boolean isAbandonment(PinlogException error) {
+    return error.getFailure().getReason().equals(ABANDONED_REASON);
+  }
+
   public CpuShare getCpuShare(String application) {
     CpuShare share = sharesByApplication.get(application);
     return share != null

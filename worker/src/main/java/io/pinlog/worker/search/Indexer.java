@@ -1,8 +1,10 @@
 package io.pinlog.worker.search;
 
 import static io.pinlog.client.Futures.await;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.SearchValues;
@@ -12,24 +14,23 @@ import io.pinlog.api.v1.IndexRow;
 import io.pinlog.api.v1.IndexWork;
 import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.RowFailure;
 import io.pinlog.api.v1.SearchCommand;
 import io.pinlog.api.v1.SearchQuery;
 import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StoreResponse;
+import io.pinlog.api.v1.StreamHead;
 import io.pinlog.engine.SearchFields;
-import io.pinlog.engine.loading.InterruptChecks;
 import io.pinlog.worker.deploy.BackgroundLoop;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.logic.HistoryReplayer;
+import io.pinlog.worker.logic.HydratedState;
+import io.pinlog.worker.logic.LogicWatchdog;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 
@@ -49,16 +50,14 @@ final class Indexer {
   /** The states that are held at a time. */
   private static final int REPLAY_BATCH_COUNT = 64;
 
-  /** Bounds an index's progress. Beyond it a batch fails, and is computed again. */
-  private static final int MAX_TIMED_OUT_COUNT = 1000;
+  /** The first backoff of a failed row. It doubles up to {@code MAX_DOUBLING_COUNT} times. */
+  private static final long BACKOFF_MS = 500;
 
-  private static final long MIN_BACKOFF_MS = 500;
-  private static final long MAX_BACKOFF_MS = 60_000;
+  /** For a history that no release replays, and a call whose repetition may restart the worker. */
+  private static final long LONG_BACKOFF_MS = 30_000;
 
-  /** Limits the time that a view which always times out takes from the other rows. */
-  private record Backoff(long delayMs, long endTimeMs) {}
+  private static final int MAX_DOUBLING_COUNT = 10;
 
-  private final Map<Long, Backoff> backoffsByIndexId = new HashMap<>();
   private final WorkerContext context;
   private final LedGroup group;
   private final BackgroundLoop loop;
@@ -98,23 +97,14 @@ final class Indexer {
     context.yieldToFailoverBacklog();
     try {
       if (indexIds.isEmpty()) {
-        indexIds = getWork(0, false).getIdsList();
+        indexIds = getWork(0).getIdsList();
       }
       boolean hasMore = false;
       for (long indexId : List.copyOf(indexIds)) {
-        Backoff backoff = backoffsByIndexId.getOrDefault(indexId, new Backoff(0, 0));
-        boolean retryTimeouts = context.getEnvironment().getTimeMs() >= backoff.endTimeMs();
-        IndexWork work = getWork(indexId, retryTimeouts);
+        IndexWork work = getWork(indexId);
         indexIds = work.getIdsList();
         if (work.hasBatch()) {
-          boolean hasNewTimeout = writeBatch(work.getBatch());
-          if (retryTimeouts && hasNewTimeout) {
-            long delayMs = Math.clamp(2 * backoff.delayMs(), MIN_BACKOFF_MS, MAX_BACKOFF_MS);
-            backoffsByIndexId.put(
-                indexId, new Backoff(delayMs, context.getEnvironment().getTimeMs() + delayMs));
-          } else if (retryTimeouts) {
-            backoffsByIndexId.remove(indexId);
-          }
+          writeBatch(work.getBatch());
           hasMore |= work.getBatch().getHasMore();
         }
       }
@@ -130,19 +120,17 @@ final class Indexer {
     }
   }
 
-  private IndexWork getWork(long indexId, boolean retryTimeouts) {
+  private IndexWork getWork(long indexId) {
     var query =
         StoreQuery.newBuilder()
             .setSearch(
-                SearchQuery.newBuilder().setGetWork(indexId).setRetryTimeouts(retryTimeouts));
+                SearchQuery.newBuilder()
+                    .setGetWork(indexId)
+                    .setTimeMs(context.getEnvironment().getTimeMs()));
     return execute(Request.newBuilder().setStoreQuery(query)).getSearch().getWork();
   }
 
-  /** Returns whether a row of {@code batch} has timed out. */
-  private boolean writeBatch(IndexBatch batch) {
-    Set<String> timedOutIds = new LinkedHashSet<>(batch.getProgress().getTimedOutStreamIdsList());
-    batch.getRowsList().forEach(row -> timedOutIds.remove(row.getStreamId()));
-    int earlierCount = timedOutIds.size();
+  private void writeBatch(IndexBatch batch) {
     List<String> fields = batch.getIndex().getIndex().getFieldsList();
     IndexBatch.Builder result = batch.toBuilder().clearRows();
     Map<Integer, List<IndexRow>> rowsByVersion =
@@ -152,78 +140,102 @@ final class Indexer {
                     IndexRow::getLogicVersion, TreeMap::new, Collectors.toList()));
     for (List<IndexRow> versionRows : rowsByVersion.values()) {
       for (List<IndexRow> rows : Lists.partition(versionRows, REPLAY_BATCH_COUNT)) {
-        List<List<ByteString>> values = computeValues(rows, fields, timedOutIds);
+        List<IndexRow> computedRows = computeRows(rows, fields);
         for (int index = 0; index < rows.size(); index++) {
-          IndexRow row = rows.get(index);
-          if (!values.get(index).isEmpty() && !values.get(index).equals(row.getValuesList())) {
-            result.addRowsBuilder().setStreamId(row.getStreamId()).addAllValues(values.get(index));
+          IndexRow stored = rows.get(index);
+          IndexRow computed = computedRows.get(index);
+          if (stored.hasFailure()
+              || computed.hasFailure()
+              || !computed.getValuesList().equals(stored.getValuesList())) {
+            result.addRows(computed.toBuilder().setStreamId(stored.getStreamId()));
           }
         }
       }
     }
-    if (timedOutIds.size() > MAX_TIMED_OUT_COUNT) {
-      throw new PinlogException(
-          ErrorCode.UNAVAILABLE, "More than " + MAX_TIMED_OUT_COUNT + " rows have timed out");
-    }
-    result.getProgressBuilder().clearTimedOutStreamIds().addAllTimedOutStreamIds(timedOutIds);
     var command = StoreCommand.newBuilder().setSearch(SearchCommand.newBuilder().setWrite(result));
     execute(Request.newBuilder().setStoreCommand(command));
-    return timedOutIds.size() > earlierCount;
   }
 
   /**
-   * Returns the values of each of {@code rows}, which have one version; none if it is deleted. Adds
-   * the streams that exceed the deadline to {@code timedOutIds}.
+   * Computes each of {@code rows}, which have one version. A result has the values of the query
+   * result, or a failure, whatever its cause. That of a deleted stream is empty.
    */
-  private List<List<ByteString>> computeValues(
-      List<IndexRow> rows, List<String> fields, Set<String> timedOutIds) {
+  private List<IndexRow> computeRows(List<IndexRow> rows, List<String> fields) {
     IndexRow first = rows.getFirst();
-    List<ByteString> missing = Collections.nCopies(fields.size(), SearchValues.MISSING);
     if (first.getRelease().isEmpty()) {
-      return Collections.nCopies(rows.size(), missing);
+      return rows.stream()
+          .map(row -> createFailedRow(row, fields, ErrorCode.UNKNOWN_VERSION, LONG_BACKOFF_MS))
+          .toList();
     }
+    Map<String, IndexRow> rowsById = Maps.uniqueIndex(rows, IndexRow::getStreamId);
     try {
       return context.inspectStreams(
           Lists.transform(rows, IndexRow::getStreamId),
           first.getLogicVersion(),
           first.getRelease(),
           /* urgent= */ false,
-          (head, state) -> {
-            if (head.getPin().getLogicVersion() != first.getLogicVersion()) {
-              // Its earlier records have no row yet, so the watermark must not pass them.
-              throw new PinlogException(
-                  ErrorCode.UNAVAILABLE, "Stream " + head.getStreamId() + " has just migrated");
-            }
-            return SearchFields.encodeFields(state.getInstance(), fields);
-          });
+          (head, state) ->
+              computeRow(requireNonNull(rowsById.get(head.getStreamId())), fields, head, state));
     } catch (PinlogException e) {
       boolean isDeleted = e.getCode() == ErrorCode.STREAM_DELETED;
-      if (!isDeleted
-          && !HistoryReplayer.isReplayFailure(e)
-          && e.getCode() != ErrorCode.LIMIT_EXCEEDED) {
+      if (!isDeleted && !isCodeFailure(e)) {
         throw e;
-      } else if (rows.size() == 1) {
-        if (e.getFailure().getMessage().contains(InterruptChecks.DEADLINE_MESSAGE)) {
-          timedOutIds.add(first.getStreamId());
-          return List.of(missing);
-        }
-        List<ByteString> withdrawn = first.getWithdrawnReleasesList();
-        if (HistoryReplayer.isReplayFailure(e) && !withdrawn.isEmpty()) {
-          // Like a query, use the last withdrawn release that replays the stream.
-          IndexRow fallback =
-              first.toBuilder()
-                  .setRelease(withdrawn.getLast())
-                  .clearWithdrawnReleases()
-                  .addAllWithdrawnReleases(withdrawn.subList(0, withdrawn.size() - 1))
-                  .build();
-          return computeValues(List.of(fallback), fields, timedOutIds);
-        }
-        return List.of(isDeleted ? List.of() : missing);
+      } else if (rows.size() > 1) {
+        return rows.stream().map(row -> computeRows(List.of(row), fields).getFirst()).toList();
+      } else if (isDeleted) {
+        return List.of(IndexRow.getDefaultInstance());
       }
-      List<List<ByteString>> values = new ArrayList<>();
-      rows.forEach(row -> values.addAll(computeValues(List.of(row), fields, timedOutIds)));
-      return values;
+      boolean hasDiverged = HistoryReplayer.isDivergence(e);
+      List<ByteString> withdrawn = first.getWithdrawnReleasesList();
+      if (hasDiverged && !withdrawn.isEmpty()) {
+        // Like a query, use the last withdrawn release that replays the stream.
+        IndexRow fallback =
+            first.toBuilder()
+                .setRelease(withdrawn.getLast())
+                .clearWithdrawnReleases()
+                .addAllWithdrawnReleases(withdrawn.subList(0, withdrawn.size() - 1))
+                .build();
+        return computeRows(List.of(fallback), fields);
+      }
+      long backoffMs = hasDiverged || LogicWatchdog.isAbandonment(e) ? LONG_BACKOFF_MS : BACKOFF_MS;
+      return List.of(createFailedRow(first, fields, e.getCode(), backoffMs));
     }
+  }
+
+  private IndexRow computeRow(
+      IndexRow stored, List<String> fields, StreamHead head, HydratedState state) {
+    if (head.getPin().getLogicVersion() != stored.getLogicVersion()) {
+      // Its earlier records have no row yet, so the watermark must not pass them.
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE, "Stream " + head.getStreamId() + " has just migrated");
+    }
+    try {
+      return IndexRow.newBuilder()
+          .addAllValues(SearchFields.encodeFields(state.getInstance(), fields))
+          .build();
+    } catch (PinlogException e) {
+      // A view's failure is no divergence, so no withdrawn release may replace it.
+      return createFailedRow(stored, fields, e.getCode(), BACKOFF_MS);
+    }
+  }
+
+  private static boolean isCodeFailure(PinlogException error) {
+    return HistoryReplayer.isReplayFailure(error) || error.getCode() == ErrorCode.LIMIT_EXCEEDED;
+  }
+
+  /** The row stores its backoff, which therefore survives a restart that the retry causes. */
+  private IndexRow createFailedRow(
+      IndexRow stored, List<String> fields, ErrorCode code, long firstBackoffMs) {
+    int earlierCount = stored.getFailure().getAttemptCount();
+    long backoffMs = firstBackoffMs << Math.min(earlierCount, MAX_DOUBLING_COUNT);
+    return IndexRow.newBuilder()
+        .addAllValues(Collections.nCopies(fields.size(), SearchValues.MISSING))
+        .setFailure(
+            RowFailure.newBuilder()
+                .setCode(code)
+                .setAttemptCount(earlierCount + 1)
+                .setRetryTimeMs(context.getEnvironment().getTimeMs() + backoffMs))
+        .build();
   }
 
   private StoreResponse execute(Request.Builder request) {

@@ -2,7 +2,9 @@ package io.pinlog.worker.stream;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
 import org.jspecify.annotations.Nullable;
 
@@ -17,9 +19,15 @@ final class DivergedStreams {
   static @Nullable HydratedState findWithdrawnState(
       StreamSession session, VersionAssignment assignment) {
     for (ByteString release : assignment.getWithdrawnReleasesList().reversed()) {
-      HydratedState state = session.findState(release);
-      if (state != null) {
-        return state;
+      try {
+        return session.getState(release);
+      } catch (PinlogException e) {
+        if (!HistoryReplayer.isReplayFailure(e)) {
+          throw e;
+        } else if (!HistoryReplayer.isDivergence(e)) {
+          // This release may replay the stream, so an earlier one must not.
+          return null;
+        }
       }
     }
     return null;

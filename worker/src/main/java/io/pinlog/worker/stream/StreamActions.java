@@ -261,7 +261,7 @@ final class StreamActions {
       return session.getState(assignment.getRelease()).getInstance();
     } catch (PinlogException e) {
       HydratedState withdrawn =
-          HistoryReplayer.isReplayFailure(e)
+          HistoryReplayer.isDivergence(e)
               ? DivergedStreams.findWithdrawnState(session, assignment)
               : null;
       if (withdrawn == null) {

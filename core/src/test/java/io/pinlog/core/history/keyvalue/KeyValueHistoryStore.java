@@ -17,7 +17,9 @@ import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** A history store with one database key per record. docs/internals/formats/store.md has the layout. */
+/**
+ * A history store with one database key per record. docs/internals/formats/store.md has the layout.
+ */
 public class KeyValueHistoryStore implements HistoryStore {
   /** Holds the format version, applied index and descriptor. Every batch writes it. */
   private static final byte[] COMMIT_KEY = KeyLayout.createKey(KeyLayout.COMMIT, ByteString.EMPTY);

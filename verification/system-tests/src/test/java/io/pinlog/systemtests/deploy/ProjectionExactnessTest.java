@@ -1135,7 +1135,8 @@ class ProjectionExactnessTest {
   @Test
   void documentedLagIsNullUntilEveryPartitionHasCommitted() throws IOException {
     String document =
-        Files.readString(Path.of(System.getProperty("pinlog.root"), "docs/reference/projections.md"));
+        Files.readString(
+            Path.of(System.getProperty("pinlog.root"), "docs/reference/projections.md"));
     int start = document.indexOf("SELECT counter, amount, lag_ms");
     String query =
         "SELECT lag_ms FROM (%s) AS report"

@@ -7,15 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
-import io.pinlog.api.v1.IndexWork;
 import io.pinlog.api.v1.Payload;
-import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.ResetWorkflowRequest;
-import io.pinlog.api.v1.SearchQuery;
 import io.pinlog.api.v1.SearchRequest;
 import io.pinlog.api.v1.SearchResponse;
 import io.pinlog.api.v1.SearchServiceGrpc;
-import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.client.Addresses;
 import io.pinlog.client.DeployClient;
@@ -37,6 +33,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An index follows every change of a query result, on each interface. */
 @Timeout(180)
@@ -136,48 +134,50 @@ class SearchTest {
         .expectError(400, "INVALID_ARGUMENT", "a time with an offset");
   }
 
-  @Test
-  void rowThatTimesOutIsQueuedAndDoesNotBlockOthers() throws Exception {
+  /**
+   * The view of the first workflow fails in the way that {@code statement} says, until its next
+   * step.
+   */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "while (state.cents() == 0) {}",
+        "if (state.cents() == 0) { throw new IllegalStateException(); }",
+        "var blocks = new java.util.ArrayList<long[]>(); while (state.cents() == 0) { blocks.add(new long[1 << 16]); }"
+      })
+  void searchFailsWhileAWorkflowThatMayMatchHasNoRow(String statement) throws Exception {
+    String type = "slow" + statement.length();
     String source =
         """
         import io.pinlog.sdk.*;
         record Put(long cents) {}
-        @Workflow(application = "slow", type = "slow", version = 1, startsOn = Put.class)
+        @Workflow(application = "$TYPE", type = "$TYPE", version = 1, startsOn = Put.class)
         class Slow implements Logic<Put, Put> {
           public Put applyEvent(Put state, Put put, Context context) { return put; }
-          public Put createView(Put state) { while (state.cents() == 0) {} return state; }
+          public Put createView(Put state) { %s return state; }
         }
-        """;
-    await(new DeployClient(CLUSTER.getClient()).deployRelease(compileRelease(source)));
-    await(sendPut("slow/0", "{\"cents\": 0}"));
-    await(sendPut("slow/1", "{\"cents\": 1}"));
-    runCommand("index", "create", "slow", "main", "--fields", "cents");
+        """
+            .replace("$TYPE", type);
+    DeployClient deploys = new DeployClient(CLUSTER.getClient());
+    await(deploys.deployRelease(compileRelease(source.formatted(statement))));
+    await(sendPut(type + "/0", "{\"cents\": 0}"));
+    await(sendPut(type + "/1", "{\"cents\": 1}"));
+    runCommand("index", "create", type, "main", "--fields", "cents");
 
-    SearchResponse response =
-        search.searchWorkflows(createRequest("cents >= 0").setStreamType("slow").build());
-    assertThat(response.getHeadsList())
-        .extracting(StreamHead::getStreamId)
-        .containsExactly("slow/1");
-    List<String> retriedIds = new ArrayList<>();
-    for (int groupId : response.getWatermarkMap().keySet()) {
-      for (long indexId : getWork(groupId, 0).getIdsList()) {
-        getWork(groupId, indexId)
-            .getBatch()
-            .getRowsList()
-            .forEach(row -> retriedIds.add(row.getStreamId()));
-      }
+    String url = "/v1/workflows?type=" + type + "&where=" + URLEncoder.encode("cents >= 0", UTF_8);
+    for (String options : List.of("", "&consistent", "&count", "&status=OPEN")) {
+      http.sendGet(url + options).expectError(409, "CONFLICT", type + "/0");
     }
-    assertThat(retriedIds).contains("slow/0").doesNotContain("slow/1");
-    runCommand("index", "delete", "slow", "main");
-  }
+    JsonNode partial = http.sendGet(url + "&allowIncomplete").expectSuccess();
+    assertThat(partial.get("workflows").findValuesAsText("streamId")).containsExactly(type + "/1");
+    assertThat(partial.get("incomplete").asBoolean()).isTrue();
+    JsonNode filtered = http.sendGet(url + "&prefix=" + type + "/1").expectSuccess();
+    assertThat(filtered.get("workflows")).hasSize(1);
+    assertThat(filtered.get("incomplete").asBoolean()).isFalse();
 
-  private static IndexWork getWork(int groupId, long indexId) {
-    var query = SearchQuery.newBuilder().setGetWork(indexId).setRetryTimeouts(true);
-    var request =
-        Request.newBuilder()
-            .setGroupId(groupId)
-            .setStoreQuery(StoreQuery.newBuilder().setSearch(query));
-    return await(CLUSTER.getClient().execute(request.build())).getStore().getSearch().getWork();
+    await(sendPut(type + "/0", "{\"cents\": 2}"));
+    assertThat(http.sendGet(url + "&consistent").expectSuccess().get("workflows")).hasSize(2);
+    runCommand("index", "delete", type, "main");
   }
 
   private void checkInterfaces() throws Exception {

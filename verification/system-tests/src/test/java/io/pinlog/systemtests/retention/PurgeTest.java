@@ -345,7 +345,9 @@ final class PurgeTest {
     }
   }
 
-  /** Follows docs/internals/formats/store.md. The last frame of an unfinished run may be incomplete. */
+  /**
+   * Follows docs/internals/formats/store.md. The last frame of an unfinished run may be incomplete.
+   */
   private static byte[] decompressFrames(byte[] run) {
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     for (ByteBuffer frames = ByteBuffer.wrap(run); frames.remaining() >= 3 * Integer.BYTES; ) {
