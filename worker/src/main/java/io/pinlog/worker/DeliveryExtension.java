@@ -131,7 +131,7 @@ final class DeliveryExtension implements WorkerExtension {
         Futures.await(
             store.refuseDelivery(
                 Deliveries.fromTask(task).toBuilder()
-                    .setTimeMs(partition.getEnvironment().getTimeMs())
+                    .setTimeMs(partition.getEnvironment().getRecordTimeMs(task.getStreamId()))
                     .setFailure(failure)
                     .build()));
     if (outcome.getStatus() == DeliveryStatus.DELIVERY_APPLIED || isRecordedAsApplied(task)) {

@@ -90,6 +90,7 @@ final class AppendCommand extends ClientCommand {
                     .setStreamId(streamId)
                     .setEpoch(epoch)
                     .setExpectedPosition(position)
+                    .setUseClusterTime(true)
                     .addRecords(record)
                     .build()));
     printResult(

@@ -212,6 +212,9 @@ public final class Dispatcher {
       // A token's name does not belong in the log.
       Request untagged =
           request.getTokenName().isEmpty() ? request : request.toBuilder().clearTokenName().build();
+      if (request.getStoreCommand().getAppend().getUseClusterTime()) {
+        untagged = RecordTimes.assignTimes(untagged, node.readClusterTime());
+      }
       if (acceptToken(group, request) && admitRequest(untagged)) {
         requestsByGroup.computeIfAbsent(group, key -> new ArrayList<>()).add(untagged);
       }

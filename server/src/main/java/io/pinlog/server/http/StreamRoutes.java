@@ -99,6 +99,7 @@ final class StreamRoutes {
                     .setStreamId(call.getPathValue(1))
                     .setEpoch(body.getLong("epoch"))
                     .setExpectedPosition(body.getLong("expectedPosition"))
+                    .setUseClusterTime(true)
                     .addAllRecords(
                         body.getObjects(
                             "records",

@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Compares this node's wall clock with its peers', so that no minority's clock decides a due time
  * or an expiry. Every clock is kept as an offset from the local monotonic one, which a step of the
- * local wall clock does not change. Thread-safe.
+ * local wall clock does not change. A suspend of the machine looks like such a step, but outdates
+ * the offsets, so they need a peer's confirmation after each jump ahead. Thread-safe.
  */
 final class ClusterClock {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
@@ -32,7 +33,9 @@ final class ClusterClock {
   /** A running peer sends many probes within this time. */
   private static final Duration RECENT_SAMPLE_AGE = Duration.ofSeconds(10);
 
-  private record Sample(long offsetMs, long receiveTimeMs, @Nullable Long lastMajorityOffsetMs) {}
+  /** {@code jumpCount} counts the local jumps that preceded the peer's reading of its clock. */
+  private record Sample(
+      long offsetMs, long receiveTimeMs, @Nullable Long lastMajorityOffsetMs, int jumpCount) {}
 
   private final LongSupplier wallClockMs;
   private final LongSupplier monotonicClockMs;
@@ -43,6 +46,10 @@ final class ClusterClock {
 
   private boolean outvoted;
   private @Nullable Long lastMajorityOffsetMs;
+  private @Nullable Long lastLocalOffsetMs;
+  private int jumpCount;
+  private long jumpMs;
+  private long jumpTimeMs;
 
   ClusterClock(LongSupplier wallClockMs, LongSupplier monotonicClockMs) {
     this.wallClockMs = wallClockMs;
@@ -50,10 +57,14 @@ final class ClusterClock {
   }
 
   synchronized ClockProbe.Builder createProbe() {
+    readLocalOffsetMs();
     long wallTimeMs = wallClockMs.getAsLong();
     long nowMs = monotonicClockMs.getAsLong();
     ClockProbe.Builder probe =
-        ClockProbe.newBuilder().setWallTimeMs(wallTimeMs).setSendTimeMs(nowMs);
+        ClockProbe.newBuilder()
+            .setWallTimeMs(wallTimeMs)
+            .setSendTimeMs(nowMs)
+            .setJumpCount(jumpCount);
     if (lastMajorityOffsetMs != null) {
       probe.setLastMajorityTimeMs(nowMs + lastMajorityOffsetMs);
     }
@@ -69,6 +80,7 @@ final class ClusterClock {
 
   /** Returns what a reply adds to its send time to get its echo time. */
   synchronized long receiveProbe(long peerId, ClockProbe probe) {
+    readLocalOffsetMs();
     long nowMs = monotonicClockMs.getAsLong();
     probeTimesMs.put(peerId, nowMs);
     long roundTripMs = nowMs - probe.getEchoTimeMs();
@@ -79,18 +91,69 @@ final class ClusterClock {
           new Sample(
               probe.getWallTimeMs() - sendTimeMs,
               nowMs,
-              probe.hasLastMajorityTimeMs() ? probe.getLastMajorityTimeMs() - sendTimeMs : null));
+              probe.hasLastMajorityTimeMs() ? probe.getLastMajorityTimeMs() - sendTimeMs : null,
+              countPrecedingJumps(probe)));
     }
     return probe.getSendTimeMs() - nowMs;
   }
 
+  synchronized int getJumpCount() {
+    return jumpCount;
+  }
+
   /** Prefers this node's own clock, if a majority of {@code memberIds} agrees with it. */
   synchronized ClusterTime readTime(Set<Long> memberIds) {
+    long localOffsetMs = readLocalOffsetMs();
+    ClusterTime.Builder time = chooseTime(memberIds, localOffsetMs).setLocalOffsetMs(localOffsetMs);
+    long offsetMs = time.getMonotonicOffsetMs();
+    if (!ClockLimits.isWithinSkew(offsetMs, localOffsetMs) && !isConfirmedSinceJump(offsetMs)) {
+      time.setDisputed(true).setContradicted(true);
+    }
+    return time.build();
+  }
+
+  private long readLocalOffsetMs() {
+    long nowMs;
+    long offsetMs;
+    do { // A pause between the two readings would look like a jump.
+      nowMs = monotonicClockMs.getAsLong();
+      offsetMs = wallClockMs.getAsLong() - nowMs;
+    } while (monotonicClockMs.getAsLong() - nowMs > 1);
+    if (lastLocalOffsetMs != null && ClockLimits.hasJumpedAhead(lastLocalOffsetMs, offsetMs)) {
+      jumpCount++;
+      jumpMs = offsetMs - lastLocalOffsetMs;
+      jumpTimeMs = nowMs;
+    }
+    lastLocalOffsetMs = offsetMs;
+    return offsetMs;
+  }
+
+  /**
+   * A probe that waited in a socket during a suspend has a plausible echo, and an outdated time.
+   */
+  private int countPrecedingJumps(ClockProbe probe) {
+    if (probe.hasEchoJumpCount()) {
+      return probe.getEchoJumpCount();
+    }
+    // A peer of release 0.3.0 closes a silent connection within this time.
+    return probe.getEchoTimeMs() - jumpTimeMs > PeerConnection.READ_TIMEOUT_MS ? jumpCount : -1;
+  }
+
+  /** After a suspend, every new sample differs from the earlier ones by the whole jump. */
+  private boolean isConfirmedSinceJump(long offsetMs) {
+    return jumpCount == 0
+        || samples.values().stream()
+            .anyMatch(
+                sample ->
+                    sample.jumpCount() == jumpCount
+                        && Math.abs(sample.offsetMs() - offsetMs) <= jumpMs / 2);
+  }
+
+  private ClusterTime.Builder chooseTime(Set<Long> memberIds, long localOffsetMs) {
     // A machine gets a new ID with each empty disk, and must keep only one vote.
     samples.keySet().retainAll(memberIds);
     probeTimesMs.keySet().retainAll(memberIds);
     long nowMs = monotonicClockMs.getAsLong();
-    long localOffsetMs = wallClockMs.getAsLong() - nowMs;
     long minTimeMs = nowMs - MAX_SAMPLE_AGE.toMillis();
     samples.values().removeIf(sample -> sample.receiveTimeMs() < minTimeMs);
     probeTimesMs.values().removeIf(timeMs -> timeMs < minTimeMs);
@@ -112,16 +175,13 @@ final class ClusterClock {
             .setMonotonicOffsetMs(corrected ? medianOffsetMs : localOffsetMs)
             .setDisputed(!confirmed && !corrected);
     if (dependsOnStoppedPeers(offsetsMs, medianOffsetMs, localOffsetMs, nowMs)) {
-      return time.setMonotonicOffsetMs(localOffsetMs)
-          .setDisputed(true)
-          .setContradicted(true)
-          .build();
+      return time.setMonotonicOffsetMs(localOffsetMs).setDisputed(true).setContradicted(true);
     }
     if (!time.getDisputed() && !samples.isEmpty()) {
       lastMajorityOffsetMs = time.getMonotonicOffsetMs();
     }
     if (!time.getDisputed() || hasStepMajority(offsetsMs, localOffsetMs)) {
-      return time.build();
+      return time;
     }
     if (hasStepMajority(offsetsMs, medianOffsetMs)) {
       time.setMonotonicOffsetMs(medianOffsetMs);
@@ -138,7 +198,7 @@ final class ClusterClock {
         time.setMonotonicOffsetMs(peer.offsetMs());
       }
     }
-    return time.build();
+    return time;
   }
 
   /**

@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
 final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
   private static final int HEARTBEAT_MS = 1_000;
-  private static final int READ_TIMEOUT_MS = 3_000;
+  static final int READ_TIMEOUT_MS = 3_000;
 
   /** A connection is closed after this many heartbeats without any other frame. */
   private static final int MAX_UNUSED_HEARTBEATS = 60;
@@ -55,6 +55,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   private volatile @Nullable Channel channel;
   private volatile PeerHeartbeat lastHeartbeat = PeerHeartbeat.getDefaultInstance();
   private volatile @Nullable Long echoOffsetMs;
+  private volatile int echoJumpCount;
   private volatile long roundTripMs;
   private final AtomicInteger unusedHeartbeatCount = new AtomicInteger();
 
@@ -120,10 +121,11 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   void sendHeartbeat() {
     PeerHeartbeat.Builder heartbeat =
         listener.createHeartbeat(getPeerId(), lastHeartbeat).toBuilder();
+    int jumpCount = echoJumpCount; // The clock must be read after this count has arrived.
     ClockProbe.Builder probe = clock.createProbe();
     Long offsetMs = echoOffsetMs;
     if (offsetMs != null) {
-      probe.setEchoTimeMs(probe.getSendTimeMs() + offsetMs);
+      probe.setEchoTimeMs(probe.getSendTimeMs() + offsetMs).setEchoJumpCount(jumpCount);
     }
     sendFrame(new Frame(Frame.HEARTBEAT, heartbeat.setClock(probe).build().toByteArray()));
   }
@@ -188,11 +190,14 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   private void receiveHeartbeat(PeerHeartbeat heartbeat) {
     lastHeartbeat = heartbeat.toBuilder().clearClock().build();
     if (heartbeat.hasClock()) {
-      boolean first = echoOffsetMs == null;
+      int jumpCount = heartbeat.getClock().getJumpCount();
+      boolean needsReply = echoOffsetMs == null || jumpCount != echoJumpCount;
       echoOffsetMs = clock.receiveProbe(getPeerId(), heartbeat.getClock());
       roundTripMs = clock.measureRoundTripMs(heartbeat.getClock());
-      if (first) {
-        sendHeartbeat(); // The peer then knows this clock before it can win an election.
+      echoJumpCount = jumpCount;
+      if (needsReply) {
+        // The peer then knows this clock before it can win an election, and soon after a jump.
+        sendHeartbeat();
       }
     }
   }

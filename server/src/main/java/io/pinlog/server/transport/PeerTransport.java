@@ -19,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,6 +53,7 @@ public final class PeerTransport implements Transport, AutoCloseable {
       new ClusterClock(
           System::currentTimeMillis, () -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
 
+  private final AtomicInteger announcedJumpCount = new AtomicInteger();
   private volatile boolean closed;
 
   /** Established connections move to {@code loop}, which must come from {@link EventLoops}. */
@@ -136,7 +138,12 @@ public final class PeerTransport implements Transport, AutoCloseable {
   }
 
   public ClusterTime readClusterTime(Set<Long> memberIds) {
-    return clock.readTime(memberIds);
+    ClusterTime time = clock.readTime(memberIds);
+    int jumpCount = clock.getJumpCount();
+    if (announcedJumpCount.getAndSet(jumpCount) != jumpCount) {
+      loop.execute(this::announceChange);
+    }
+    return time;
   }
 
   /** Sends a heartbeat to each peer now, and disconnects the peers that have been banned. */

@@ -207,7 +207,9 @@ public final class WorkerLink implements WorkerMonitor, AutoCloseable {
     ClusterTime sent = assignment.getClusterTime();
     if (time.getDisputed() != sent.getDisputed()
         || time.getContradicted() != sent.getContradicted()
-        || Math.abs(time.getMonotonicOffsetMs() - sent.getMonotonicOffsetMs())
+        || Math.max(
+                Math.abs(time.getMonotonicOffsetMs() - sent.getMonotonicOffsetMs()),
+                Math.abs(time.getLocalOffsetMs() - sent.getLocalOffsetMs()))
             > ClockLimits.MAX_SKEW_MS / 4) {
       driver.setAssignment(assignment.setClusterTime(time).build());
     }

@@ -7,6 +7,8 @@ import io.pinlog.api.v1.ClusterTime;
 import java.time.Duration;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ClusterClockTest {
   private static final long TRUE_OFFSET_MS = 1_800_000_000_000L;
@@ -24,13 +26,58 @@ class ClusterClockTest {
   }
 
   @Test
-  void majorityOutvotesALocalStepInEitherDirectionEvenAfterItHasDisconnected() {
+  void disconnectedMajorityOutvotesAStepBack() {
+    receiveProbe(1, 0, 0);
+    receiveProbe(2, 0, 0);
+    monotonicMs += 60_000;
+    localSkewMs = -DAY_MS;
+    assertTime(0, false);
+  }
+
+  @Test
+  void disconnectedMajorityOutvotesAStepAheadOnceAPeerHasExcludedASuspend() {
     receiveProbe(1, 0, 0);
     receiveProbe(2, 0, 0);
     monotonicMs += 60_000;
     localSkewMs = DAY_MS;
+    assertTime(0, true);
+    assertThat(readTime().getContradicted()).isTrue();
+    receiveProbe(1, 0, 0);
     assertTime(0, false);
-    localSkewMs = -DAY_MS;
+    assertThat(readTime().getContradicted()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1_500, 30_000, 86_400_000})
+  void timeIsContradictedAfterASuspendUntilAMajorityIsMeasuredAgain(long suspendMs) {
+    Set<Long> memberIds = Set.of(1L, 2L, 3L, 4L);
+    memberIds.forEach(peerId -> receiveProbe(peerId, 0, 0));
+    assertThat(clock.readTime(memberIds).getDisputed()).isFalse();
+    ClockProbe bufferedProbe = createReply(0).build();
+
+    // The monotonic clock has stopped, so every wall clock is now ahead of it.
+    localSkewMs = suspendMs;
+    assertThat(clock.readTime(memberIds).getContradicted()).isTrue();
+    clock.receiveProbe(1, bufferedProbe);
+    clock.receiveProbe(2, bufferedProbe.toBuilder().clearEchoJumpCount().build());
+    assertThat(clock.readTime(memberIds).getContradicted()).isTrue();
+    receiveProbe(1, suspendMs, 0);
+    assertThat(clock.readTime(memberIds).getContradicted()).isTrue();
+
+    receiveProbe(2, suspendMs, 0);
+    ClusterTime time = clock.readTime(memberIds);
+    assertThat(time.getDisputed()).isFalse();
+    assertThat(time.getMonotonicOffsetMs()).isEqualTo(TRUE_OFFSET_MS + suspendMs);
+  }
+
+  @Test
+  void peerWithoutJumpCountsExcludesASuspendAfterItsReadTimeout() {
+    receiveProbe(1, 0, 0);
+    receiveProbe(2, 0, 0);
+    localSkewMs = DAY_MS;
+    assertThat(readTime().getContradicted()).isTrue();
+    monotonicMs += PeerConnection.READ_TIMEOUT_MS + 1;
+    clock.receiveProbe(1, createReply(0).clearEchoJumpCount().build());
     assertTime(0, false);
   }
 
@@ -98,10 +145,11 @@ class ClusterClockTest {
     receiveProbe(2, 0, 0);
     assertTime(0, false);
     monotonicMs += Duration.ofHours(2).toMillis();
-    ClockProbe correctProbe = clock.createProbe().setEchoTimeMs(monotonicMs).build();
+    ClockProbe.Builder correctProbe = clock.createProbe().setEchoTimeMs(monotonicMs);
     localSkewMs = DAY_MS;
     assertThat(clock.createProbe().getLastMajorityTimeMs()).isEqualTo(monotonicMs + TRUE_OFFSET_MS);
-    clock.receiveProbe(1, correctProbe);
+    clock.receiveProbe(
+        1, correctProbe.setEchoJumpCount(clock.createProbe().getJumpCount()).build());
     assertTime(0, true);
     assertThat(readTime().getContradicted()).isFalse();
   }
@@ -161,13 +209,17 @@ class ClusterClockTest {
   }
 
   private void receiveProbe(long peerId, long skewMs, long delayMs) {
-    ClockProbe probe =
-        ClockProbe.newBuilder()
-            .setWallTimeMs(monotonicMs + TRUE_OFFSET_MS + skewMs)
-            .setEchoTimeMs(monotonicMs)
-            .build();
+    ClockProbe probe = createReply(skewMs).build();
     monotonicMs += delayMs;
     clock.receiveProbe(peerId, probe);
+  }
+
+  /** Returns a peer's immediate reply to a probe of this node. */
+  private ClockProbe.Builder createReply(long skewMs) {
+    return ClockProbe.newBuilder()
+        .setWallTimeMs(monotonicMs + TRUE_OFFSET_MS + skewMs)
+        .setEchoTimeMs(monotonicMs)
+        .setEchoJumpCount(clock.createProbe().getJumpCount());
   }
 
   private ClusterTime readTime() {

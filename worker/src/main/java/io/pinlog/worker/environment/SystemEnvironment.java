@@ -40,13 +40,21 @@ public final class SystemEnvironment implements WorkerEnvironment {
   @Override
   public boolean isTimeDisputed() {
     ClusterTime reference = clusterTime;
-    return reference != null && reference.getDisputed();
+    return reference != null && (reference.getDisputed() || isOutdated(reference));
   }
 
   @Override
   public boolean isTimeContradicted() {
     ClusterTime reference = clusterTime;
-    return reference != null && reference.getContradicted();
+    return reference != null && (reference.getContradicted() || isOutdated(reference));
+  }
+
+  private boolean isOutdated(ClusterTime reference) {
+    // In the other order, a pause between the two readings would look like a jump ahead.
+    long wallTimeMs = System.currentTimeMillis();
+    long offsetMs = wallTimeMs - TimeUnit.NANOSECONDS.toMillis(getNanoTime());
+    return reference.hasLocalOffsetMs()
+        && ClockLimits.hasJumpedAhead(reference.getLocalOffsetMs(), offsetMs);
   }
 
   @Override

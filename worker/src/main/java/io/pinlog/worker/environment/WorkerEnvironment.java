@@ -1,9 +1,7 @@
 package io.pinlog.worker.environment;
 
 import io.pinlog.api.ClockLimits;
-import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ClusterTime;
-import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.engine.Release;
 import java.time.Duration;
 import java.util.UUID;
@@ -37,10 +35,7 @@ public interface WorkerEnvironment {
   /** Returns the time of a new record. Throws {@code UNAVAILABLE} if it is contradicted. */
   default long getRecordTimeMs(String streamId) {
     if (isTimeContradicted()) {
-      throw new PinlogException(
-          ErrorCode.UNAVAILABLE,
-          "Stream %s: expected the leader's clock within %d ms of a majority of the clocks, found no such majority; synchronize the nodes' clocks"
-              .formatted(streamId, ClockLimits.MAX_STEP_SKEW_MS));
+      throw ClockLimits.createContradictionError(streamId);
     }
     return getTimeMs();
   }

@@ -129,7 +129,7 @@ public final class DeliveryReceiver {
             signal.getDeliveryId(),
             signal.getStreamId(),
             signal.getPayload(),
-            partition.getEnvironment().getTimeMs())
+            partition.getEnvironment().getRecordTimeMs(signal.getStreamId()))
         .toBuilder()
         .setFailure(error.getFailure())
         .build();
