@@ -14,10 +14,6 @@ public final class Splits {
   /** No split creates a smaller partition. */
   public static final int MIN_SLOT_COUNT = 4;
 
-  /** Why a partition cancels a requested split. */
-  public static final String CANCELLATION_CAUSES =
-      "it is being restored, is a single bucket of an import that has not completed, or has deleted streams of a keyed projection whose rows precede feature level 4, which `pinlog projection rebuild` replaces";
-
   private Splits() {}
 
   public static boolean isDivisible(SlotRange slots) {

@@ -46,6 +46,11 @@ public interface GroupStateMachine extends StateMachine<List<Response>> {
     return Optional.empty();
   }
 
+  /** Returns why {@link #canSplit} is false, or nothing if it is true. */
+  default Optional<String> findSplitRefusal(int childId) {
+    return Optional.of("it is no partition");
+  }
+
   /** Returns the SHA-256 of every release that the replica's node must hold. */
   Set<ByteString> getReferencedReleases();
 

@@ -47,8 +47,11 @@ public final class SplitCommand extends ClientCommand {
                         ? Optional.of("map version " + mapVersion + " to spread")
                         : describePendingStep(selectGroup(status)));
     if (selectGroup(result).getSlots().equals(parent.getSlots())) {
+      String refusal = selectGroup(result).getSplitRefusal();
       throw new PinlogException(
-          ErrorCode.CONFLICT, "Cannot split group " + groupId + ": " + Splits.CANCELLATION_CAUSES);
+          ErrorCode.CONFLICT,
+          "Cannot split group %d: %s"
+              .formatted(groupId, refusal.isEmpty() ? "its leader has logged the cause" : refusal));
     }
     GroupInfo child = Splits.listHalves(parent).getLast();
     SlotRange slots = child.getSlots();

@@ -119,16 +119,29 @@ public final class PartitionStateMachine extends HistoryStateMachine {
     return Optional.ofNullable(lastSplit);
   }
 
+  @Override
+  public boolean canSplit(int childId) {
+    return findSplitRefusal(childId).isEmpty();
+  }
+
   /** Thread-safe. If it sees a split, so does a later call of {@link #getSlots}. */
   @Override
-  public synchronized boolean canSplit(int childId) {
+  public synchronized Optional<String> findSplitRefusal(int childId) {
     try (HistoryView view = openView()) {
       SlotRange childSlots = Splits.getUpperHalf(readSlots(view));
-      return Splits.isDivisible(readSlots(view))
-          && Splits.computeChildId(childSlots) == childId
-          && !loadCatalog(view).getStored().getRestoring()
-          && importHandler.canSplit(view, childSlots)
-          && KeyedRows.canSplit(view, loadCatalog(view));
+      if (!Splits.isDivisible(readSlots(view)) || Splits.computeChildId(childSlots) != childId) {
+        return Optional.of("its slots have no half with the group ID " + childId);
+      }
+      if (loadCatalog(view).getStored().getRestoring()) {
+        return Optional.of("it is being restored");
+      }
+      if (!importHandler.canSplit(view, childSlots)) {
+        return Optional.of("it is a single bucket of an import that has not completed");
+      }
+      return KeyedRows.canSplit(view, loadCatalog(view))
+          ? Optional.empty()
+          : Optional.of(
+              "it has deleted streams of a keyed projection whose rows precede feature level 4, which `pinlog projection rebuild` replaces");
     }
   }
 

@@ -1,6 +1,7 @@
 package io.pinlog.core.placement;
 
 import io.pinlog.api.ClusterMaps;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.Splits;
@@ -115,7 +116,10 @@ public final class PartitionSplits {
               group ->
                   group.getSplitPhase() == SplitPhase.SPLIT_REQUESTED
                       && Splits.createTarget(group).equals(update.getCancel()),
-              SplitPhase.SPLIT_NONE);
+              SplitPhase.SPLIT_NONE,
+              FeatureLevels.getActiveLevel(map) >= FeatureLevels.FOURTH_LEVEL
+                  ? update.getRefusal()
+                  : "");
       case PUBLISH -> publishSplit(map, update.getPublish(), next);
       case COMPLETE_CHILD_ID ->
           completeSplit(map, requireGroup(map, update.getCompleteChildId()), next);
@@ -139,7 +143,7 @@ public final class PartitionSplits {
       throw new PinlogException(
           ErrorCode.CONFLICT, "Cannot split group " + group.getGroupId() + ": " + refusal.get());
     }
-    changePhase(next, group::equals, SplitPhase.SPLIT_REQUESTED);
+    changePhase(next, group::equals, SplitPhase.SPLIT_REQUESTED, "");
   }
 
   /** The parent may have been reassigned since the entry. The child then makes the same move. */
@@ -179,7 +183,7 @@ public final class PartitionSplits {
     if (child.getSplitPhase() == SplitPhase.SPLIT_CHILD) {
       GroupInfo parent = requireParent(map, child.getOrigin());
       changePhase(
-          next, group -> group.equals(child) || group.equals(parent), SplitPhase.SPLIT_NONE);
+          next, group -> group.equals(child) || group.equals(parent), SplitPhase.SPLIT_NONE, "");
     }
   }
 
@@ -195,10 +199,11 @@ public final class PartitionSplits {
   }
 
   private static void changePhase(
-      ClusterMap.Builder next, Predicate<GroupInfo> filter, SplitPhase phase) {
+      ClusterMap.Builder next, Predicate<GroupInfo> filter, SplitPhase phase, String refusal) {
     for (int index = 0; index < next.getGroupsCount(); index++) {
       if (filter.test(next.getGroups(index))) {
-        next.setGroups(index, next.getGroups(index).toBuilder().setSplitPhase(phase));
+        next.setGroups(
+            index, next.getGroups(index).toBuilder().setSplitPhase(phase).setSplitRefusal(refusal));
       }
     }
   }

@@ -38,10 +38,11 @@ public final class SplitDriver {
     } else if (group.getSplitPhase() == SplitPhase.SPLIT_REQUESTED && status.leaderReady()) {
       int childId = Splits.computeChildId(Splits.getUpperHalf(group.getSlots()));
       try {
-        if (stateMachine.canSplit(childId)) {
+        Optional<String> refusal = stateMachine.findSplitRefusal(childId);
+        if (refusal.isEmpty()) {
           maybeRequestSplit(group, replica, childId);
         } else if (stateMachine.getSlots().equals(group.getSlots())) {
-          update.setCancel(Splits.createTarget(group));
+          update.setCancel(Splits.createTarget(group)).setRefusal(refusal.get());
         }
       } catch (CorruptDataException e) {
         replica.reportCorruption(e);

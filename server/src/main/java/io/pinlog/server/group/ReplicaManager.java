@@ -123,7 +123,7 @@ public final class ReplicaManager implements AutoCloseable, SplitHandler {
                     LOG.warn(
                         "Cannot split group {}: {}",
                         group.getGroupId(),
-                        Splits.CANCELLATION_CAUSES);
+                        update.getSplit().getRefusal());
                   }
                   updates.add(update);
                 });
