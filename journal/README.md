@@ -59,7 +59,6 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | Entry | Status |
 |---|---|
 | [The worker's side of a step](worker-step-path.md) | Holds |
-| [The store drives the step](step-path.md) | Holds |
 | [The store drives the step](step-path.md) | Holds. [rounds](rounds.md) replaces its linger |
 | [Paced rounds](rounds.md) | Holds |
 | [Signals are routed through the store process](worker-link.md) | Signals still pass through the store. [step-path](step-path.md) replaces the link |
@@ -78,7 +77,6 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [Search indexes follow the change feed](search.md) | Holds |
 | [Fair admission of timers, effects and signals](task-fairness.md) | Holds |
 | [Deleting streams: commands, policies and archives](retention.md) | Holds |
-| [Where projection rows live](projections.md) | Amended by [projection-consistency](projection-consistency.md) |
 | [One owner of a projection's builds](projection-builds.md) | Holds |
 | [Where projection rows live](projections.md) | Amended by [projection-consistency](projection-consistency.md) and [projection-rows](projection-rows.md) |
 | [Rows through state changes, splits, archives and backups](projection-rows.md) | Holds |
@@ -134,6 +132,8 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [The speed of each interface](interface-speed.md) | Past measurements |
 
 ## Bugs
+
+The [root causes](causes/README.md) group these, and the [leads](leads.md) are unconfirmed.
 
 - [An abandoned import's streams could not be erased](bugs/abandoned-import-not-erasable.md)
 - [A deploy was reported as aborted, but was in effect](bugs/aborted-deploy-stays-deployed.md)

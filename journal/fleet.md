@@ -139,3 +139,11 @@ In the worst episodes, a partition had returned to a restarted node whose core w
 answer after 8 to 14 s. So they were waiting for connections. The first guess was the tunnel, but its first packet to an idle peer took only 100 ms. A
 probable amplifier is the reconnection above. In that build it aborted a handshake after 0.5, 1, 2 and 4 s, which a test reproduces, and each attempt costs the node CPU time.
 The node's own two clients used another 8 to 15% of its core meanwhile. The 24-node runs had one load client, and could not show this. Untried: letting clients connect during the standby.
+
+## Level 4 on one-core machines
+
+Pinned cores on one machine have equal speeds and a network that costs almost nothing, so they leave these questions to separate machines.
+
+| Machines | Question |
+|---|---|
+| 36 | With a dozen clients for each node, as at 400, do paced rounds, advance connections and the cutover by bucket keep the full schedule under 2 s? Does the detection of gray failures stay quiet among machines whose speeds differ twofold? |

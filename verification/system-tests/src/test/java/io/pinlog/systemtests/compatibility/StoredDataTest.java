@@ -9,11 +9,16 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.ClusterMaps;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.client.ClusterClient;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.StoreClient;
@@ -26,6 +31,8 @@ import io.pinlog.importer.config.ImportConfiguration;
 import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.local.cluster.LocalCluster;
 import io.pinlog.local.cluster.LocalClusterOptions;
+import io.pinlog.local.cluster.LocalNode;
+import io.pinlog.systemtests.KnownIssue;
 import io.pinlog.systemtests.worker.AccountClient;
 import io.pinlog.testkit.ReleaseCompiler;
 import java.io.IOException;
@@ -37,7 +44,9 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -193,6 +202,61 @@ class StoredDataTest {
       assertPrivate(backupDirectory);
       assertPrivate(cluster.getNode(0).getDataDirectory());
     }
+  }
+
+  @Test
+  @KnownIssue(symptom = "rows precede feature level 4")
+  void partitionWithUpgradedRowsSplitsAfterADeletion() throws Exception {
+    extractFixture("0.3.0");
+    try (LocalCluster cluster =
+            LocalCluster.start(createOptions(directory).setBasePort(BASE_PORTS.get("0.3.0")));
+        PinlogClient client = cluster.connectClient()) {
+      runCommand(cluster, "cluster", "finalize-upgrade");
+
+      runCommand(
+          cluster, "cluster", "split", "" + findPartition(client, "wallet/deleted").getGroupId());
+    }
+  }
+
+  @Test
+  @KnownIssue(symptom = "--yes exited with code 1: UNAVAILABLE")
+  void deletionAfterARestoreNeedsNoOtherPartition() throws Exception {
+    extractFixture("0.1.0");
+    try (LocalCluster cluster =
+            LocalCluster.start(
+                createOptions(directory.resolve("restored")).setNodeCount(4).setPartitionCount(4));
+        PinlogClient client = cluster.connectClient()) {
+      runCommand(cluster, "backup", "restore", directory.resolve("backup").toString());
+      deployIgnoringProjector(cluster);
+      ClusterMap map = await(client.getClusterMap());
+      List<Long> survivorIds = map.getGroups(0).getReplicaNodeIdsList().subList(0, 2);
+      String streamId =
+          IntStream.range(0, 100)
+              .mapToObj(key -> "wallet/closed-" + key)
+              .filter(
+                  id -> findPartition(client, id).getReplicaNodeIdsList().containsAll(survivorIds))
+              .findFirst()
+              .orElseThrow();
+      // A delivery of feature level 1 has such a request ID.
+      await(
+          new AccountClient(client)
+              .startSignal(streamId, "a".repeat(32), "Deposit", "{'amount':1}"));
+      runCommand(cluster, "workflow", "cancel", streamId);
+      List<String> survivorAddresses =
+          survivorIds.stream().map(id -> ClusterMaps.requireNode(map, id).getAddress()).toList();
+      cluster.getNodes().stream()
+          .filter(node -> !survivorAddresses.contains(node.getAddress()))
+          .forEach(LocalNode::kill);
+
+      runCommand(cluster, "workflow", "delete", streamId, "--yes");
+    }
+  }
+
+  private static GroupInfo findPartition(PinlogClient client, String streamId) {
+    return await(new ClusterClient(client).listPartitions()).stream()
+        .filter(group -> Slots.containsSlot(group.getSlots(), Slots.computeSlot(streamId)))
+        .findAny()
+        .orElseThrow();
   }
 
   /** Backup 2 continues that of 0.3.0 at feature level 3, and backup 3 is the first of level 4. */

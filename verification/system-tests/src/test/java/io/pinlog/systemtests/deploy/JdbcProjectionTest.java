@@ -18,6 +18,7 @@ import io.pinlog.local.cluster.LocalNode;
 import io.pinlog.local.cluster.Polling;
 import io.pinlog.local.postgres.LocalPostgres;
 import io.pinlog.systemtests.ClusterExtension;
+import io.pinlog.systemtests.KnownIssue;
 import io.pinlog.systemtests.RevertingDeploys;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -37,6 +38,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -68,6 +70,8 @@ class JdbcProjectionTest {
                       "PINLOG_SECRET_SUCCESSOR", POSTGRES.getJdbcUrl() + "?user=successor")
                   .putEnvironmentVariable(
                       "PINLOG_SECRET_ROTATED", POSTGRES.getJdbcUrl() + "?user=rotated")
+                  .putEnvironmentVariable(
+                      "PINLOG_SECRET_SIBLING", POSTGRES.getJdbcUrl() + "?user=sibling_2")
                   .putEnvironmentVariable(
                       "PINLOG_SECRET_READER", POSTGRES.getJdbcUrl() + "?user=reader")
                   .putEnvironmentVariable("PINLOG_SECRET_MALFORMED", "password=confidential"));
@@ -422,6 +426,30 @@ class JdbcProjectionTest {
       sendAndAwait("0", 1);
     }
     assertThat(ledger.readTotal()).isEqualTo(2);
+  }
+
+  @Test
+  @KnownIssue(symptom = "the stalled session has ended")
+  void stalledSessionOfAnotherLoginOfTheGroupIsTerminated() throws IOException, SQLException {
+    selectApplication("siblings");
+    ledger.queryColumn(
+        "CREATE ROLE billing; GRANT CREATE ON DATABASE postgres TO billing;"
+            + " CREATE ROLE sibling_1 LOGIN IN ROLE billing; ALTER ROLE sibling_1 SET role = billing;"
+            + " CREATE ROLE sibling_2 LOGIN IN ROLE billing; ALTER ROLE sibling_2 SET role = billing");
+    deployLedger(1, "sibling", "?");
+    sendAndAwait("0", 1);
+
+    try (Connection stalled =
+        DriverManager.getConnection(
+            POSTGRES.getJdbcUrl() + "?ApplicationName=pinlog-projection&user=sibling_1")) {
+      stalled.setAutoCommit(false);
+      stalled.createStatement().execute("LOCK TABLE siblings.total IN SHARE MODE");
+      await(application.sendAdd("0", 1));
+
+      Awaitility.await("the stalled session has ended")
+          .atMost(Duration.ofSeconds(20))
+          .until(() -> ledger.readTotal() == 2);
+    }
   }
 
   private void injectFaults() throws IOException, SQLException {
