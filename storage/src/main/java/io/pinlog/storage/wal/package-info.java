@@ -1,4 +1,7 @@
-/** The write-ahead log that all groups of a node share; docs/internals/formats/wal.md has its format. */
+/**
+ * The write-ahead log that all groups of a node share; docs/internals/formats/wal.md has its
+ * format.
+ */
 @NullMarked
 package io.pinlog.storage.wal;
 

@@ -22,6 +22,7 @@ import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.history.Table;
 import io.pinlog.storage.wal.PowerLossDirectory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -38,6 +39,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 class LayerTest {
   private static final int PIECE_BYTES = 700;
   private static final Table TABLE = Table.TASKS;
+  private static final ByteString COMPLETE = ByteString.copyFromUtf8("complete");
 
   private record Layer(LayerRangeOrBuilder range, List<byte[]> pieces) {
     LayerKind kind() {
@@ -109,6 +111,55 @@ class LayerTest {
       }
     }
     assertThat(fixture.fatalErrors).isEmpty();
+  }
+
+  @Test
+  void powerFailureAtAnyOperationOfARestoreLeavesTheWholeStateOrARepeatableRestore()
+      throws IOException {
+    for (int round = 0; round < 2; round++) {
+      applyEntries(60, /* deletes= */ true);
+      addLayers();
+    }
+    try (HistoryView cut = replicas.getFirst().openView()) {
+      addTails(cut);
+      ByteString expectedHash = hashWithoutMarkers(cut);
+      int attemptCount = 0;
+      for (boolean hasFailed = true; hasFailed; ) {
+        PowerLossDirectory directory = new PowerLossDirectory();
+        directory.operationsUntilFailure = attemptCount++ / 3;
+        StoreFixture target = new StoreFixture();
+        try {
+          loadLayers(target, directory);
+        } catch (IOException | UncheckedIOException e) {
+          target.fatalErrors.add(e);
+        }
+        hasFailed = directory.operationsUntilFailure < 0;
+        assertThat(target.fatalErrors.isEmpty())
+            .as("no failure is ignored")
+            .isNotEqualTo(hasFailed);
+        directory.operationsUntilFailure = -1;
+        directory.losePower(random);
+        if (!isComplete(directory)) {
+          assertThat(hasFailed).isTrue();
+          loadLayers(new StoreFixture(), directory);
+        }
+        try (HistoryStore restored = new StoreFixture().environment.openStore(directory);
+            HistoryView view = restored.openView()) {
+          assertThat(view.computeHash(_ -> {})).isEqualTo(expectedHash);
+          for (StreamKey stream : streams) {
+            assertThat(view.findRecord(stream, "request-0"))
+                .isEqualTo(cut.findRecord(stream, "request-0"));
+          }
+        }
+      }
+      assertThat(attemptCount).isGreaterThan(50);
+    }
+  }
+
+  private static boolean isComplete(PowerLossDirectory directory) {
+    try (HistoryStore store = new StoreFixture().environment.openStore(directory)) {
+      return store.getDescriptor().equals(COMPLETE);
+    }
   }
 
   @Test
@@ -262,23 +313,27 @@ class LayerTest {
   /** Returns the store after a power failure that follows its completion. */
   private HistoryStore loadLayers() throws IOException {
     PowerLossDirectory directory = new PowerLossDirectory();
-    try (HistoryStore store = fixture.environment.openStore(directory);
+    loadLayers(fixture, directory);
+    directory.losePower(random);
+    HistoryStore restored = fixture.environment.openStore(directory);
+    assertThat(restored.getDescriptor()).isEqualTo(COMPLETE);
+    return restored;
+  }
+
+  private void loadLayers(StoreFixture target, PowerLossDirectory directory) throws IOException {
+    try (HistoryStore store = target.environment.openStore(directory);
         LayerLoader loader = new LayerLoader(store, slots)) {
       for (LayerKind kind : List.of(LayerKind.LAYER_STATE, LayerKind.LAYER_RECORDS)) {
         for (Layer layer : layers.stream().filter(found -> found.kind() == kind).toList()) {
           for (byte[] piece : layer.pieces()) {
             loader.loadPiece(layer.describeLayer(), piece);
-            fixture.runRandomTask(random);
+            target.runRandomTask(random);
           }
           loader.finishLayer();
         }
       }
-      loader.finishStore(ByteString.copyFromUtf8("complete"));
+      loader.finishStore(COMPLETE);
     }
-    directory.losePower(random);
-    HistoryStore restored = fixture.environment.openStore(directory);
-    assertThat(restored.getDescriptor().toStringUtf8()).isEqualTo("complete");
-    return restored;
   }
 
   /** Copies the state of {@code view} through a transaction, which shares no code with a layer. */

@@ -2,7 +2,10 @@ package io.pinlog.storage.runs.file;
 
 import java.util.Arrays;
 
-/** Encodes entries, which arrive in key order, as a piece of a backup (docs/internals/formats/backup.md). */
+/**
+ * Encodes entries, which arrive in key order, as a piece of a backup
+ * (docs/internals/formats/backup.md).
+ */
 public final class PieceWriter {
   /** The stored length, and the uncompressed length or 0. */
   static final int BLOCK_HEADER_BYTES = 2 * Integer.BYTES;

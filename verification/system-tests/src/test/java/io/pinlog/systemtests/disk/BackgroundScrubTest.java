@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pinlog.local.cluster.LocalCluster;
 import io.pinlog.local.cluster.LocalNode;
 import io.pinlog.systemtests.ClusterExtension;
+import io.pinlog.systemtests.NodeFiles;
 import io.pinlog.systemtests.cluster.AuditedLoad;
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
@@ -37,7 +38,7 @@ final class BackgroundScrubTest {
       double initialBytes = readMetric(intactNode, "pinlog_scrub_bytes_total");
 
       ScrubTest.changeState(damagedNode, "divergent");
-      ScrubTest.corruptFile(damagedNode, "wal", ".wal");
+      NodeFiles.corruptFile(damagedNode, "wal", ".wal");
 
       waitUntil(
           () ->

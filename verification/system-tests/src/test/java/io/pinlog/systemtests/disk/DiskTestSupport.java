@@ -15,12 +15,12 @@ import java.util.regex.Pattern;
 import org.awaitility.Awaitility;
 
 /** Observes the nodes of a cluster. */
-final class DiskTestSupport {
+public final class DiskTestSupport {
   static final Duration TIMEOUT = Duration.ofMinutes(3);
 
   private DiskTestSupport() {}
 
-  static void waitUntil(Callable<Boolean> condition) {
+  public static void waitUntil(Callable<Boolean> condition) {
     Awaitility.await().atMost(TIMEOUT).until(condition);
   }
 
@@ -28,7 +28,7 @@ final class DiskTestSupport {
     return Futures.await(new ClusterClient(cluster.getClient().withTimeout(TIMEOUT)).getStatus());
   }
 
-  static double readMetric(LocalNode node, String name) {
+  public static double readMetric(LocalNode node, String name) {
     try {
       return NodeHttp.fetchText(node.getAddress(), "/metrics")
           .lines()

@@ -1,5 +1,7 @@
 package io.pinlog.systemtests.disk;
 
+import static io.pinlog.systemtests.NodeFiles.corruptFile;
+import static io.pinlog.systemtests.NodeFiles.findLargestFile;
 import static io.pinlog.systemtests.disk.DiskTestSupport.TIMEOUT;
 import static io.pinlog.systemtests.disk.DiskTestSupport.countLogLines;
 import static io.pinlog.systemtests.disk.DiskTestSupport.readMetric;
@@ -20,13 +22,10 @@ import io.pinlog.storage.runs.StoreOptions;
 import io.pinlog.systemtests.ClusterExtension;
 import io.pinlog.systemtests.cluster.AuditedLoad;
 import java.io.IOException;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.Optional;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -131,27 +130,6 @@ final class ScrubTest {
       assertThat(countLogLines(node, "STATE_CORRUPT|IMPORT_COMPLETED")).isZero();
     }
     load.assertNoViolations();
-  }
-
-  /** Inverts one byte in place, so that the node's open descriptors see it. */
-  static Path corruptFile(LocalNode node, String directory, String suffix) throws IOException {
-    Path path = findLargestFile(node, directory, suffix).orElseThrow();
-    try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
-      file.seek(100);
-      int value = file.read();
-      file.seek(100);
-      file.write(~value);
-    }
-    return path;
-  }
-
-  private static Optional<Path> findLargestFile(LocalNode node, String directory, String suffix)
-      throws IOException {
-    try (Stream<Path> files = Files.walk(node.getDataDirectory().resolve(directory))) {
-      return files
-          .filter(file -> file.toString().endsWith(suffix))
-          .max(Comparator.comparingLong(file -> file.toFile().length()));
-    }
   }
 
   /** Adds a value with valid checksums to one replica, as a bug or a memory error could. */
