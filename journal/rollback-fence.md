@@ -30,8 +30,22 @@ replayed whole. The finalization stores the snapshots that are due, also of clos
 
 It no longer notices a release that replayed a record once and fails on it now. The shadow and the background replay check for that, and `pinlog replay` still starts at position 0.
 
+## A hotfix before the finalization
+
+B has taken over from A, and C is urgent. C's rollout used to verify B on every closed history first: hours of replay by a release that was about to be replaced. A closed history that B failed on also refused C, its fix.
+
+| Option | Verdict |
+|---|---|
+| Verify B in the background at once | A hotfix most likely comes during that replay |
+| Two shadows | A third execution of each step |
+| C keeps A as its shadow | A mismatch would drop B's fix too, and B's new events would stay blocked. A rollback of C is no longer one handoff |
+| **B is the shadow, and A stays for the histories that B has not replayed** | Chosen. Generations, reversals and rollbacks are unchanged, and C's finalization replays the closed histories once for both |
+
+A joins the withdrawn releases, which queries, indexes and archives already fall back to. Three things needed more, and `RollbackTest` has each: a history that only A replays is no divergence, `--skip-unreplayable`
+does not skip it, and query results are compared with A's, because B and C may be equally wrong. `RolloutSimulationTest` found at seed 2 that keeping A's snapshots made a rollback take them for recent ones.
+
+Takeovers less than 24 hours apart postpone the automatic finalization, so each adds one release to keep.
+
 ## Not done
 
-- A takeover still includes the finalization of the one before, which now covers only the closed, parked and pre-migration histories. Deferring it needs two shadows per version, or a release that
-  was never verified as the next shadow. `pinlog rollback`, and then the takeover, avoids the wait.
 - A stream with several segments is read from position 0, although its last segment is not executed again.

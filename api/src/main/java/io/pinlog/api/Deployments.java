@@ -3,6 +3,7 @@ package io.pinlog.api;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.ApplicationOwnership;
 import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.DeferredFinalization;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.ProjectionManifest;
@@ -125,21 +126,42 @@ public final class Deployments {
   }
 
   public static boolean usesSnapshot(Deployment deployment, SnapshotKey snapshot) {
-    return keepsSnapshots(
-        deployment,
-        StreamIds.getType(snapshot.getStreamId()),
-        snapshot.getLogicVersion(),
-        snapshot.getRelease());
+    VersionAssignment assignment =
+        findReplayAssignment(
+            deployment, StreamIds.getType(snapshot.getStreamId()), snapshot.getLogicVersion());
+    return assignment != null
+        && (hasRecentSnapshots(assignment, snapshot.getRelease())
+            || listFormerShadows(assignment).contains(snapshot.getRelease()));
   }
 
   /** Returns whether {@code release} serves or shadows the version, or is ready for a rollback. */
   public static boolean keepsSnapshots(
       Deployment deployment, String streamType, int logicVersion, ByteString release) {
     VersionAssignment assignment = findReplayAssignment(deployment, streamType, logicVersion);
-    return assignment != null
-        && (assignment.getRelease().equals(release)
-            || assignment.getShadowRelease().equals(release)
-            || assignment.getPreviousRelease().equals(release));
+    return assignment != null && hasRecentSnapshots(assignment, release);
+  }
+
+  private static boolean hasRecentSnapshots(VersionAssignment assignment, ByteString release) {
+    return assignment.getRelease().equals(release)
+        || assignment.getShadowRelease().equals(release)
+        || assignment.getPreviousRelease().equals(release);
+  }
+
+  /** Returns the shadows of the takeovers whose finalization is deferred, oldest first. */
+  public static List<ByteString> listFormerShadows(VersionAssignment assignment) {
+    return assignment.getDeferredFinalizationsList().stream()
+        .map(DeferredFinalization::getShadowRelease)
+        .toList();
+  }
+
+  /** Returns the fields that any takeover since the last finalization may change. */
+  public static List<String> listAcceptedFields(VersionAssignment assignment) {
+    return Stream.concat(
+            assignment.getDeferredFinalizationsList().stream()
+                .map(DeferredFinalization::getQueryCheck),
+            Stream.of(assignment.getQueryCheck()))
+        .flatMap(check -> check.getAcceptedFieldsList().stream())
+        .toList();
   }
 
   /** Sums two counts of the same logic version. */

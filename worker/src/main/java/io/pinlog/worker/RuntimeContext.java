@@ -230,7 +230,7 @@ final class RuntimeContext implements WorkerContext {
   public List<ReplaySummary> verifyStreams(
       List<String> streamIds,
       BiFunction<String, StreamRecord, ByteString> releaseBySegment,
-      Function<StreamHead, ByteString> baselineByHead) {
+      Function<StreamHead, List<ByteString>> baselinesByHead) {
     return comparingReplayer
         .replayStreams(
             Lists.transform(
@@ -238,7 +238,7 @@ final class RuntimeContext implements WorkerContext {
             (index, page, runner) ->
                 replayer.startVerification(
                     page, start -> releaseBySegment.apply(streamIds.get(index), start), runner),
-            baselineByHead)
+            baselinesByHead)
         .stream()
         .map(
             result ->
@@ -252,14 +252,14 @@ final class RuntimeContext implements WorkerContext {
 
   @Override
   public List<ReplaySummary> prepareStreams(
-      List<Preparation> preparations, Function<StreamHead, ByteString> baselineByHead) {
+      List<Preparation> preparations, Function<StreamHead, List<ByteString>> baselinesByHead) {
     List<ComparingReplayer.Result> results =
         comparingReplayer.replayStreams(
             Lists.transform(
                 preparations,
                 stream -> HistoryReplayer.createStart(stream.streamId(), stream.release())),
             (index, page, runner) -> startPreparation(preparations.get(index), page, runner),
-            baselineByHead);
+            baselinesByHead);
     return watchdog.runCalls(
         runner -> results.stream().map(result -> createSummary(result, runner)).toList());
   }

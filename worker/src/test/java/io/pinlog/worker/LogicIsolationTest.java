@@ -157,7 +157,7 @@ class LogicIsolationTest extends WorkerTestBase {
     assertThatThrownBy(
             () ->
                 context.verifyStreams(
-                    streamIds, (_, _) -> AccountReleases.WITH_PADDING, _ -> ByteString.EMPTY))
+                    streamIds, (_, _) -> AccountReleases.WITH_PADDING, _ -> List.of()))
         .hasMessageContaining("share of the heap");
     assertThat(context.verifyStream(STREAM, _ -> AccountReleases.WITH_PADDING).recordCount())
         .isEqualTo(1);

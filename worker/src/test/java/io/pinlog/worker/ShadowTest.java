@@ -339,8 +339,7 @@ class ShadowTest extends WorkerTestBase {
     return worker
         .runtime
         .getContext()
-        .prepareStreams(
-            List.of(new WorkerContext.Preparation(STREAM, 1, release)), _ -> ByteString.EMPTY)
+        .prepareStreams(List.of(new WorkerContext.Preparation(STREAM, 1, release)), _ -> List.of())
         .getFirst();
   }
 }

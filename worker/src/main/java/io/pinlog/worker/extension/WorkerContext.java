@@ -92,9 +92,7 @@ public interface WorkerContext {
    */
   default ReplaySummary verifyStream(String streamId, Function<Pin, ByteString> releaseByPin) {
     return verifyStreams(
-            List.of(streamId),
-            (_, start) -> releaseByPin.apply(start.getPin()),
-            _ -> ByteString.EMPTY)
+            List.of(streamId), (_, start) -> releaseByPin.apply(start.getPin()), _ -> List.of())
         .getFirst();
   }
 
@@ -102,12 +100,13 @@ public interface WorkerContext {
    * Like {@link #verifyStream} for several streams of one partition. Fails if any of them does.
    *
    * @param releaseBySegment gets a stream ID and the first record of a segment
-   * @param baselineByHead the release, if not empty, with which a stream's query result is compared
+   * @param baselinesByHead a stream's query result is compared with that of the first of these
+   *     releases that can replay it
    */
   List<ReplaySummary> verifyStreams(
       List<String> streamIds,
       BiFunction<String, StreamRecord, ByteString> releaseBySegment,
-      Function<StreamHead, ByteString> baselineByHead);
+      Function<StreamHead, List<ByteString>> baselinesByHead);
 
   /**
    * Rehydrates streams of one partition read-only, and passes each head and state to {@code
@@ -142,10 +141,10 @@ public interface WorkerContext {
    * under earlier pins, and returns the snapshots that are due, for the caller to store. A stream
    * that has migrated away from its preparation's logic version is not replayed.
    *
-   * @param baselineByHead as in {@link #verifyStreams}
+   * @param baselinesByHead as in {@link #verifyStreams}
    */
   List<ReplaySummary> prepareStreams(
-      List<Preparation> preparations, Function<StreamHead, ByteString> baselineByHead);
+      List<Preparation> preparations, Function<StreamHead, List<ByteString>> baselinesByHead);
 
   /** Parks or unparks a stream that this worker owns, and returns whether it can run. */
   boolean resumeStream(String streamId);

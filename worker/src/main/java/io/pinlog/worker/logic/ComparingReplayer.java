@@ -1,5 +1,6 @@
 package io.pinlog.worker.logic;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
@@ -12,6 +13,7 @@ import io.pinlog.worker.logic.HistoryReplayer.Replay;
 import io.pinlog.worker.logic.HistoryReplayer.ReplayStarter;
 import io.pinlog.worker.logic.LogicRunner.CallKey;
 import io.pinlog.worker.logic.LogicRunner.CallKind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -44,14 +46,14 @@ public final class ComparingReplayer {
   }
 
   /**
-   * Like {@link HistoryReplayer#replayStreams}. A stream is not compared if its baseline release is
-   * empty or cannot replay it. Fails with {@code LIMIT_EXCEEDED} if the states of several streams
-   * are too large to hold together.
+   * Like {@link HistoryReplayer#replayStreams}. A stream is compared with the first of its baseline
+   * releases that can replay it, if any. Fails with {@code LIMIT_EXCEEDED} if the states of several
+   * streams are too large to hold together.
    */
   public List<Result> replayStreams(
       List<HistoryStart> starts,
       ReplayStarter starter,
-      Function<StreamHead, ByteString> baselineByHead) {
+      Function<StreamHead, List<ByteString>> baselinesByHead) {
     Map<String, Replay> baselines = new ConcurrentHashMap<>();
     BatchLimit limit =
         new BatchLimit(
@@ -63,7 +65,8 @@ public final class ComparingReplayer {
             starts,
             (index, page, runner) -> {
               Replay replay = limit.addState(starter.startReplay(index, page, runner), runner);
-              ByteString release = baselineByHead.apply(page.head());
+              ByteString release =
+                  Iterables.getFirst(baselinesByHead.apply(page.head()), ByteString.EMPTY);
               // Most histories fit in one page, which then serves both releases.
               if (!release.isEmpty() && page.snapshot() == null && page.reachesHead()) {
                 replayUnlessSlow(
@@ -72,18 +75,23 @@ public final class ComparingReplayer {
               }
               return replay;
             });
-    loadBaselines(
-        replays.stream()
-            .map(Replay::getHead)
-            .filter(
-                head ->
-                    !baselines.containsKey(head.getStreamId())
-                        && !baselineByHead.apply(head).isEmpty())
-            .map(
-                head -> HistoryReplayer.createStart(head.getStreamId(), baselineByHead.apply(head)))
-            .toList(),
-        baselines,
-        limit);
+    for (int rank = 0; ; rank++) {
+      List<HistoryStart> remaining = new ArrayList<>();
+      for (StreamHead head : Lists.transform(replays, Replay::getHead)) {
+        if (!baselines.containsKey(head.getStreamId())) {
+          baselinesByHead.apply(head).stream()
+              .skip(rank)
+              .findFirst()
+              .ifPresent(
+                  release ->
+                      remaining.add(HistoryReplayer.createStart(head.getStreamId(), release)));
+        }
+      }
+      if (remaining.isEmpty()) {
+        break;
+      }
+      loadBaselines(remaining, baselines, limit);
+    }
     if (baselines.isEmpty()) {
       return Lists.transform(
           replays, replay -> new Result(replay.getHead(), replay.replayToHead(), List.of()));

@@ -3,6 +3,7 @@ package io.pinlog.worker.stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
 import io.pinlog.api.FieldChanges;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.Deployment;
@@ -15,6 +16,7 @@ import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.LogicRunner.CallKey;
 import io.pinlog.worker.logic.LogicRunner.CallKind;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +29,40 @@ final class ShadowQueries {
    * with it. Otherwise returns the shadow's result, and asks for the reversal of the takeover.
    */
   static ByteString computeResult(StreamSession session, Supplier<ByteString> query) {
+    HydratedState former = findFormerShadowState(session);
+    // Reverting the last takeover would not undo an earlier one's change, so none is requested.
+    return former != null && !agreesWithFormerShadow(session, former)
+        ? encodeResult(session, former)
+        : compareWithShadow(session, query);
+  }
+
+  /** A deferred finalization has not compared the streams that a preparation omits. */
+  private static @Nullable HydratedState findFormerShadowState(StreamSession session) {
+    VersionAssignment assignment = session.findAssignment();
+    if (assignment == null || (session.isOpen() && !session.getHead().hasParking())) {
+      return null;
+    }
+    return Deployments.listFormerShadows(assignment).stream()
+        .map(session::findState)
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(null);
+  }
+
+  private static boolean agreesWithFormerShadow(StreamSession session, HydratedState former) {
+    List<String> acceptedFields =
+        Deployments.listAcceptedFields(requireNonNull(session.findAssignment()));
+    try {
+      return listChanges(session, former, acceptedFields).isEmpty();
+    } catch (PinlogException e) {
+      if (e.getCode() != ErrorCode.LOGIC_FAILED) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private static ByteString compareWithShadow(StreamSession session, Supplier<ByteString> query) {
     ByteString result;
     try {
       result = query.get();
@@ -78,6 +114,13 @@ final class ShadowQueries {
     if (mismatch != null) {
       throw new PinlogException(ErrorCode.CONFLICT, mismatch);
     }
+    HydratedState former = findFormerShadowState(session);
+    if (former != null && !agreesWithFormerShadow(session, former)) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Stream %s: a takeover changes the query result; run `pinlog finalize` first"
+              .formatted(session.streamId));
+    }
   }
 
   private static @Nullable HydratedState findShadowState(StreamSession session) {
@@ -94,19 +137,24 @@ final class ShadowQueries {
    */
   private static @Nullable String reportMismatch(StreamSession session, HydratedState shadow) {
     VersionAssignment assignment = requireNonNull(session.findAssignment());
-    WorkflowInstance serving = StreamActions.replayInstance(session);
     List<FieldChange> changes =
-        FieldChanges.listUnaccepted(
-            session.runner.runLogic(
-                new CallKey(CallKind.QUERY, shadow.getRelease()),
-                () -> StateComparison.compareViews(shadow.getInstance(), serving)),
-            assignment.getQueryCheck().getAcceptedFieldsList());
+        listChanges(session, shadow, assignment.getQueryCheck().getAcceptedFieldsList());
     if (changes.isEmpty()) {
       return null;
     }
     String description = FieldChanges.describeQueryMismatch(session.getHead(), changes);
     requestReversal(session, description);
     return description;
+  }
+
+  private static List<FieldChange> listChanges(
+      StreamSession session, HydratedState shadow, List<String> acceptedFields) {
+    WorkflowInstance serving = StreamActions.replayInstance(session);
+    return FieldChanges.listUnaccepted(
+        session.runner.runLogic(
+            new CallKey(CallKind.QUERY, shadow.getRelease()),
+            () -> StateComparison.compareViews(shadow.getInstance(), serving)),
+        acceptedFields);
   }
 
   private static void requestReversal(StreamSession session, String description) {

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.FieldChanges;
+import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.VersionCounts;
@@ -22,6 +23,8 @@ import java.util.List;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests what rollbacks, takeovers and migrations do to streams whose releases disagree. */
 class RollbackTest {
@@ -141,6 +144,43 @@ class RollbackTest {
                 .getDescription())
         .contains("late/0", "field value");
     assertThat(application.readTotal("0")).isEqualTo(13);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void hotfixDefersTheFinalizationAndClosedStreamsKeepTheirResults(boolean hasDecisions) {
+    SampleApplication application = new SampleApplication(CLUSTER, "deferred-" + hasDecisions);
+    Function<String, Path> builder =
+        hasDecisions ? application::buildRelease : application::buildReleaseWithoutDecisions;
+    String closedId = application.name + "/closed";
+    await(deploys.deployRelease(builder.apply(ORIGINAL)));
+    ByteString original = application.readState().getDeployment().getCurrentRelease();
+    application.incrementStreams(2);
+    await(application.sendAdd("closed", 13));
+    await(new WorkflowClient(CLUSTER.getClient()).cancelWorkflow(closedId, "cancel", "test"));
+    await(deploys.deployTakeover(builder.apply(IGNORES_13)));
+
+    Rollout hotfix = await(deploys.deployTakeover(builder.apply(IGNORES_13 + " + 0 * amount")));
+
+    assertThat(hotfix.hasVerification()).isFalse();
+    // The second pass follows the hotfix's rollback, which leaves no shadow.
+    for (int pass = 0; pass < 2; pass++) {
+      await(deploys.collectSnapshots());
+      assertThat(application.readTotal("closed")).isEqualTo(13);
+      assertThatThrownBy(() -> await(deploys.finalizeTakeover(application.name, true, _ -> {})))
+          .hasMessageContainingAll("cannot be finalized", closedId);
+      assertThatThrownBy(() -> await(deploys.retireRelease(application.name, original, false)))
+          .hasMessageContaining("not finalized");
+      await(
+          pass == 0
+              ? deploys.rollBackApplication(application.name)
+              : deploys.deployTakeover(builder.apply(REFACTORED)));
+    }
+    assertThat(await(deploys.finalizeTakeover(application.name)).getVerification())
+        .extracting(JobProgress::getStreamCount, JobProgress::getDivergedCount)
+        .containsExactly(3L, 0L);
+    await(deploys.retireRelease(application.name, original, false));
+    assertThat(application.readTotal("closed")).isEqualTo(13);
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.pinlog.worker.deploy.job;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.VersionAssignment;
@@ -34,7 +35,7 @@ public final class DivergenceCheck {
 
   /**
    * Returns whether a withdrawn release other than {@code excludedRelease} replays the segment, and
-   * the last finalized release of {@code assignment} does not.
+   * neither the last finalized release of {@code assignment} nor a later shadow does.
    */
   boolean isDiverged(StreamRecord start, VersionAssignment assignment, ByteString excludedRelease) {
     ByteString finalizedRelease =
@@ -43,7 +44,13 @@ public final class DivergenceCheck {
             : assignment.getShadowRelease();
     return assignment.getWithdrawnReleasesList().stream()
             .anyMatch(release -> !release.equals(excludedRelease) && canReplay(start, release))
-        && !canReplay(start, finalizedRelease);
+        && !canReplay(start, finalizedRelease)
+        && !canFormerShadowReplay(start, assignment);
+  }
+
+  boolean canFormerShadowReplay(StreamRecord start, VersionAssignment assignment) {
+    return Deployments.listFormerShadows(assignment).stream()
+        .anyMatch(release -> canReplay(start, release));
   }
 
   public boolean canReplay(StreamRecord start, ByteString release) {
@@ -61,6 +68,6 @@ public final class DivergenceCheck {
 
   private void verifySegments(Function<StreamRecord, ByteString> releaseBySegment) {
     context.verifyStreams(
-        List.of(streamId), (_, start) -> releaseBySegment.apply(start), _ -> ByteString.EMPTY);
+        List.of(streamId), (_, start) -> releaseBySegment.apply(start), _ -> List.of());
   }
 }

@@ -2,7 +2,6 @@ package io.pinlog.worker.deploy.job;
 
 import static io.pinlog.client.Futures.await;
 
-import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
@@ -103,7 +102,7 @@ final class HandoffTask implements StreamTask {
   private List<StreamResult> replayStreams(List<StreamHead> heads) {
     List<ReplaySummary> summaries =
         context.prepareStreams(
-            WorkerContext.Preparation.createAll(heads, restoredTargets), this::selectBaseline);
+            WorkerContext.Preparation.createAll(heads, restoredTargets), this::listBaselines);
     summaries.forEach(snapshots::addSnapshot);
     return summaries.stream()
         .map(
@@ -114,13 +113,15 @@ final class HandoffTask implements StreamTask {
   }
 
   /** Returns the withdrawn release, unless a preparation has compared the query results. */
-  private ByteString selectBaseline(StreamHead head) {
+  private List<ByteString> listBaselines(StreamHead head) {
     VersionAssignment assignment =
         Deployments.findAssignment(
             deployment, StreamIds.getType(head.getStreamId()), head.getPin().getLogicVersion());
-    return assignment == null || job.getStandbyTargetsCount() > 0
-        ? ByteString.EMPTY
-        : Iterables.getLast(assignment.getWithdrawnReleasesList(), ByteString.EMPTY);
+    return assignment == null
+            || job.getStandbyTargetsCount() > 0
+            || assignment.getWithdrawnReleasesCount() == 0
+        ? List.of()
+        : List.of(assignment.getWithdrawnReleasesList().getLast());
   }
 
   @Override

@@ -29,6 +29,7 @@ import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.VersionReleases;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -180,7 +181,7 @@ final class ReplayTask implements StreamTask {
   private List<ReplaySummary> prepareStreams(List<StreamHead> heads) {
     List<ReplaySummary> summaries =
         context.prepareStreams(
-            WorkerContext.Preparation.createAll(heads, targets), baselines::getRelease);
+            WorkerContext.Preparation.createAll(heads, targets), this::listBaselines);
     if (!job.getDryRun()) {
       summaries.forEach(snapshots::addSnapshot);
     }
@@ -216,10 +217,7 @@ final class ReplayTask implements StreamTask {
                 start.getPosition() == verifiedStart.apply(streamId)
                     ? ByteString.EMPTY
                     : selectRelease(streamId, start.getPin()),
-            head ->
-                lastSegments.containsKey(head.getStreamId())
-                    ? ByteString.EMPTY
-                    : baselines.getRelease(head))
+            head -> lastSegments.containsKey(head.getStreamId()) ? List.of() : listBaselines(head))
         .forEach(summary -> summaries.putIfAbsent(summary.head().getStreamId(), summary));
     return heads.stream()
         .map(head -> requireNonNull(summaries.get(head.getStreamId())))
@@ -236,10 +234,24 @@ final class ReplayTask implements StreamTask {
                 skippedPositions.contains(start.getPosition())
                     ? ByteString.EMPTY
                     : selectRelease(streamId, start.getPin()),
-            baselines::getRelease)
+            this::listBaselines)
         .stream()
         .map(summary -> checkQueryResult(summary, summary.recordCount()))
         .toList();
+  }
+
+  /** A finalization compares with the oldest release, which covers the deferred ones too. */
+  private List<ByteString> listBaselines(StreamHead head) {
+    List<ByteString> releases = new ArrayList<>();
+    if (job.getFromSnapshots() && !targets.getRelease(head).isEmpty()) {
+      releases.addAll(
+          Deployments.listFormerShadows(
+              requireNonNull(findAssignment(head.getStreamId(), head.getPin()))));
+    }
+    if (!baselines.getRelease(head).isEmpty()) {
+      releases.add(baselines.getRelease(head));
+    }
+    return releases;
   }
 
   private ByteString selectRelease(String streamId, Pin pin) {
@@ -282,6 +294,11 @@ final class ReplayTask implements StreamTask {
             .filter(
                 start ->
                     !check.canReplay(start, previousTargets.getRelease(streamId, start.getPin())))
+            .filter(
+                start -> {
+                  VersionAssignment assignment = findAssignment(streamId, start.getPin());
+                  return assignment == null || !check.canFormerShadowReplay(start, assignment);
+                })
             .map(StreamRecord::getPosition)
             .collect(Collectors.toSet());
     try {

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.v1.DeferredFinalization;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.ProjectionManifest;
@@ -91,10 +92,10 @@ final class DeploymentEditor {
     applyChange(VersionChangeKind.VERSION_ADDED, key, createAssignment(key, release));
   }
 
-  /** Finalizes the previous takeover first, because a version has at most one shadow. */
+  /** Ends the previous takeover's shadows first, because a version has at most one. */
   void takeOverVersions(Map<VersionKey, ReleaseManifest> releases, boolean shadowed) {
     if (!releases.isEmpty()) {
-      finalizeVersions();
+      deferFinalization();
       clearPreviousReleases(_ -> true);
     }
     releases.forEach(
@@ -109,15 +110,51 @@ final class DeploymentEditor {
 
   void finalizeVersions() {
     for (VersionKey key : listVersions()) {
-      if (!getAssignment(key).getShadowRelease().isEmpty()) {
+      VersionAssignment assignment = getAssignment(key);
+      if (isUnfinalized(assignment)) {
         applyChange(
             VersionChangeKind.VERSION_FINALIZED,
             key,
-            excludeWithdrawn(getAssignment(key), getAssignment(key).getRelease())
-                .clearShadowRelease()
-                .clearQueryCheck());
+            excludeWithdrawn(endShadow(assignment), Deployments.listFormerShadows(assignment))
+                .clearDeferredFinalizations());
       }
     }
+  }
+
+  static boolean isUnfinalized(VersionAssignment assignment) {
+    return !assignment.getShadowRelease().isEmpty()
+        || assignment.getDeferredFinalizationsCount() > 0;
+  }
+
+  /** Verifying the closed histories can take hours, so the next finalization does that. */
+  private void deferFinalization() {
+    List<VersionKey> shadowedKeys =
+        listVersions().stream()
+            .filter(key -> !getAssignment(key).getShadowRelease().isEmpty())
+            .toList();
+    for (VersionKey key : shadowedKeys) {
+      VersionAssignment assignment = getAssignment(key);
+      ByteString shadow = assignment.getShadowRelease();
+      assignments.put(
+          key,
+          excludeWithdrawn(endShadow(assignment), List.of(shadow))
+              .addWithdrawnReleases(shadow)
+              .addDeferredFinalizations(
+                  DeferredFinalization.newBuilder()
+                      .setShadowRelease(shadow)
+                      .setQueryCheck(assignment.getQueryCheck()))
+              .build());
+    }
+    if (!shadowedKeys.isEmpty()) {
+      addNote("The previous takeover's shadow ends, and the next finalization verifies both.");
+    }
+  }
+
+  private static VersionAssignment endShadow(VersionAssignment assignment) {
+    return excludeWithdrawn(assignment, List.of(assignment.getRelease()))
+        .clearShadowRelease()
+        .clearQueryCheck()
+        .build();
   }
 
   /** Keeps each shadow ready for a rollback beyond the finalization. */
@@ -162,26 +199,36 @@ final class DeploymentEditor {
   /** Also keeps {@code withdrawnRelease} for the histories that {@code release} cannot replay. */
   void restoreVersion(VersionKey key, ReleaseManifest release, ByteString withdrawnRelease) {
     VersionAssignment restored =
-        excludeWithdrawn(createAssignment(key, release).build(), withdrawnRelease)
+        excludeWithdrawn(createAssignment(key, release).build(), List.of(withdrawnRelease))
             .addWithdrawnReleases(withdrawnRelease)
             .build();
+    // Only the takeovers that led to the restored release remain to be verified.
+    int deferredCount =
+        Math.max(0, Deployments.listFormerShadows(restored).indexOf(release.getRelease()));
     applyChange(
-        VersionChangeKind.VERSION_RESTORED, key, excludeWithdrawn(restored, release.getRelease()));
+        VersionChangeKind.VERSION_RESTORED,
+        key,
+        excludeWithdrawn(restored, List.of(release.getRelease()))
+            .clearDeferredFinalizations()
+            .addAllDeferredFinalizations(
+                restored.getDeferredFinalizationsList().subList(0, deferredCount)));
   }
 
   /** Ends the use of a withdrawn release, after every history has been verified without it. */
   void removeWithdrawnRelease(VersionKey key, ByteString release) {
     applyChange(
-        VersionChangeKind.VERSION_FINALIZED, key, excludeWithdrawn(getAssignment(key), release));
+        VersionChangeKind.VERSION_FINALIZED,
+        key,
+        excludeWithdrawn(getAssignment(key), List.of(release)));
   }
 
   private static VersionAssignment.Builder excludeWithdrawn(
-      VersionAssignment assignment, ByteString release) {
+      VersionAssignment assignment, List<ByteString> releases) {
     return assignment.toBuilder()
         .clearWithdrawnReleases()
         .addAllWithdrawnReleases(
             assignment.getWithdrawnReleasesList().stream()
-                .filter(other -> !other.equals(release))
+                .filter(other -> !releases.contains(other))
                 .toList());
   }
 
@@ -252,14 +299,14 @@ final class DeploymentEditor {
   }
 
   private VersionAssignment.Builder createAssignment(VersionKey key, ReleaseManifest release) {
+    VersionAssignment replaced =
+        assignments.getOrDefault(key, VersionAssignment.getDefaultInstance());
     return VersionAssignment.newBuilder()
         .setLogicVersion(key.logicVersion())
         .setSchemaVersion(getLogic(key, release).getSchemaVersion())
         .setRelease(release.getRelease())
-        .addAllWithdrawnReleases(
-            assignments
-                .getOrDefault(key, VersionAssignment.getDefaultInstance())
-                .getWithdrawnReleasesList());
+        .addAllWithdrawnReleases(replaced.getWithdrawnReleasesList())
+        .addAllDeferredFinalizations(replaced.getDeferredFinalizationsList());
   }
 
   private void applyChange(

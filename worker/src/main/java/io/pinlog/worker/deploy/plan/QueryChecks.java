@@ -60,9 +60,11 @@ final class QueryChecks {
                   state.getDeployment(), target.getStreamType(), target.getLogicVersion()));
       if (!assignment.getRelease().equals(target.getRelease())) {
         compared.addBaselines(target.toBuilder().setRelease(assignment.getRelease()));
-      } else if (assignment.hasQueryCheck()) {
-        compared.addBaselines(target.toBuilder().setRelease(assignment.getShadowRelease()));
-        acceptedFields.addAll(assignment.getQueryCheck().getAcceptedFieldsList());
+      } else {
+        if (assignment.hasQueryCheck()) {
+          compared.addBaselines(target.toBuilder().setRelease(assignment.getShadowRelease()));
+        }
+        acceptedFields.addAll(Deployments.listAcceptedFields(assignment));
       }
     }
     return compared.addAllAcceptedFields(acceptedFields);

@@ -98,7 +98,7 @@ public final class RetirementPlanner {
         // Histories are verified without a withdrawn release only on a finalized one.
         boolean awaitsFinalization =
             assignment.getWithdrawnReleasesList().contains(release)
-                && !assignment.getShadowRelease().isEmpty();
+                && DeploymentEditor.isUnfinalized(assignment);
         if (!assignment.getRelease().equals(release)
             && !assignment.getShadowRelease().equals(release)
             && !awaitsFinalization) {
@@ -106,7 +106,7 @@ public final class RetirementPlanner {
         }
         int version = assignment.getLogicVersion();
         Optional<String> reason = usage.describeUsage(type.getStreamType(), version);
-        if (!assignment.getShadowRelease().isEmpty()) {
+        if (DeploymentEditor.isUnfinalized(assignment)) {
           reason = Optional.of("has a takeover that is not finalized");
         } else if (version == type.getStartVersion() || version == type.getRampVersion()) {
           reason = Optional.of("gets new streams");

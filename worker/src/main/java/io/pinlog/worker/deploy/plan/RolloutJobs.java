@@ -135,9 +135,15 @@ public final class RolloutJobs {
       ByteString release =
           request.hasRetirement()
               ? request.getRetirement().getRelease()
-              : requireNonNull(assignment).getShadowRelease();
+              : getReplacedRelease(requireNonNull(assignment));
       previousTargets.add(target.toBuilder().setRelease(release).build());
     }
     return previousTargets;
+  }
+
+  private static ByteString getReplacedRelease(VersionAssignment assignment) {
+    return assignment.getShadowRelease().isEmpty()
+        ? Deployments.listFormerShadows(assignment).getLast()
+        : assignment.getShadowRelease();
   }
 }

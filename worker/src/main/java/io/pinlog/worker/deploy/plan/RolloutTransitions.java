@@ -69,9 +69,15 @@ public final class RolloutTransitions {
   }
 
   public static boolean isFinalizationDue(ApplicationState state, long nowMs) {
-    return state.getTakeoverGeneration() != 0
+    return (state.getTakeoverGeneration() != 0 || hasDeferredFinalization(state.getDeployment()))
         && !state.hasRollout()
         && nowMs - state.getTakeoverTimeMs() >= MAX_SHADOW_DURATION.toMillis();
+  }
+
+  private static boolean hasDeferredFinalization(Deployment deployment) {
+    return deployment.getStreamTypesList().stream()
+        .flatMap(type -> Deployments.listAssignments(type).stream())
+        .anyMatch(assignment -> assignment.getDeferredFinalizationsCount() > 0);
   }
 
   /**
@@ -267,8 +273,11 @@ public final class RolloutTransitions {
         preparing
             ? "The %s is refused, and nothing has changed. "
                 .formatted(request.hasRollback() ? "rollback" : "takeover")
-            : "The takeover of generation %d cannot be finalized, and nothing has changed. "
-                .formatted(state.getTakeoverGeneration());
+            : "The takeover%s cannot be finalized, and nothing has changed. "
+                .formatted(
+                    state.getTakeoverGeneration() == 0
+                        ? ""
+                        : " of generation " + state.getTakeoverGeneration());
     String advice =
         preparing
             ? "\nFix the release, or give new behavior a new logic version. If no release can replay this stream, cancel it."
@@ -336,7 +345,10 @@ public final class RolloutTransitions {
             .flatMap(type -> Deployments.listAssignments(type).stream())
             .anyMatch(assignment -> !assignment.getShadowRelease().isEmpty());
     if (!shadowed) {
-      committed.clearTakeoverGeneration().clearTakeoverTimeMs();
+      committed.clearTakeoverGeneration();
+      if (!hasDeferredFinalization(next)) {
+        committed.clearTakeoverTimeMs();
+      }
     } else if (!RolloutJobs.listTargets(state.getRollout(), VersionChangeKind.VERSION_TAKEN_OVER)
         .isEmpty()) {
       committed.setTakeoverGeneration(next.getGeneration()).setTakeoverTimeMs(nowMs);

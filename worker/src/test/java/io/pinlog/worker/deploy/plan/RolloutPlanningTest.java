@@ -85,11 +85,22 @@ class RolloutPlanningTest {
   }
 
   @Test
-  void nextTakeoverFinalizesThePreviousOne() {
+  void nextTakeoverDefersThePreviousFinalization() {
     model.startTakeover(releaseB).completeJobs();
     assertThat(model.startTakeover(createRelease("E", Map.of(2, "patched"))).completeJobs())
-        .containsExactly(ROLLOUT_PREPARING, ROLLOUT_VERIFYING, ROLLOUT_HANDING_OFF);
+        .containsExactly(ROLLOUT_PREPARING, ROLLOUT_HANDING_OFF);
     assertThat(model.formatDeployment()).isEqualTo("1=B 2=E/B start=2 current=E");
+
+    model.startRollback(0, false).completeJobs();
+    assertThat(model.getStreamType().getVersions(0).getWithdrawnReleasesList())
+        .containsExactly(releaseA.getRelease());
+    assertThat(RolloutTransitions.isFinalizationDue(model.state, Duration.ofHours(24).toMillis()))
+        .isTrue();
+    assertThat(model.startFinalization().completeJobs())
+        .containsExactly(ROLLOUT_VERIFYING, ROLLOUT_HANDING_OFF);
+    assertThat(model.getStreamType().getVersions(0).getWithdrawnReleasesList()).isEmpty();
+    assertThat(RolloutTransitions.isFinalizationDue(model.state, Duration.ofHours(25).toMillis()))
+        .isFalse();
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.pinlog.worker.deploy.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
@@ -170,15 +171,26 @@ class RolloutSimulationTest {
             .hasSameElementsAs(replayingReleases);
         return;
       }
+      List<ByteString> checkingReleases = new ArrayList<>(Deployments.listFormerShadows(before));
       if (!before.getShadowRelease().isEmpty()) {
-        assertThat(verifiedTargets)
-            .as("a shadow ends only after verification")
-            .contains(createTarget(before));
+        checkingReleases.add(before.getShadowRelease());
+      }
+      if (!verifiedTargets.contains(createTarget(before))) {
+        assertThat(Deployments.listFormerShadows(after))
+            .as("a shadow is released only after verification")
+            .isEqualTo(checkingReleases);
+        assertThat(checkingReleases)
+            .as("until then, it replays the histories that no later release has")
+            .isSubsetOf(
+                Lists.asList(
+                    before.getRelease(),
+                    after.getWithdrawnReleasesList().toArray(ByteString[]::new)));
       }
       if (!after.getRelease().equals(before.getRelease())) {
         assertThat(preparedTargets)
             .as("a release takes over only after preparation")
             .contains(createTarget(after));
+        assertThat(verifiedTargets).as("a takeover waits for no finalization").isEmpty();
         assertThat(after.getShadowRelease()).isEqualTo(before.getRelease());
         assertThat(model.state.getTakeoverGeneration()).isEqualTo(next.getGeneration());
         releaseChangeCount++;
