@@ -88,7 +88,7 @@ public final class StatusCommand extends ClientCommand {
     if (node.getClockContradicted()) {
       state += ", refuses steps because of clock skew";
     }
-    if (node.getNode().getStopPermitProcessId() != 0) {
+    if (node.getNode().hasStopPermit()) {
       state += ", may stop";
     }
     if (node.getNode().getDraining()) {

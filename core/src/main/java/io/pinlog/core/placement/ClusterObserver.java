@@ -77,7 +77,7 @@ public final class ClusterObserver {
       resources.put(id, report.getResources());
       groups.addAll(report.getLedGroupsList());
       // A new replica could give its group a second voter that is about to stop.
-      if (report.getAcceptsReplicas() && node.getStopPermitProcessId() == 0) {
+      if (report.getAcceptsReplicas() && !node.hasStopPermit()) {
         accepting.put(id, acceptingSinceMs.getOrDefault(id, nowMs));
       }
     }

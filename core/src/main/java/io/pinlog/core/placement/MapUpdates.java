@@ -84,11 +84,13 @@ public final class MapUpdates {
                     map.getNodesList().stream()
                         .filter(node -> node.getAddress().equals(joining.getAddress()))
                         .findFirst());
-    NodeInfo node =
+    NodeInfo.Builder node =
         joining.toBuilder()
             .setDraining(predecessor.map(NodeInfo::getDraining).orElse(false))
-            .setChangedVersion(predecessor.map(NodeInfo::getChangedVersion).orElse(0L))
-            .build();
+            .setChangedVersion(predecessor.map(NodeInfo::getChangedVersion).orElse(0L));
+    predecessor
+        .filter(entry -> entry.getNodeId() == nodeId && entry.hasStopPermit())
+        .ifPresent(entry -> node.setStopPermit(entry.getStopPermit()));
     if (predecessor.isEmpty()) {
       Optional<String> refusal = findGrowthRefusal(map);
       if (refusal.isPresent()) {

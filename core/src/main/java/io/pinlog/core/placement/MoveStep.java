@@ -28,10 +28,10 @@ public record MoveStep(Action action, long nodeId, long replacedNodeId) {
   /**
    * Returns the step that the replica on {@code localNodeId} can take now. A voter leaves in the
    * change that promotes its replacement, so a move never lowers the number of copies or of
-   * tolerated failures.
+   * tolerated failures. For the same reason, a learner with a stop permit is not promoted.
    */
   public static Optional<MoveStep> planStep(
-      GroupInfo group, ReplicaStatus status, long localNodeId) {
+      GroupInfo group, ReplicaStatus status, long localNodeId, Predicate<Long> hasStopPermit) {
     if (!status.leaderReady() || !status.configurationCommitted()) {
       return Optional.empty();
     }
@@ -44,7 +44,7 @@ public record MoveStep(Action action, long nodeId, long replacedNodeId) {
           .or(
               () ->
                   members.learners().stream()
-                      .filter(caughtUp)
+                      .filter(caughtUp.and(hasStopPermit.negate()))
                       .findFirst()
                       .flatMap(
                           learnerId -> planPromotion(learnerId, assignedIds, status, localNodeId)));

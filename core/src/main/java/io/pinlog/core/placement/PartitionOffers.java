@@ -189,7 +189,7 @@ final class PartitionOffers {
 
   /** Returns the voter that must lead before this node's replica can move away. */
   private static Optional<Long> findReplacementId(NodeObservation node, HostedGroup group) {
-    return MoveStep.planStep(group.info(), group.status(), node.nodeId())
+    return MoveStep.planStep(group.info(), group.status(), node.nodeId(), _ -> false)
         .filter(step -> step.action() == MoveStep.Action.TRANSFER_LEADERSHIP)
         .map(MoveStep::nodeId);
   }

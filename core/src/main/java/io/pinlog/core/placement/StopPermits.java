@@ -7,6 +7,7 @@ import io.pinlog.api.ClusterMaps;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.ClusterMapUpdate;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.NodeInfo;
@@ -14,21 +15,29 @@ import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.PermitStop;
 import io.pinlog.api.v1.PermitStop.GroupVoters;
 import io.pinlog.api.v1.ReplicaReport;
-import java.util.Comparator;
+import io.pinlog.api.v1.StopPermit;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
- * Permits nodes to stop only if each of their groups keeps a majority of healthy voters that have
- * no permit. The map holds the permits, so concurrent requests exclude each other. Only
- * availability depends on them.
+ * Stop permits, which the map holds. Only availability depends on them.
+ *
+ * <p>Invariant: unless a node fails, every configuration of every group has a majority of healthy
+ * voters that hold no permit. Four rules keep it:
+ *
+ * <ul>
+ *   <li>A grant counts every host with a permit as absent, because a learner may become a voter.
+ *   <li>A grant is refused if its groups or their hosts have changed since they were observed.
+ *   <li>{@link MoveStep} promotes no holder, which covers the hosts that are assigned later.
+ *   <li>Only a process that started after the grant returns a permit, and it names that permit.
+ * </ul>
  */
 public final class StopPermits {
-  /** Stands for the process of a node that does not answer. */
-  private static final long UNKNOWN_PROCESS_ID = 1;
-
   private StopPermits() {}
 
   /** Returns the nodes whose statuses {@link #addObservations} needs. */
@@ -46,89 +55,145 @@ public final class StopPermits {
   }
 
   /**
-   * Replaces the observations in {@code request}. {@code map} must be older than {@code statuses}:
-   * a node with a permit in it may have stopped since it answered, and have lost the permit again.
+   * Replaces the observations in {@code request}. {@code map} must be older than {@code statuses},
+   * and {@code nowMs} newer.
    */
   public static PermitStop addObservations(
-      ClusterMap map, List<NodeStatus> statuses, PermitStop request) {
+      ClusterMap map, List<NodeStatus> statuses, PermitStop request, long nowMs) {
     // An older metadata leader would take the update for a read.
     if (FeatureLevels.getActiveLevel(map) < FeatureLevels.FOURTH_LEVEL) {
       throw new PinlogException(
           ErrorCode.UNKNOWN_VERSION,
           "Stop permits need feature level 4; run `pinlog cluster finalize-upgrade`");
     }
-    PermitStop.Builder observed = request.toBuilder().clearProcessIds().clearGroups();
+    PermitStop.Builder observed =
+        request.toBuilder().clearPermits().clearGroups().setMapVersion(map.getVersion());
+    if (request.getCancel()) {
+      return observed.build();
+    }
     for (long nodeId : request.getNodeIdsList()) {
-      observed.addProcessIds(
-          statuses.stream()
-              .filter(status -> status.getNode().getNodeId() == nodeId && status.getReachable())
-              .mapToLong(NodeStatus::getProcessId)
-              .findAny()
-              .orElse(UNKNOWN_PROCESS_ID));
+      observed
+          .addPermitsBuilder()
+          .setTimeMs(nowMs)
+          .setProcessId(
+              statuses.stream()
+                  .filter(status -> status.getNode().getNodeId() == nodeId)
+                  .mapToLong(NodeStatus::getProcessId)
+                  .findAny()
+                  .orElse(0));
     }
-    for (GroupInfo group : listAffectedGroups(map, request)) {
-      Map<Long, ReplicaReport> reports = new HashMap<>();
-      for (NodeStatus status : statuses) {
-        status.getReplicasList().stream()
-            .filter(report -> report.getGroupId() == group.getGroupId())
-            .forEach(report -> reports.put(status.getNode().getNodeId(), report));
-      }
-      List<Long> voterIds =
-          reports.values().stream()
-              .filter(ReplicaReport::getServing)
-              .max(Comparator.comparingLong(ReplicaReport::getTerm))
-              .map(ReplicaReport::getVoterNodeIdsList)
-              .orElse(group.getReplicaNodeIdsList());
-      observed.addGroups(
-          GroupVoters.newBuilder()
-              .setGroupId(group.getGroupId())
-              .addAllVoterNodeIds(voterIds)
-              .addAllHealthyNodeIds(
-                  voterIds.stream()
-                      .filter(
-                          id ->
-                              isHealthy(
-                                  reports.getOrDefault(id, ReplicaReport.getDefaultInstance())))
-                      .filter(id -> !hasPermit(map, id))
-                      .toList()));
-    }
+    listAffectedGroups(map, request)
+        .forEach(group -> observed.addGroups(observeVoters(group, statuses)));
     return observed.build();
+  }
+
+  /**
+   * Returns the update with which a process returns the permit of an earlier process of {@code
+   * node}. If the holder did not answer, only the clocks tell whether it was this process.
+   */
+  public static Optional<ClusterMapUpdate> planReturn(
+      NodeInfo node, long processId, long processStartMs) {
+    StopPermit permit = node.getStopPermit();
+    boolean used =
+        permit.getProcessId() == 0
+            ? processStartMs > permit.getTimeMs()
+            : permit.getProcessId() != processId;
+    return node.hasStopPermit() && used
+        ? Optional.of(
+            ClusterMapUpdate.newBuilder()
+                .setPermitStop(
+                    PermitStop.newBuilder()
+                        .setCancel(true)
+                        .addNodeIds(node.getNodeId())
+                        .addPermits(permit))
+                .build())
+        : Optional.empty();
+  }
+
+  public static boolean hasPermit(ClusterMap map, long nodeId) {
+    return ClusterMaps.findNode(map, nodeId).filter(NodeInfo::hasStopPermit).isPresent();
   }
 
   static void applyUpdate(ClusterMap map, PermitStop update, ClusterMap.Builder next) {
     if (!update.getCancel()) {
+      checkObservationsAreCurrent(map, update);
       update.getGroupsList().forEach(group -> checkMajorityRemains(map, update, group));
     }
     for (int index = 0; index < update.getNodeIdsCount(); index++) {
       NodeInfo node = ClusterMaps.requireNode(map, update.getNodeIds(index));
-      next.setNodes(
-          map.getNodesList().indexOf(node),
-          node.toBuilder()
-              .setStopPermitProcessId(update.getCancel() ? 0 : update.getProcessIds(index)));
+      NodeInfo.Builder entry = node.toBuilder();
+      if (!update.getCancel()) {
+        entry.setStopPermit(update.getPermits(index));
+      } else if (update.getPermitsCount() == 0
+          || update.getPermits(index).equals(node.getStopPermit())) {
+        entry.clearStopPermit();
+      }
+      next.setNodes(map.getNodesList().indexOf(node), entry);
+    }
+  }
+
+  /** The replicas answer at different times, so a voter of any healthy one's configuration counts. */
+  private static GroupVoters observeVoters(GroupInfo group, List<NodeStatus> statuses) {
+    Map<Long, ReplicaReport> healthyReports = new HashMap<>();
+    for (NodeStatus status : statuses) {
+      status.getReplicasList().stream()
+          .filter(report -> report.getGroupId() == group.getGroupId() && isHealthy(report))
+          .forEach(report -> healthyReports.put(status.getNode().getNodeId(), report));
+    }
+    Set<Long> unhealthyIds =
+        new TreeSet<>(healthyReports.isEmpty() ? group.getReplicaNodeIdsList() : List.of());
+    int voterCount = group.getReplicaNodeIdsCount();
+    for (ReplicaReport report : healthyReports.values()) {
+      unhealthyIds.addAll(report.getVoterNodeIdsList());
+      int addedCount = report.getAddedVoterNodeId() == 0 ? 0 : 1;
+      voterCount = Math.min(voterCount, report.getVoterNodeIdsCount() - addedCount);
+    }
+    unhealthyIds.removeAll(healthyReports.keySet());
+    return GroupVoters.newBuilder()
+        .setGroupId(group.getGroupId())
+        .addAllUnhealthyNodeIds(unhealthyIds)
+        .setVoterCount(voterCount)
+        .build();
+  }
+
+  /** A host that was healthy may since have used a permit, and a group may have a new host. */
+  private static void checkObservationsAreCurrent(ClusterMap map, PermitStop update) {
+    long changedVersion =
+        Stream.concat(
+                listAffectedGroups(map, update).stream().map(GroupInfo::getChangedVersion),
+                listAffectedNodes(map, update).stream().map(NodeInfo::getChangedVersion))
+            .reduce(0L, Math::max);
+    if (changedVersion > update.getMapVersion()) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "Expected the groups of the permit as of map version %d, found a change in version %d"
+              .formatted(update.getMapVersion(), changedVersion));
     }
   }
 
   private static void checkMajorityRemains(ClusterMap map, PermitStop update, GroupVoters group) {
-    List<Long> otherIds =
-        group.getVoterNodeIdsList().stream()
-            .filter(id -> !update.getNodeIdsList().contains(id))
-            .toList();
+    List<Long> hostIds =
+        ClusterMaps.listHostIds(ClusterMaps.findGroup(map, group.getGroupId()).orElseThrow());
     List<Long> absentIds =
-        otherIds.stream()
-            .filter(id -> hasPermit(map, id) || !group.getHealthyNodeIdsList().contains(id))
+        Stream.concat(
+                hostIds.stream()
+                    .filter(id -> hasPermit(map, id) || update.getNodeIdsList().contains(id)),
+                group.getUnhealthyNodeIdsList().stream())
+            .distinct()
             .toList();
-    int remainingCount = otherIds.size() - absentIds.size();
-    // The stop of a learner takes nothing from the group.
-    if (otherIds.size() < group.getVoterNodeIdsCount()
-        && remainingCount <= group.getVoterNodeIdsCount() / 2) {
+    int remainingCount = Math.max(0, group.getVoterCount() - absentIds.size());
+    if (remainingCount <= group.getVoterCount() / 2) {
       throw new PinlogException(
           ErrorCode.CONFLICT,
           "Expected a majority of the %d voters of group %d to remain, found %d%s"
               .formatted(
-                  group.getVoterNodeIdsCount(),
+                  group.getVoterCount(),
                   group.getGroupId(),
                   remainingCount,
-                  absentIds.stream().map(id -> describeAbsence(map, id)).collect(joining())));
+                  absentIds.stream()
+                      .filter(id -> !update.getNodeIdsList().contains(id))
+                      .map(id -> describeAbsence(map, id))
+                      .collect(joining())));
     }
   }
 
@@ -150,12 +215,8 @@ public final class StopPermits {
   }
 
   private static boolean isHealthy(ReplicaReport report) {
-    return report.getLeaderNodeId() != 0 && !report.getRecovering();
-  }
-
-  static boolean hasPermit(ClusterMap map, long nodeId) {
-    return ClusterMaps.findNode(map, nodeId)
-        .filter(node -> node.getStopPermitProcessId() != 0)
-        .isPresent();
+    return report.getLeaderNodeId() != 0
+        && !report.getRecovering()
+        && report.getVoterNodeIdsCount() > 0;
   }
 }

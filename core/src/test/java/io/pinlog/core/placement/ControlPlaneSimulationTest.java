@@ -7,6 +7,7 @@ import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterMapUpdate;
 import io.pinlog.api.v1.PermitStop;
 import io.pinlog.api.v1.PlacementSettings;
+import io.pinlog.api.v1.StopPermit;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.LongStream;
@@ -91,7 +92,7 @@ final class ControlPlaneSimulationTest {
     ControlPlaneSimulation cluster = startCluster(12);
     cluster.applyUpdate(
         ClusterMapUpdate.newBuilder()
-            .setPermitStop(PermitStop.newBuilder().addNodeIds(9).addProcessIds(7))
+            .setPermitStop(PermitStop.newBuilder().addNodeIds(9).setMapVersion(cluster.map.getVersion()).addPermits(StopPermit.newBuilder().setProcessId(7)))
             .build());
 
     List.of(9L, 12L).forEach(cluster::stopNode);

@@ -48,7 +48,7 @@ final class MoveStepTest {
             parseIds(caughtUpMembers));
 
     assertThat(
-            MoveStep.planStep(group, status, leaderId)
+            MoveStep.planStep(group, status, leaderId, _ -> false)
                 .map(
                     step ->
                         step.action()

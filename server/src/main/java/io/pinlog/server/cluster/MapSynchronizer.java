@@ -4,6 +4,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ClusterMapUpdate;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.PeerHeartbeat;
+import io.pinlog.core.placement.StopPermits;
 import io.pinlog.server.membership.Membership;
 import io.pinlog.server.transport.PeerTransport;
 import java.time.Duration;
@@ -102,8 +103,8 @@ final class MapSynchronizer {
 
   /**
    * Joins while the map lacks this node. A changed address or zone is registered once per start, so
-   * two copies of one data directory cannot overwrite each other's entry forever. Joining again
-   * also returns the stop permit of an earlier process.
+   * two copies of one data directory cannot overwrite each other's entry forever. Afterwards,
+   * returns the stop permit of an earlier process.
    */
   private void registerLocalNode() {
     NodeInfo localNode = membership.getLocalNode();
@@ -112,18 +113,20 @@ final class MapSynchronizer {
         entry.isPresent()
             && entry.get().toBuilder()
                 .clearDraining()
-                .clearStopPermitProcessId()
+                .clearStopPermit()
                 .clearChangedVersion()
                 .build()
                 .equals(localNode);
-    long permitId = entry.map(NodeInfo::getStopPermitProcessId).orElse(0L);
-    boolean permitUsed = permitId != 0 && permitId != membership.getProcessId();
-    if ((entry.isEmpty() || !registered || permitUsed)
+    Optional<ClusterMapUpdate> update =
+        entry.isEmpty() || !registered
+            ? Optional.of(ClusterMapUpdate.newBuilder().setJoinNode(localNode).build())
+            : StopPermits.planReturn(entry.get(), membership.getProcessId(), membership.getProcessStartMs());
+    if (update.isPresent()
         && membership.isInitialized()
         && !membership.isExcluded(localNode.getNodeId())
         && System.nanoTime() - nextJoinNanos >= 0) {
       try {
-        maps.forwardUpdate(ClusterMapUpdate.newBuilder().setJoinNode(localNode).build());
+        maps.forwardUpdate(update.get());
       } finally {
         nextJoinNanos = drawDeadlineNanos(POLL_INTERVAL_MS);
       }

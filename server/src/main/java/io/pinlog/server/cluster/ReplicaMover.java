@@ -6,6 +6,7 @@ import io.pinlog.api.v1.CompleteMove;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.core.placement.MoveStep;
+import io.pinlog.core.placement.StopPermits;
 import io.pinlog.core.replica.Replica;
 import io.pinlog.server.group.GroupRuntime;
 import io.pinlog.server.group.GroupTable;
@@ -72,7 +73,7 @@ final class ReplicaMover {
 
   /** The leadership policy performs transfers, after a standby on their target. */
   private Optional<MoveStep> planStep(GroupInfo group, GroupRuntime runtime) {
-    return MoveStep.planStep(group, runtime.getStatus(), membership.getNodeId())
+    return MoveStep.planStep(group, runtime.getStatus(), membership.getNodeId(), id -> StopPermits.hasPermit(membership.getMap(), id))
         .filter(step -> step.action() != MoveStep.Action.TRANSFER_LEADERSHIP);
   }
 

@@ -137,10 +137,10 @@ final class StatusReporter {
     // Like the groups, the draining flags and the permits are those of the reported map version.
     for (int i = 0; i < nodes.size(); i++) {
       NodeStatus.Builder status = statuses.get(i).toBuilder();
-      status
-          .getNodeBuilder()
-          .setDraining(nodes.get(i).getDraining())
-          .setStopPermitProcessId(nodes.get(i).getStopPermitProcessId());
+      status.getNodeBuilder().setDraining(nodes.get(i).getDraining());
+      if (nodes.get(i).hasStopPermit()) {
+        status.getNodeBuilder().setStopPermit(nodes.get(i).getStopPermit());
+      }
       statuses.set(i, status.build());
     }
     return ClusterHealth.summarizeStatus(map, statuses);

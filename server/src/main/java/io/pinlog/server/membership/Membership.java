@@ -100,7 +100,8 @@ public final class Membership {
   private final List<NodeInfo> seedNodes;
   private final boolean listedAsSeed;
   private final Multiset<Long> pendingLostIds = ConcurrentHashMultiset.create();
-  private final long processId = new SecureRandom().nextLong(2, Long.MAX_VALUE);
+  private final long processId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
+  private final long processStartMs = System.currentTimeMillis();
   private long saveNanos = System.nanoTime();
   private volatile View view;
   private volatile @Nullable Long saveStartNanos;
@@ -147,9 +148,13 @@ public final class Membership {
     return localNode.getNodeId();
   }
 
-  /** Returns a number above 1 that identifies this run of the node. */
+  /** Returns a positive number that identifies this run of the node. */
   public long getProcessId() {
     return processId;
+  }
+
+  public long getProcessStartMs() {
+    return processStartMs;
   }
 
   /** Returns the node as configured, which may differ from its entry in the map. */

@@ -201,7 +201,7 @@ final class Operator {
           plannedMoves.remove(group.groupId);
           cluster.coverage.incrementCount(Path.PLANNED_MOVE_COMPLETED);
         };
-    MoveStep.planStep(move, replica.getStatus(), leader.nodeId)
+    MoveStep.planStep(move, replica.getStatus(), leader.nodeId, _ -> false)
         .ifPresent(step -> countResult(step.executeOn(replica, completion), null));
     return true;
   }
