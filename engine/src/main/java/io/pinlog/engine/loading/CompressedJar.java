@@ -1,5 +1,6 @@
 package io.pinlog.engine.loading;
 
+import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
@@ -12,6 +13,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
@@ -37,6 +39,9 @@ final class CompressedJar {
    * memory, so a few larger JARs could force full collections.
    */
   private static final int MAX_OFF_HEAP_BYTES = 16 << 20;
+
+  /** A smaller file is inflated only once while the JAR is read. */
+  private static final int BUFFER_BYTES = 128 << 10;
 
   /** A range of {@link #content}. */
   private static final class StoredFile {
@@ -83,7 +88,7 @@ final class CompressedJar {
   }
 
   private final ByteString hash;
-  private final ByteString contentHash;
+  private final Supplier<ByteString> contentHash = Suppliers.memoize(this::computeContentHash);
   private final Map<String, StoredFile> files = new HashMap<>();
   private final SizeCounter size = new SizeCounter();
   private final ByteBuffer content;
@@ -91,40 +96,33 @@ final class CompressedJar {
   /** Keeps the files for which {@code extractor}, given the name and the content, returns false. */
   CompressedJar(ByteString hash, byte[] jar, BiPredicate<String, Supplier<byte[]>> extractor) {
     this.hash = hash;
-    byte[] buffer = new byte[16 << 10];
-    MessageDigest digest = Hashes.createSha256();
-    Map<String, byte[]> fileHashes = new TreeMap<>();
+    byte[] buffer = new byte[BUFFER_BYTES];
     try (JarReader input = new JarReader(jar)) {
       for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
         String name = entry.getName();
         int offset = input.getOffset();
         // Reading to the end verifies the checksum and the sizes.
-        for (int count = input.read(buffer); count >= 0; count = input.read(buffer)) {
+        int firstCount = input.readNBytes(buffer, 0, buffer.length);
+        for (int count = firstCount; count >= 0; count = input.read(buffer)) {
           size.addBytes(0, count);
-          digest.update(buffer, 0, count);
         }
-        byte[] fileHash = digest.digest();
         checkSize(entry.getSize(), Protocol.MAX_RELEASE_BYTES, "uncompressed bytes in " + name);
         boolean deflated = entry.getMethod() == ZipEntry.DEFLATED;
         int length = Math.toIntExact(deflated ? entry.getCompressedSize() : entry.getSize());
         StoredFile file = new StoredFile(offset, length, deflated);
-        if (!entry.isDirectory()
-            && !extractor.test(name, () -> inflateFile(ByteBuffer.wrap(jar), file))) {
+        Supplier<byte[]> fileContent =
+            firstCount < buffer.length
+                ? () -> Arrays.copyOf(buffer, firstCount)
+                : () -> inflateFile(ByteBuffer.wrap(jar), file);
+        if (!entry.isDirectory() && !extractor.test(name, fileContent)) {
           size.addBytes(2L * name.length() + ENTRY_OVERHEAD_BYTES + length, 0);
           files.putIfAbsent(name, file);
-          fileHashes.putIfAbsent(name, fileHash);
         }
       }
     } catch (IOException | IllegalArgumentException e) {
       throw new PinlogException(
           ErrorCode.RELEASE_REFUSED, "The release is not a valid JAR: " + e, e);
     }
-    fileHashes.forEach(
-        (name, fileHash) -> {
-          digest.update((name.length() + ":" + name).getBytes(StandardCharsets.UTF_8));
-          digest.update(fileHash);
-        });
-    contentHash = ByteString.copyFrom(digest.digest());
     content = allocateBuffer(files.values().stream().mapToInt(file -> file.length).sum());
     for (Map.Entry<String, StoredFile> entry : files.entrySet()) {
       StoredFile file = entry.getValue();
@@ -154,7 +152,18 @@ final class CompressedJar {
 
   /** Covers the names and contents of the files, but not their order, times or compression. */
   ByteString getContentHash() {
-    return contentHash;
+    return contentHash.get();
+  }
+
+  private ByteString computeContentHash() {
+    MessageDigest digest = Hashes.createSha256();
+    new TreeMap<>(files)
+        .forEach(
+            (name, file) -> {
+              digest.update((name.length() + ":" + name).getBytes(StandardCharsets.UTF_8));
+              digest.update(Hashes.computeSha256(inflateFile(content, file)).toByteArray());
+            });
+    return ByteString.copyFrom(digest.digest());
   }
 
   long getCompressedBytes() {

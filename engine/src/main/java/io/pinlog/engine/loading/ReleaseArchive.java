@@ -27,6 +27,7 @@ public final class ReleaseArchive {
       Collections.synchronizedMap(new WeakHashMap<>());
 
   private final List<CompressedJar> jars = new ArrayList<>();
+  private final Set<String> componentCandidates = new TreeSet<>();
   private long allocatedBytes;
   private long offHeapBytes;
 
@@ -42,6 +43,10 @@ public final class ReleaseArchive {
               if (isLibrary) {
                 totalSize.addJar(
                     libraries.computeIfAbsent(name, key -> loadLibrary(content.get())));
+              } else if (name.endsWith(".class")
+                  && !name.startsWith("META-INF/")
+                  && ComponentClasses.isCandidate(content.get())) {
+                componentCandidates.add(name);
               }
               return isLibrary;
             });
@@ -112,7 +117,8 @@ public final class ReleaseArchive {
     return jars.get(0).getFileNames().contains(name);
   }
 
-  Set<String> listEntriesOutsideLibraries() {
-    return new TreeSet<>(jars.get(0).getFileNames());
+  /** Returns the sorted names of the class files that are components, or are malformed. */
+  Set<String> getComponentCandidates() {
+    return Collections.unmodifiableSet(componentCandidates);
   }
 }

@@ -4,10 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.sdk.Effect;
 import io.pinlog.sdk.Logic;
-import io.pinlog.sdk.Projection;
-import io.pinlog.sdk.Workflow;
 import java.io.ByteArrayInputStream;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -19,19 +16,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Enumeration;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
-import org.objectweb.asm.tree.ClassNode;
 
 /** Loads a release, which sees the JDK, the SDK and its own libraries, and none of Pinlog's. */
 public final class ReleaseClassLoader extends ClassLoader {
   private static final String SDK_PREFIX = Logic.class.getPackageName() + ".";
-  private static final Set<String> COMPONENT_ANNOTATIONS =
-      Set.of(
-          Workflow.class.descriptorString(),
-          Effect.class.descriptorString(),
-          Projection.class.descriptorString());
 
   static {
     registerAsParallelCapable();
@@ -49,21 +39,15 @@ public final class ReleaseClassLoader extends ClassLoader {
   /** Loads the workflows, effect handlers and projections, without initializing them. */
   public List<Class<?>> loadComponents() {
     List<Class<?>> components = new ArrayList<>();
-    for (String name : archive.listEntriesOutsideLibraries()) {
-      if (!name.endsWith(".class") || name.startsWith("META-INF/")) {
-        continue;
-      }
+    for (String name : archive.getComponentCandidates()) {
       try {
-        ClassNode node = new ClassNode();
-        new ClassReader(requireNonNull(archive.readEntry(name)))
-            .accept(node, ClassReader.SKIP_CODE);
-        if (node.visibleAnnotations != null
-            && node.visibleAnnotations.stream()
-                .anyMatch(annotation -> COMPONENT_ANNOTATIONS.contains(annotation.desc))) {
-          if (!name.equals(node.name + ".class")) {
-            throw new ClassNotFoundException("expected the class at " + node.name + ".class");
+        ClassReader reader = new ClassReader(requireNonNull(archive.readEntry(name)));
+        if (ComponentClasses.isComponent(reader)) {
+          String className = reader.getClassName();
+          if (!name.equals(className + ".class")) {
+            throw new ClassNotFoundException("expected the class at " + className + ".class");
           }
-          components.add(loadClass(node.name.replace('/', '.')));
+          components.add(loadClass(className.replace('/', '.')));
         }
       } catch (ClassNotFoundException | LinkageError | RuntimeException e) {
         throw new PinlogException(
