@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.client.Addresses;
 import io.pinlog.client.WorkflowClient;
@@ -21,13 +22,15 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** P6: requests do not wait for an owner that only its clients, or only its peers, can reach. */
+/** Requests do not wait for an owner that only its clients, or only its peers, can reach (P6), and get no outdated answer from it. */
 class IsolatedOwnerTest {
   /** Below the 30 s after which the worker's own append would time out. */
   private static final Duration TIMEOUT = Duration.ofSeconds(25);
@@ -91,13 +94,63 @@ class IsolatedOwnerTest {
     AccountClient accounts = new AccountClient(CLUSTER.getClient());
     accounts.sendDeposit("account/a", 1);
     cluster.waitUntilHealthy();
-    int ownerIndex = cluster.getNodes().indexOf(accounts.getLeader(cluster, "account/a"));
-    for (int index = 0; index < cluster.getNodes().size(); index++) {
-      NETWORK.blockBothDirections(ownerIndex, index);
-    }
+    isolateFromPeers(accounts.getLeader(cluster, "account/a"));
 
     assertThat(accounts.startSignal("account/a", "pending", "Deposit", "{'amount':10}"))
         .succeedsWithin(TIMEOUT);
     assertThat(accounts.getBalance("account/a")).isEqualTo(11);
+  }
+
+  /** The owner still leads when the query arrives, and cannot know whether it has a successor. */
+  @Test
+  void isolatedOwnerAnswersNoQueryFromItsCache() {
+    AccountClient accounts = new AccountClient(CLUSTER.getClient());
+    LocalNode owner = cacheStateOnOwner(accounts, "account/c");
+
+    isolateFromPeers(owner);
+
+    assertThat(queryNode(owner, "account/c")).failsWithin(TIMEOUT.multipliedBy(2));
+  }
+
+  @Test
+  void pausedFormerOwnerAnswersNoQueryWithAnOldState() {
+    AccountClient accounts = new AccountClient(CLUSTER.getClient());
+    LocalNode owner = cacheStateOnOwner(accounts, "account/d");
+    CompletableFuture<GetWorkflowResponse> query;
+
+    owner.pause();
+    try {
+      isolateFromPeers(owner);
+      accounts.sendDeposit("account/d", 10);
+      query = queryNode(owner, "account/d");
+    } finally {
+      owner.resume();
+    }
+
+    assertThat(query).failsWithin(TIMEOUT.multipliedBy(2));
+    assertThat(accounts.getBalance("account/d")).isEqualTo(11);
+  }
+
+  /** Returns the owner, once it has answered a query for the stream. */
+  private static LocalNode cacheStateOnOwner(AccountClient accounts, String streamId) {
+    accounts.sendDeposit(streamId, 1);
+    CLUSTER.getCluster().waitUntilHealthy();
+    LocalNode owner = accounts.getLeader(CLUSTER.getCluster(), streamId);
+    assertThat(queryNode(owner, streamId)).succeedsWithin(TIMEOUT);
+    return owner;
+  }
+
+  /** Follows no redirect. */
+  private static CompletableFuture<GetWorkflowResponse> queryNode(LocalNode node, String streamId) {
+    return new WorkflowClient(
+            request -> CLUSTER.getClient().executeOnNode(node.getAddress(), request, TIMEOUT))
+        .getWorkflow(streamId);
+  }
+
+  private static void isolateFromPeers(LocalNode node) {
+    List<LocalNode> nodes = CLUSTER.getCluster().getNodes();
+    for (int index = 0; index < nodes.size(); index++) {
+      NETWORK.blockBothDirections(nodes.indexOf(node), index);
+    }
   }
 }
