@@ -89,7 +89,16 @@ public final class ReleaseCache implements AutoCloseable {
    * Blocks until the release is loaded. Fails with {@code UNAVAILABLE} or {@code RELEASE_REFUSED}.
    */
   public Release getRelease(ByteString id) {
-    return Futures.await(releases.get(id));
+    return Futures.await(startLoad(id));
+  }
+
+  /** Like {@link #getRelease}, without blocking. */
+  public CompletableFuture<Release> startLoad(ByteString id) {
+    return releases.get(id);
+  }
+
+  public long getMaxBytes() {
+    return maxBytes;
   }
 
   /** Returns whether the loaded releases use less than 90% of the size limit. */

@@ -10,6 +10,11 @@ import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.logic.ReleaseCache;
+import io.pinlog.client.Futures;
+import io.pinlog.engine.Release;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -32,6 +37,11 @@ final class ReleasePreloader {
   private static final Duration RETRY_DELAY = Duration.ofMinutes(1);
   private static final long CURRENT_PRIORITY = Integer.MAX_VALUE;
 
+  /** A download waits for two rounds of a busy store, which take longer than the load itself. */
+  private static final int MAX_WINDOW_SIZE = 8;
+
+  private record Load(ByteString release, CompletableFuture<Release> result) {}
+
   private final ReleaseCache releases;
   private final WorkerEnvironment environment;
   private final Map<Integer, Map<ByteString, Long>> prioritiesByGroupId = new HashMap<>();
@@ -40,6 +50,9 @@ final class ReleasePreloader {
   private final Set<ByteString> loadedReleases = new HashSet<>();
 
   private final Map<ByteString, Long> failureNanosByRelease = new HashMap<>();
+
+  /** The size of the largest release so far; 0 before the first. */
+  private long maxLoadedBytes;
 
   ReleasePreloader(ReleaseCache releases, WorkerEnvironment environment) {
     this.releases = releases;
@@ -99,20 +112,34 @@ final class ReleasePreloader {
             .filter(entry -> !failureNanosByRelease.containsKey(entry.getKey()))
             .sorted(Map.Entry.comparingByValue(Comparator.reverseOrder()))
             .toList();
+    Queue<Load> loads = new ArrayDeque<>();
+    boolean complete = true;
     for (Map.Entry<ByteString, Long> entry : missing) {
       if (entry.getValue() < CURRENT_PRIORITY && !releases.hasSpareCapacity()) {
         break;
       } else if (environment.getNanoTime() - startNanos > MAX_PASS_DURATION.toNanos()) {
-        return false;
+        complete = false;
+        break;
       }
-      loadRelease(entry.getKey());
+      loads.add(new Load(entry.getKey(), releases.startLoad(entry.getKey())));
+      while (loads.size() >= computeWindowSize()) {
+        awaitLoad(loads.remove());
+      }
     }
-    return true;
+    loads.forEach(this::awaitLoad);
+    return complete;
   }
 
-  private void loadRelease(ByteString release) {
+  /** The loads in progress must fit the tenth of the cache that {@code hasSpareCapacity} leaves. */
+  private int computeWindowSize() {
+    return maxLoadedBytes == 0 ? 1 : Math.clamp(releases.getMaxBytes() / 10 / maxLoadedBytes, 1, MAX_WINDOW_SIZE);
+  }
+
+  private void awaitLoad(Load load) {
+    ByteString release = load.release();
     try {
-      releases.getRelease(release);
+      maxLoadedBytes =
+          Math.max(maxLoadedBytes, Futures.await(load.result()).getArchive().getAllocatedBytes());
       loadedReleases.add(release);
     } catch (PinlogException e) {
       LOG.debug("Cannot preload release {}", Hashes.formatHex(release), e);
