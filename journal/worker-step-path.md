@@ -39,7 +39,7 @@ A chunk has 16 elements, and remembers its measured size, its depth and its JSON
 A query read the head through the link, and was computed afterwards: two round trips, and in paced rounds two rounds. The worker now computes it from the cached state, and sends the response with the stream's append, or with a check of its epoch and position.
 A prototype that skipped those checks was unsafe after a failover. The stream waits for the check, because accepting any later position would trust that nobody else appends. Checks of effects and timers use the same path, and no longer give their stream's batch a thread.
 
-The workflow simulation finds a mutant that skips the check, in one of 879 seeds. It did not find one whose check omits only the read barrier, in 2,800 seeds, so `HeadChecksTest` alone guards that.
+The workflow simulation finds a mutant that skips the check, in one of 879 seeds. It did not find one whose check omits only the read barrier, in 2,800 seeds. `IsolatedOwnerTest` fails with that mutant: it queries an owner just after isolating it from its peers.
 
 ## Projections from commits
 

@@ -132,7 +132,9 @@ public final class StopPermits {
     }
   }
 
-  /** The replicas answer at different times, so a voter of any healthy one's configuration counts. */
+  /**
+   * The replicas answer at different times, so a voter of any healthy one's configuration counts.
+   */
   private static GroupVoters observeVoters(GroupInfo group, List<NodeStatus> statuses) {
     Map<Long, ReplicaReport> healthyReports = new HashMap<>();
     for (NodeStatus status : statuses) {

@@ -92,7 +92,11 @@ final class ControlPlaneSimulationTest {
     ControlPlaneSimulation cluster = startCluster(12);
     cluster.applyUpdate(
         ClusterMapUpdate.newBuilder()
-            .setPermitStop(PermitStop.newBuilder().addNodeIds(9).setMapVersion(cluster.map.getVersion()).addPermits(StopPermit.newBuilder().setProcessId(7)))
+            .setPermitStop(
+                PermitStop.newBuilder()
+                    .addNodeIds(9)
+                    .setMapVersion(cluster.map.getVersion())
+                    .addPermits(StopPermit.newBuilder().setProcessId(7)))
             .build());
 
     List.of(9L, 12L).forEach(cluster::stopNode);

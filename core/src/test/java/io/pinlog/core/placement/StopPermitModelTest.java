@@ -249,7 +249,18 @@ final class StopPermitModelTest {
       long leaderId = candidateIds.get(random.nextInt(candidateIds.size()));
       ReplicaStatus status =
           new ReplicaStatus(
-              0, Role.LEADER, leaderId, 1, false, true, members, true, 9, 9, 9, List.of(),
+              0,
+              Role.LEADER,
+              leaderId,
+              1,
+              false,
+              true,
+              members,
+              true,
+              9,
+              9,
+              9,
+              List.of(),
               healthyIds);
       GroupInfo group = map.getGroups(0);
       plannedStep =

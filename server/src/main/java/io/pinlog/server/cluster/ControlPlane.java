@@ -170,7 +170,8 @@ final class ControlPlane {
     List<NodeStatus> observed =
         statuses.fetchNodeStatuses(StopPermits.listAffectedNodes(map, request));
     return update.toBuilder()
-        .setPermitStop(StopPermits.addObservations(map, observed, request, System.currentTimeMillis()))
+        .setPermitStop(
+            StopPermits.addObservations(map, observed, request, System.currentTimeMillis()))
         .build();
   }
 

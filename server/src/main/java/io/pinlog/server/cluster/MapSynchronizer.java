@@ -120,7 +120,8 @@ final class MapSynchronizer {
     Optional<ClusterMapUpdate> update =
         entry.isEmpty() || !registered
             ? Optional.of(ClusterMapUpdate.newBuilder().setJoinNode(localNode).build())
-            : StopPermits.planReturn(entry.get(), membership.getProcessId(), membership.getProcessStartMs());
+            : StopPermits.planReturn(
+                entry.get(), membership.getProcessId(), membership.getProcessStartMs());
     if (update.isPresent()
         && membership.isInitialized()
         && !membership.isExcluded(localNode.getNodeId())

@@ -73,7 +73,11 @@ final class ReplicaMover {
 
   /** The leadership policy performs transfers, after a standby on their target. */
   private Optional<MoveStep> planStep(GroupInfo group, GroupRuntime runtime) {
-    return MoveStep.planStep(group, runtime.getStatus(), membership.getNodeId(), id -> StopPermits.hasPermit(membership.getMap(), id))
+    return MoveStep.planStep(
+            group,
+            runtime.getStatus(),
+            membership.getNodeId(),
+            id -> StopPermits.hasPermit(membership.getMap(), id))
         .filter(step -> step.action() != MoveStep.Action.TRANSFER_LEADERSHIP);
   }
 

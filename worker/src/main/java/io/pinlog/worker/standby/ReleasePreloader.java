@@ -8,21 +8,21 @@ import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.PartitionState;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
-import io.pinlog.worker.environment.WorkerEnvironment;
-import io.pinlog.worker.logic.ReleaseCache;
 import io.pinlog.client.Futures;
 import io.pinlog.engine.Release;
-import java.util.ArrayDeque;
-import java.util.Queue;
-import java.util.concurrent.CompletableFuture;
+import io.pinlog.worker.environment.WorkerEnvironment;
+import io.pinlog.worker.logic.ReleaseCache;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -132,7 +132,9 @@ final class ReleasePreloader {
 
   /** The loads in progress must fit the tenth of the cache that {@code hasSpareCapacity} leaves. */
   private int computeWindowSize() {
-    return maxLoadedBytes == 0 ? 1 : Math.clamp(releases.getMaxBytes() / 10 / maxLoadedBytes, 1, MAX_WINDOW_SIZE);
+    return maxLoadedBytes == 0
+        ? 1
+        : Math.clamp(releases.getMaxBytes() / 10 / maxLoadedBytes, 1, MAX_WINDOW_SIZE);
   }
 
   private void awaitLoad(Load load) {

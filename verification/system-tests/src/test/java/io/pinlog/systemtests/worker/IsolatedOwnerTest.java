@@ -30,7 +30,10 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Requests do not wait for an owner that only its clients, or only its peers, can reach (P6), and get no outdated answer from it. */
+/**
+ * Requests do not wait for an owner that only its clients, or only its peers, can reach (P6), and
+ * get no outdated answer from it.
+ */
 class IsolatedOwnerTest {
   /** Below the 30 s after which the worker's own append would time out. */
   private static final Duration TIMEOUT = Duration.ofSeconds(25);
