@@ -10,6 +10,6 @@ Found by a model tester of external systems.
 
 **Cost.** A page with a deletion reads the reported watermark.
 
-**Rejected, or still open.** The mark is conservative: the restored checkpoint may have covered the deleted stream. A status can be stale until the runner's next poll, up to a second after the database changed.
+**Rejected, or still open.** The mark is conservative: the restored checkpoint may have covered the deleted stream.
 
 **Test.** `ProjectionExactnessTest.pendingBuildThatTheDatabaseLostStartsAgain` and `restoredDatabaseLagsAndReportsWhatWasDeletedMeanwhile`; `JdbcFailoverTest` with a real standby

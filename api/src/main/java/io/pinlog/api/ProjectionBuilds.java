@@ -8,12 +8,16 @@ import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.ProjectionChange;
 import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.ProjectionRequest;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
 /** Lookups of the projection builds that a {@link Deployment} names. */
 public final class ProjectionBuilds {
+  /** The age of a JDBC checkpoint that periodic polls accept. Longer than a blocked transaction. */
+  public static final Duration POLLED_CHECKPOINT_AGE = Duration.ofMinutes(1);
+
   /** The reason of a failed read of incomplete rows. */
   public static final String INCOMPLETE_REASON = "PROJECTION_INCOMPLETE";
 

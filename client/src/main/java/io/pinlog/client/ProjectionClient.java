@@ -42,7 +42,6 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -64,14 +63,17 @@ public final class ProjectionClient {
 
   private final RequestExecutor executor;
   private final boolean allowsIncomplete;
+  private final long maxCheckpointAgeMs;
 
   public ProjectionClient(RequestExecutor executor) {
-    this(executor, false);
+    this(executor, false, 0);
   }
 
-  private ProjectionClient(RequestExecutor executor, boolean allowsIncomplete) {
+  private ProjectionClient(
+      RequestExecutor executor, boolean allowsIncomplete, long maxCheckpointAgeMs) {
     this.executor = executor;
     this.allowsIncomplete = allowsIncomplete;
+    this.maxCheckpointAgeMs = maxCheckpointAgeMs;
   }
 
   /**
@@ -79,7 +81,15 @@ public final class ProjectionClient {
    * clients fail with {@code CONFLICT} and the reason {@code PROJECTION_INCOMPLETE}.
    */
   public ProjectionClient allowIncomplete() {
-    return new ProjectionClient(executor, true);
+    return new ProjectionClient(executor, true, maxCheckpointAgeMs);
+  }
+
+  /**
+   * Returns a client for monitoring, whose status of a JDBC projection may be {@code maxAge} old.
+   * Other clients wait for a new read of the database, and so does {@link #awaitRecord}.
+   */
+  public ProjectionClient allowCheckpointAge(Duration maxAge) {
+    return new ProjectionClient(executor, allowsIncomplete, maxAge.toMillis());
   }
 
   /** Returns watermarks and lag without rows. Fails with {@code NOT_FOUND} for an unknown name. */
@@ -196,7 +206,10 @@ public final class ProjectionClient {
   }
 
   private ProjectionRequest.Builder createRequest(String name) {
-    return ProjectionRequest.newBuilder().setName(name).setAllowIncomplete(allowsIncomplete);
+    return ProjectionRequest.newBuilder()
+        .setName(name)
+        .setAllowIncomplete(allowsIncomplete)
+        .setMaxCheckpointAgeMs(maxCheckpointAgeMs);
   }
 
   /** Returns the watermark and the lag in one partition. */
@@ -220,8 +233,6 @@ public final class ProjectionClient {
                   .formatted(position, timeout.toMillis())));
     }
     long startNanos = System.nanoTime();
-    BooleanSupplier isExpired =
-        () -> Duration.ofNanos(System.nanoTime() - startNanos).compareTo(timeout) >= 0;
     return new StoreClient(executor)
         .readStream(
             ReadStreamRequest.newBuilder()
@@ -248,13 +259,23 @@ public final class ProjectionClient {
                   target,
                   StreamIds.getType(streamId),
                   slot,
-                  page.getRecords(0).getLogIndex());
+                  page.getRecords(0).getLogIndex(),
+                  startNanos);
             })
-        .thenCompose(target -> pollWatermark(target, isExpired, MIN_POLL_INTERVAL_MS));
+        .thenCompose(target -> pollWatermark(target, timeout, MIN_POLL_INTERVAL_MS));
   }
 
   private record WatermarkTarget(
-      String name, GroupInfo partition, String streamType, int slot, long logIndex) {
+      String name,
+      GroupInfo partition,
+      String streamType,
+      int slot,
+      long logIndex,
+      long startNanos) {
+    Duration measureElapsed() {
+      return Duration.ofNanos(System.nanoTime() - startNanos);
+    }
+
     /** A watermark does not pass the records of other stream types while there is no lag. */
     boolean isReached(ProjectionResponse status) {
       if (!status.getStreamType().isEmpty()
@@ -265,13 +286,19 @@ public final class ProjectionClient {
             "Projection %s: expected a stream of type %s, found one of type %s"
                 .formatted(name, status.getStreamType(), streamType));
       }
-      return !status.getPendingStreamType().equals(streamType)
+      return !status.getIsStale()
+          && !status.getPendingStreamType().equals(streamType)
           && (status.getWatermark() >= logIndex || status.getLagMs() == 0);
     }
   }
 
   private CompletableFuture<ProjectionResponse> readTargetStatus(WatermarkTarget target) {
-    return readPages(createRequest(target.name()).build(), List.of(target.partition()))
+    // Any read of the database since the start of the wait can confirm the record.
+    ProjectionRequest request =
+        createRequest(target.name())
+            .setMaxCheckpointAgeMs(target.measureElapsed().toMillis())
+            .build();
+    return readPages(request, List.of(target.partition()))
         .thenApply(
             pages ->
                 pages.stream()
@@ -281,13 +308,13 @@ public final class ProjectionClient {
   }
 
   private CompletableFuture<ProjectionView> pollWatermark(
-      WatermarkTarget target, BooleanSupplier isExpired, long intervalMs) {
+      WatermarkTarget target, Duration timeout, long intervalMs) {
     return readTargetStatus(target)
         .thenCompose(
             status -> {
               if (target.isReached(status)) {
                 return combinePages(target.name(), List.of(status), 0);
-              } else if (isExpired.getAsBoolean()) {
+              } else if (target.measureElapsed().compareTo(timeout) >= 0) {
                 throw new PinlogException(
                     ErrorCode.UNAVAILABLE,
                     "Timed out waiting for projection %s: expected watermark %d in partition %d, found %d%s"
@@ -303,7 +330,7 @@ public final class ProjectionClient {
                       Math.min(2 * intervalMs, MAX_POLL_INTERVAL_MS),
                       intervalMs,
                       TimeUnit.MILLISECONDS)
-                  .thenCompose(nextIntervalMs -> pollWatermark(target, isExpired, nextIntervalMs));
+                  .thenCompose(nextIntervalMs -> pollWatermark(target, timeout, nextIntervalMs));
             });
   }
 

@@ -251,7 +251,8 @@ final class PurgePoller {
 
   /** A worker of release 0.3.0 does not list its builds, so its rebuild must end first. */
   private static boolean hasReached(ProjectionResponse status, long logIndex) {
-    return (status.getWatermark() >= logIndex || status.getLagMs() == 0)
+    return !status.getIsStale()
+        && (status.getWatermark() >= logIndex || status.getLagMs() == 0)
         && (!status.getRebuilding() || status.getBuildsCount() > 0)
         && status.getBuildsList().stream()
             .allMatch(

@@ -79,7 +79,8 @@ public final class RouteTable {
 
   /**
    * Adds a route. Each parameter of {@code pathTemplate} is one path value, except that <code>
-   * {type}/{key}</code> is a single value, the stream ID. Only a key can contain slashes.
+   * {type}/{key}</code> is a single value, the stream ID. Only a key can contain slashes, and only
+   * the key of a row can be empty.
    */
   void addRoute(
       HttpMethod method,
@@ -92,13 +93,13 @@ public final class RouteTable {
             // The workflow TYPE/result is no request for a result.
             .replace("{type}/{key}/result", "((?=.+?(?:/|%2[Ff]).*/result).+)/result")
             .replace("{type}/{key}", "(.+)")
-            .replace("{key}", "(.+)")
+            .replace("{key}", "(.*)")
             .replaceAll("\\{\\w+}", "([^/]+)");
     routes.add(
         new Route(
             method,
             pathTemplate,
-            Pattern.compile(pattern + "/?", Pattern.DOTALL),
+            Pattern.compile(pattern, Pattern.DOTALL),
             List.of(queryNames),
             handler));
   }
@@ -194,12 +195,34 @@ public final class RouteTable {
     return new HttpCall(path, query, body, request.forwarder(), request.upload());
   }
 
+  /** A trailing slash is ignored only if it can neither end a key nor precede an empty value. */
+  private String removeRedundantSlash(HttpMethod method, String path) {
+    if (!path.endsWith("/") || path.equals("/") || findRoute(method, path).isPresent()) {
+      return path;
+    }
+    Optional<Route> longerRoute = findRoute(method, path + "value");
+    if (longerRoute.isPresent()) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Expected a path such as %s, or one without the trailing slash, found %.200s"
+              .formatted(longerRoute.get().pathTemplate(), path));
+    }
+    return path.substring(0, path.length() - 1);
+  }
+
+  private Optional<Route> findRoute(HttpMethod method, String path) {
+    return routes.stream()
+        .filter(route -> route.method().equals(method) && route.path().matcher(path).matches())
+        .findFirst();
+  }
+
   private FullHttpResponse runHandler(HttpMethod method, AdmittedRequest request, ByteString body) {
     String uri = request.head().uri();
     QueryStringDecoder target = new QueryStringDecoder(uri);
+    String path = removeRedundantSlash(method, target.rawPath());
     List<String> allowedMethods = new ArrayList<>();
     for (Route route : routes) {
-      Matcher matcher = route.path().matcher(target.rawPath());
+      Matcher matcher = route.path().matcher(path);
       if (matcher.matches()) {
         if (route.method().equals(method)) {
           HttpCall call = createCall(route, matcher, target, request, body);

@@ -2,6 +2,7 @@ package io.pinlog.server.monitoring;
 
 import static io.pinlog.client.Futures.await;
 
+import io.pinlog.api.ProjectionBuilds;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.LedGroup;
@@ -81,7 +82,8 @@ public final class LeaderMetrics {
   }
 
   private void collectProjections(GaugeSamples samples) {
-    ProjectionClient projections = new ProjectionClient(client);
+    ProjectionClient projections =
+        new ProjectionClient(client).allowCheckpointAge(ProjectionBuilds.POLLED_CHECKPOINT_AGE);
     for (int groupId : listLedPartitionIds()) {
       for (String name : listProjectionNames(readPartitionState(groupId))) {
         ProjectionResponse status = await(projections.getPartitionStatus(name, groupId));

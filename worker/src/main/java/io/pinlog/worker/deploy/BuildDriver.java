@@ -4,6 +4,7 @@ import static io.pinlog.client.Futures.await;
 
 import com.google.common.collect.Comparators;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.ProjectionBuilds;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.BuildChange;
@@ -58,7 +59,8 @@ final class BuildDriver implements AutoCloseable {
     this.application = application;
     this.repository = repository;
     this.handoffStarter = handoffStarter;
-    projections = new ProjectionClient(executor);
+    projections =
+        new ProjectionClient(executor).allowCheckpointAge(ProjectionBuilds.POLLED_CHECKPOINT_AGE);
     loop =
         new BackgroundLoop(
             environment, "builds-" + application, MAX_POLL_INTERVAL, this::pollPendingBuilds);

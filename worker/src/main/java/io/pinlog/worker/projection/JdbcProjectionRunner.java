@@ -52,6 +52,9 @@ final class JdbcProjectionRunner extends ProjectionRunner {
   /** How long status requests wait for the first checkpoint, before they report without it. */
   private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(5);
 
+  /** How long status requests wait for a new read of the checkpoint, before they are stale. */
+  private static final Duration REFRESH_TIMEOUT = Duration.ofSeconds(2);
+
   private final long startNanos = context.getEnvironment().getNanoTime();
   private final JdbcCatalog catalog;
   private final JdbcProjectorClient projector;
@@ -60,6 +63,9 @@ final class JdbcProjectionRunner extends ProjectionRunner {
   private final HistoryCheck historyCheck;
   private final ReentrantLock refreshLock = new ReentrantLock();
   private volatile JdbcBuilds builds = JdbcBuilds.NONE;
+
+  /** When the last successful read of {@link #builds} began. */
+  private volatile long refreshNanos = startNanos;
 
   /** False after a failure, which may have changed the database. Confined to the loop. */
   private boolean hasOwnership;
@@ -92,6 +98,7 @@ final class JdbcProjectionRunner extends ProjectionRunner {
 
   @Override
   ProjectionResponse handleRequest(ProjectionRequest request) {
+    long requestNanos = context.getEnvironment().getNanoTime();
     if (request.hasRebuild()) {
       checkOwnership();
       catalog.replaceTables(
@@ -103,10 +110,44 @@ final class JdbcProjectionRunner extends ProjectionRunner {
           ErrorCode.INVALID_ARGUMENT,
           "The rows of projection %s are in SQL schema %s of database %s"
               .formatted(manifest.getName(), catalog.getLiveSchema(), manifest.getJdbcSecret()));
-    } else if (isLoading(builds)) {
-      loop.awaitIteration(MAX_POLL_INTERVAL);
     }
-    return describeStatus();
+    boolean isFresh = awaitRefresh(requestNanos, request.getMaxCheckpointAgeMs());
+    ProjectionResponse status = describeStatus();
+    return isFresh ? status : markStale(status);
+  }
+
+  /**
+   * Returns whether a read of the checkpoint has succeeded that began at most {@code maxAgeMs}
+   * before {@code requestNanos}. An earlier one may be of a primary that has since been replaced.
+   */
+  private boolean awaitRefresh(long requestNanos, long maxAgeMs) {
+    while (isLoading(builds)
+        || Duration.ofNanos(requestNanos - refreshNanos).compareTo(Duration.ofMillis(maxAgeMs))
+            > 0) {
+      Duration remaining =
+          REFRESH_TIMEOUT.minusNanos(context.getEnvironment().getNanoTime() - requestNanos);
+      if (!remaining.isPositive() || hasLoadingFailure()) {
+        return false;
+      }
+      loop.awaitIteration(remaining);
+    }
+    return builds.published().isPresent();
+  }
+
+  private ProjectionResponse markStale(ProjectionResponse status) {
+    long ageMs = Duration.ofNanos(context.getEnvironment().getNanoTime() - refreshNanos).toMillis();
+    ProjectionResponse.Builder stale =
+        status.toBuilder().setIsStale(true).setLagMs(Math.max(status.getLagMs(), ageMs + 1));
+    if (status.getPendingStreamType().isEmpty()) {
+      // Clients of release 0.3.0 confirm no record of this type.
+      stale.setPendingStreamType(manifest.getStreamType());
+    }
+    if (status.getError().isEmpty()) {
+      stale.setError(
+          "Projection %s: database %s has not answered for %d ms"
+              .formatted(manifest.getName(), manifest.getJdbcSecret(), ageMs));
+    }
+    return stale.build();
   }
 
   private boolean isLoading(JdbcBuilds current) {
@@ -435,6 +476,7 @@ final class JdbcProjectionRunner extends ProjectionRunner {
   private void refreshBuilds() {
     refreshLock.lock();
     try {
+      long readNanos = context.getEnvironment().getNanoTime();
       JdbcBuilds stored = catalog.readBuilds();
       ProjectionBuild reported = reportedBuild;
       if (reported != null
@@ -446,6 +488,7 @@ final class JdbcProjectionRunner extends ProjectionRunner {
         reportedBuild = null;
       }
       builds = stored;
+      refreshNanos = readNanos;
     } finally {
       refreshLock.unlock();
     }

@@ -203,6 +203,11 @@ abstract class ProjectionRunner implements AutoCloseable {
     return role == Role.LIVE || build.getDeployedId() != 0 || build.getHasCaughtUp();
   }
 
+  /** Returns whether the cursors cannot be read, for longer than a failover takes. */
+  boolean hasLoadingFailure() {
+    return loading.findFailure().isPresent();
+  }
+
   /** Returns why the build that has {@code role} does not advance. */
   Optional<Failure> findFailure(Role role) {
     return loading.findFailure().or((role == Role.LIVE ? liveStep : pendingStep)::findFailure);

@@ -4,6 +4,7 @@ import static io.pinlog.client.Futures.await;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
+import io.pinlog.api.ProjectionBuilds;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
 import io.pinlog.api.TaskKind;
@@ -68,7 +69,11 @@ record RetentionStore(RequestExecutor executor, SlotRange slots) {
                 Request.newBuilder()
                     .setGroupId(groupId)
                     .setPartitionSlots(slots)
-                    .setProjection(ProjectionRequest.newBuilder().setName(name))
+                    .setProjection(
+                        ProjectionRequest.newBuilder()
+                            .setName(name)
+                            .setMaxCheckpointAgeMs(
+                                ProjectionBuilds.POLLED_CHECKPOINT_AGE.toMillis()))
                     .build()))
         .getProjection();
   }

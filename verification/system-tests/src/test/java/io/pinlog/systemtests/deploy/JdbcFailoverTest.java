@@ -2,13 +2,17 @@ package io.pinlog.systemtests.deploy;
 
 import static io.pinlog.client.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pinlog.client.DeployClient;
+import io.pinlog.client.ProjectionClient;
+import io.pinlog.local.cluster.Processes;
 import io.pinlog.local.postgres.LocalPostgres;
 import io.pinlog.systemtests.ClusterExtension;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -54,13 +58,33 @@ class JdbcFailoverTest {
     application.incrementStreams(STREAM_COUNT);
     deployLedger(2, "10 * ?");
     waitForRows(new SqlLedger(PRIMARY, application.name), 2, 10);
-    PRIMARY.crashServer();
+    ProjectionClient projections = new ProjectionClient(CLUSTER.getClient());
+    String streamId = application.name + "/0";
+    await(projections.awaitRecord(application.name, streamId, 1, SampleApplication.TIMEOUT));
+    // The postmaster is paused first, so that it starts no other process.
+    Processes.sendSignal(PRIMARY.getPostmaster(), "STOP");
+    PRIMARY.getPostmaster().children().forEach(process -> Processes.sendSignal(process, "STOP"));
     STANDBY.startServer();
     assertThat(standbyLedger.readTotal()).isLessThanOrEqualTo(STREAM_COUNT);
 
     standbyLedger.queryColumn("SELECT pg_promote()");
+    try {
+      assertThatThrownBy(
+              () -> await(projections.awaitRecord(application.name, streamId, 1, Duration.ZERO)))
+          .hasMessageContaining("Timed out");
+      assertThat(await(projections.getStatus(application.name)).getPartitionsList())
+          .allMatch(status -> status.getIsStale() && status.getLagMs() > 0);
+    } finally {
+      // Queued while it is paused, so that the postmaster restarts no process.
+      ProcessHandle postmaster = PRIMARY.getPostmaster();
+      Processes.sendSignal(postmaster, "QUIT");
+      postmaster.children().forEach(ProcessHandle::destroyForcibly);
+      Processes.sendSignal(postmaster, "CONT");
+    }
+
     application.incrementStreams(STREAM_COUNT);
     waitForRows(standbyLedger, 3, 10);
+    await(projections.awaitRecord(application.name, streamId, 2, SampleApplication.TIMEOUT));
   }
 
   private void deployLedger(int version, String amountSql) throws IOException {

@@ -246,6 +246,23 @@ class HttpApiTest {
   }
 
   @Test
+  void trailingSlashNeverTurnsALookupIntoAnotherRequest() throws Exception {
+    fileClaim("slashed");
+    http.sendGet("/v1/projections/claim-totals/applied/claim/slashed").expectSuccess();
+
+    assertThat(http.sendGet("/v1/projections/claim-totals/rows").expectSuccess().get("rows"))
+        .isNotEmpty();
+    assertThat(http.sendGet("/v1/projections/claim-totals/rows/").expectSuccess().get("rows"))
+        .isEmpty();
+    for (String path : List.of("/v1/streams/", "/v1/workflows/", "/v1/retention/")) {
+      http.sendGet(path).expectError(400, "INVALID_ARGUMENT", "trailing slash");
+    }
+    http.sendGet("/v1/workflows/claim/slashed/result/")
+        .expectError(404, "NOT_FOUND", "slashed/result/");
+    http.sendGet("/v1/cluster/").expectSuccess();
+  }
+
+  @Test
   void acceptsLargestEventAndRefusesOneMoreByte() throws Exception {
     String text = "x".repeat(Protocol.MAX_EVENT_BYTES - 2);
     long epoch = http.acquireStream("ledger/large");
