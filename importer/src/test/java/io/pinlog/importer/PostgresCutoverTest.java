@@ -5,6 +5,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.StreamRecord;
@@ -75,6 +76,43 @@ final class PostgresCutoverTest extends PostgresTestBase {
 
     recovery.complete(true);
     importer.awaitExit();
+    assertVerified();
+  }
+
+  @Test
+  void fenceReopensWithoutThePartitionIfThatStallsBeforeTheMarker() throws Exception {
+    int claimId = findClaim(_ -> true);
+    int bucket = Imports.computeBucket(256, Slots.computeSlot(PREFIX + claimId));
+    CompletableFuture<Boolean> recovery = new CompletableFuture<>();
+    CompletableFuture<Boolean> arming = new CompletableFuture<>();
+    CompletableFuture<Boolean> lastChange = new CompletableFuture<>();
+    RunningImporter importer =
+        startImporter(
+            request -> {
+              if (!request.hasImportCommand() || request.getImportCommand().getBucket() != bucket) {
+                return cluster.execute(request);
+              } else if (arming.isDone()) {
+                return recovery.thenCompose(_ -> cluster.execute(request));
+              } else if (request.getImportCommand().hasArm()) {
+                // The marker will wait for this change, which the partition does not apply.
+                arming.complete(true);
+                lastChange.join();
+              }
+              return cluster.execute(request);
+            });
+    administrator.requestCutover(256);
+    arming.join();
+    executeSql(formatUpdate(claimId, "before"));
+    lastChange.complete(true);
+
+    awaitCondition(
+        "(SELECT attempt = 1 AND NOT closed FROM pinlog_test.fence JOIN pinlog_test.last_attempt USING (bucket) WHERE bucket = %d)"
+            .formatted(bucket));
+    executeSql(formatUpdate(claimId, "after"));
+    recovery.complete(true);
+
+    importer.awaitExit();
+    assertThat(readField(String.valueOf(claimId), "/after/note")).endsWith("before", "after");
     assertVerified();
   }
 

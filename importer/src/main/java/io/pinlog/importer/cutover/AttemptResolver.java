@@ -16,12 +16,14 @@ import io.pinlog.importer.state.BucketClient;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
  * Ends cutover attempts. The partition's log decides between an attempt's marker and its abort, and
- * a fence reopens only after a committed abort, so any number of processes may do this at once.
+ * this class reopens a fence only after a committed abort, so any number of processes may do this
+ * at once.
  */
 public final class AttemptResolver {
   /** A partition without a quorum must not keep the fences of other partitions closed. */
@@ -45,6 +47,11 @@ public final class AttemptResolver {
    * the responses, in which a bucket's later state follows its earlier one.
    */
   public List<BucketState> resolveAttempts(List<BucketState> attempts) {
+    return resolveAttempts(attempts, OptionalLong.empty());
+  }
+
+  /** {@code reopenTimeMs} is present if the caller has already reopened the fences. */
+  List<BucketState> resolveAttempts(List<BucketState> attempts, OptionalLong reopenTimeMs) {
     List<BucketState> responses =
         new ArrayList<>(collectResponses(attempts.stream().map(this::abortIfArmed)));
     List<BucketState> decided =
@@ -59,7 +66,7 @@ public final class AttemptResolver {
     if (!aborted.isEmpty() && fence instanceof Fence.Automatic automaticFence) {
       automaticFence.reopenBuckets(owner, aborted);
     }
-    long timeMs = environment.getTimeMs();
+    long timeMs = reopenTimeMs.orElseGet(environment::getTimeMs);
     responses.addAll(
         collectResponses(
             decided.stream()

@@ -11,6 +11,7 @@ import io.pinlog.importer.verify.MappingException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -20,12 +21,22 @@ import java.util.stream.Stream;
  * activate. It catches up while legacy writes continue, so its fence lasts for a few round trips,
  * whatever the overall lag. It waits for no other bucket or partition. One thread at a time uses
  * it.
+ *
+ * <p>Only this object can approve its attempt's marker, and an unapproved marker never activates
+ * the bucket. So until the approval, the fence can reopen without an answer from the partition.
  */
 final class BucketCutover {
-  /** Counts from the request to close the fence, and leaves time to reopen it within a second. */
-  private static final Duration ACTIVATION_TIMEOUT = Duration.ofMillis(800);
+  /**
+   * Counts from the request to close the fence. After the approval, a writer still waits for three
+   * commits: the marker, the handoff and its step. A partition that misses this is too slow for
+   * them.
+   */
+  private static final Duration APPROVAL_TIMEOUT = Duration.ofMillis(500);
 
-  /** After this many timeouts of its fence, a bucket's transactions are presumed to overlap. */
+  /** For a bucket that keeps missing the former. It leaves time to reopen within a second. */
+  private static final Duration MAX_APPROVAL_TIMEOUT = Duration.ofMillis(800);
+
+  /** After this many timeouts of one kind, their cause is presumed to be permanent. */
   private static final int SHORT_ATTEMPT_COUNT = 3;
 
   private final CutoverRun run;
@@ -33,6 +44,9 @@ final class BucketCutover {
   private final ImportEnvironment environment;
   private BucketState state;
   private int fenceTimeoutCount;
+  private int approvalTimeoutCount;
+  private boolean wasFast;
+  private OptionalLong reopenTimeMs = OptionalLong.empty();
 
   BucketCutover(CutoverRun run, CutoverParts parts, BucketState state) {
     this.run = run;
@@ -45,8 +59,15 @@ final class BucketCutover {
     return state;
   }
 
+  /** Returns whether the last try had its marker approved within half of the usual timeout. */
+  boolean wasFast() {
+    return wasFast;
+  }
+
   /** Returns what the bucket waits for, unless it is live. It leaves no fence closed otherwise. */
   Optional<String> tryCutover() throws InterruptedException {
+    wasFast = false;
+    reopenTimeMs = OptionalLong.empty();
     Optional<String> blocker = run.watchdogGate.findBlocker(state.getBucket());
     if (blocker.isEmpty()) {
       // A fence stays closed while the standbys flush it, so none closes while one is behind.
@@ -131,8 +152,11 @@ final class BucketCutover {
   }
 
   private void activateBucket() throws InterruptedException {
-    long deadlineNanos = environment.getNanoTime() + ACTIVATION_TIMEOUT.toNanos();
-    Supplier<Duration> timeout = () -> Duration.ofNanos(deadlineNanos - environment.getNanoTime());
+    long startNanos = environment.getNanoTime();
+    Supplier<Duration> elapsed = () -> Duration.ofNanos(environment.getNanoTime() - startNanos);
+    Duration limit =
+        approvalTimeoutCount < SHORT_ATTEMPT_COUNT ? APPROVAL_TIMEOUT : MAX_APPROVAL_TIMEOUT;
+    Supplier<Duration> timeout = () -> limit.minus(elapsed.get());
     FenceMarkers.Marker marker = parts.markers().expectMarker(state);
     boolean approved = false;
     try {
@@ -149,13 +173,22 @@ final class BucketCutover {
       marker.approval().complete(approved);
     }
     if (approved) {
-      awaitResult(marker.result(), timeout.get()).ifPresent(result -> state = result);
+      wasFast = elapsed.get().compareTo(APPROVAL_TIMEOUT.dividedBy(2)) < 0;
+      awaitResult(marker.result(), MAX_APPROVAL_TIMEOUT.minus(elapsed.get()))
+          .ifPresent(result -> state = result);
+    } else {
+      approvalTimeoutCount++;
+      run.fence.reopenBuckets(parts.owner(), List.of(state));
+      reopenTimeMs = OptionalLong.of(environment.getTimeMs());
     }
   }
 
   private void resolveAttempt() {
     while (Imports.hasUnresolvedAttempt(state)) {
-      parts.resolver().resolveAttempts(List.of(state)).forEach(result -> state = result);
+      parts
+          .resolver()
+          .resolveAttempts(List.of(state), reopenTimeMs)
+          .forEach(result -> state = result);
     }
   }
 

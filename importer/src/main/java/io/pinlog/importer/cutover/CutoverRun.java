@@ -33,7 +33,10 @@ final class CutoverRun implements AutoCloseable {
 
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
-  /** Failures lower the concurrency to this fraction, which relieves saturated nodes. */
+  /**
+   * The concurrency starts at this fraction of its limit or of the nodes, whichever is more. Fast
+   * attempts raise it and others lower it, so the cutover does not saturate the nodes.
+   */
   private static final int MIN_CONCURRENCY_DIVISOR = 8;
 
   /** Tells the run to end after the attempts in progress. It may block. */
@@ -67,6 +70,7 @@ final class CutoverRun implements AutoCloseable {
   private final List<Attempt> attempts = new ArrayList<>();
   private CompletableFuture<Boolean> poll = CompletableFuture.completedFuture(false);
   private long nextPollNanos;
+  private int minConcurrency;
   private int concurrency;
   private @Nullable MappingException mappingFailure;
 
@@ -88,7 +92,6 @@ final class CutoverRun implements AutoCloseable {
             });
     this.maxConcurrency =
         parts.settings().computeConcurrency(parts.buckets().getNamespace().getBucketCount());
-    this.concurrency = maxConcurrency;
   }
 
   /**
@@ -99,6 +102,12 @@ final class CutoverRun implements AutoCloseable {
       throws InterruptedException {
     Map<Integer, BucketState> statesByBucket = Maps.uniqueIndex(pending, BucketState::getBucket);
     BucketPlacement placement = parts.buckets().readPlacement();
+    minConcurrency =
+        Math.min(
+            maxConcurrency,
+            Math.max(
+                2, Math.max(maxConcurrency, placement.getNodeCount()) / MIN_CONCURRENCY_DIVISOR));
+    concurrency = minConcurrency;
     for (int bucket : placement.listBuckets(statesByBucket::containsKey)) {
       BucketState state = Objects.requireNonNull(statesByBucket.get(bucket));
       queue.add(new Retry(new BucketCutover(this, parts, state), environment.getNanoTime()));
@@ -192,9 +201,7 @@ final class CutoverRun implements AutoCloseable {
     waitListener.accept(blocker);
     concurrency =
         Math.clamp(
-            concurrency + (blocker.isEmpty() ? 1 : -1),
-            Math.min(maxConcurrency, Math.max(2, maxConcurrency / MIN_CONCURRENCY_DIVISOR)),
-            maxConcurrency);
+            concurrency + (attempt.bucket().wasFast() ? 1 : -1), minConcurrency, maxConcurrency);
     if (blocker.isPresent()) {
       queue.add(new Retry(attempt.bucket(), environment.getNanoTime() + RETRY_DELAY.toNanos()));
     }

@@ -25,7 +25,11 @@ import org.jspecify.annotations.Nullable;
  * are about to cut over, are exempt from the rate limit and from the batching delay.
  */
 public final class FeedSender {
-  private static final long BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long MIN_BATCH_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** With many buckets, a short delay would make nearly every change a command of its own. */
+  private static final int MAX_BATCHES_PER_SECOND = 4_096;
+
   private static final Duration TICK_INTERVAL = Duration.ofMillis(5);
 
   /**
@@ -45,6 +49,7 @@ public final class FeedSender {
   private final BucketClient buckets;
   private final MarkerApprover markerApprover;
   private final long windowBytes;
+  private final long batchDelayNanos;
   private final RateLimiter rateLimiter;
   private final AtomicReferenceArray<BucketState> latestStates;
   private final BlockingQueue<Completion> completions;
@@ -72,6 +77,10 @@ public final class FeedSender {
             WINDOW_BYTES_PER_NODE * buckets.readPlacement().getNodeCount(),
             MIN_WINDOW_BYTES,
             MAX_WINDOW_BYTES);
+    this.batchDelayNanos =
+        Math.max(
+            MIN_BATCH_DELAY_NANOS,
+            TimeUnit.SECONDS.toNanos(initialStates.size()) / MAX_BATCHES_PER_SECOND);
     this.rateLimiter = new RateLimiter(environment, maxChangesPerSecond);
     this.latestStates = new AtomicReferenceArray<>(initialStates.toArray(BucketState[]::new));
     this.completions = new ArrayBlockingQueue<>(initialStates.size());
@@ -155,10 +164,9 @@ public final class FeedSender {
    * spreads the phases of a partition's buckets, which are adjacent.
    */
   private long computeDueTime(int bucket) {
-    long phaseNanos =
-        (Integer.toUnsignedLong(Integer.reverse(bucket)) * BATCH_DELAY_NANOS) >>> Integer.SIZE;
-    long latestNanos = environment.getNanoTime() + BATCH_DELAY_NANOS;
-    return latestNanos - Math.floorMod(latestNanos - phaseNanos, BATCH_DELAY_NANOS);
+    long phaseNanos = Math.unsignedMultiplyHigh(Long.reverse(bucket), batchDelayNanos);
+    long latestNanos = environment.getNanoTime() + batchDelayNanos;
+    return latestNanos - Math.floorMod(latestNanos - phaseNanos, batchDelayNanos);
   }
 
   private void handleCompletion(Completion completion) {
