@@ -372,6 +372,8 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [An owner on 0.2.0 replaced kept rows, and no error said so](bugs/previous-owner-replaces-kept-rows.md)
 - [A worker of 0.2.0 ran a paused ramp's handler for an older version](bugs/previous-release-ran-limited-handler.md)
 - [A JDBC projection trusted its memory after its database went back in time](bugs/projection-database-goes-back-in-time.md)
+- [`projection wait` trusted a checkpoint that it had read before a failover](bugs/wait-trusts-a-hung-database.md)
+- [A trailing slash turned a lookup into a listing](bugs/trailing-slash-changes-the-route.md)
 - [Projection pages were bounded by count, not bytes](bugs/projection-pages-unbounded-in-bytes.md)
 - [A change of type mixed two builds, and a move to PostgreSQL went live empty](bugs/projection-type-or-storage-change.md)
 - [`projection wait` succeeded for an unapplied record during a change of type](bugs/projection-wait-uses-previous-type.md)

@@ -58,8 +58,13 @@ public final class CutoverProbe implements AutoCloseable {
    * @param signalMs the part of {@code durationMs} that was spent waiting for Pinlog
    */
   public record Write(
-      Instant startTime, long durationMs, int signalCount, long signalMs, boolean signalled) {
-    static final Write NONE = new Write(Instant.EPOCH, 0, 0, 0, false);
+      int claimId,
+      Instant startTime,
+      long durationMs,
+      int signalCount,
+      long signalMs,
+      boolean signalled) {
+    static final Write NONE = new Write(0, Instant.EPOCH, 0, 0, 0, false);
 
     Write selectSlower(Write other) {
       return other.durationMs > durationMs ? other : this;
@@ -151,6 +156,7 @@ public final class CutoverProbe implements AutoCloseable {
       signals.stop();
       if (signalled || tryLegacyWrite(claimId)) {
         return new Write(
+            claimId,
             startTime,
             total.elapsed().toMillis(),
             signalCount,

@@ -3,10 +3,13 @@ package io.pinlog.benchmarks.upgrade;
 import static com.google.common.base.Preconditions.checkState;
 import static io.pinlog.local.cluster.Polling.sleepFor;
 
+import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.benchmarks.imports.ImportScenario;
 import io.pinlog.benchmarks.scenario.Scenario;
 import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.client.Addresses;
+import io.pinlog.client.ClusterClient;
+import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.importer.ImportAdministrator;
 import io.pinlog.importer.ImportStatus;
@@ -17,7 +20,11 @@ import io.pinlog.local.postgres.LocalPostgres;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -132,9 +139,18 @@ final class LegacySourceCommand extends Scenario {
         ImportScenario.computeRate(copied.copiedRowCount(), verificationStartNanos));
     sleepUntil(cutoverSecond);
     run.putResult("cutoverStartEpochSecond", Instant.now().getEpochSecond());
-    try (CutoverProbe probe =
-        legacy.startCutoverProbe(
-            run.client(), Math.min(MAX_PROBED_BUCKET_COUNT, copied.bucketCount()))) {
+    SlowRequests slowSignals = new SlowRequests(run.client());
+    List<GroupInfo> partitions = Futures.await(new ClusterClient(run.client()).listPartitions());
+    try (ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
+        CutoverProbe probe =
+            legacy.startCutoverProbe(
+                slowSignals, Math.min(MAX_PROBED_BUCKET_COUNT, copied.bucketCount()))) {
+      var _ =
+          timer.scheduleAtFixedRate(
+              () -> LOG.info("Slow partitions: {}", slowSignals.drainMaxMs(partitions)),
+              /* initialDelay= */ 1,
+              /* period= */ 1,
+              TimeUnit.SECONDS);
       administrator.requestCutover(copied.bucketCount());
       run.putResult(
           "maxFenceMs",

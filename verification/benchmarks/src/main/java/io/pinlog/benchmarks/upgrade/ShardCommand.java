@@ -8,6 +8,7 @@ import static io.pinlog.local.cluster.Polling.sleepFor;
 import com.google.common.io.Closer;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.benchmarks.scenario.ScenarioRun;
@@ -35,6 +36,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -179,8 +181,11 @@ final class ShardCommand implements Callable<Integer> {
     waitForDeployment(client);
     boolean auditsCluster = shardIndex == 0 && !clusterAuditSkipped;
     int streamCount = (loadOptions.streamCount + shardIndex) / shardCount;
-    List<String> nodeAddresses =
-        await(client.getClusterMap()).getNodesList().stream().map(NodeInfo::getAddress).toList();
+    ClusterMap map = await(client.getClusterMap());
+    if (auditsCluster) {
+      LOG.info("Replicas: {}", listReplicaAddresses(map));
+    }
+    List<String> nodeAddresses = map.getNodesList().stream().map(NodeInfo::getAddress).toList();
     file.appendLine(
         new ShardFile.Header(runName, shardIndex, shardCount, streamCount, nodeAddresses.size()));
     long initialStaleCount = auditsCluster ? ClusterAudit.countStaleAppends(client) : 0;
@@ -220,6 +225,21 @@ final class ShardCommand implements Callable<Integer> {
         violations.getDescriptions(),
         staleProbeCount,
         staleAppendCount);
+  }
+
+  /** Returns the addresses by group ID, as {@link EpisodeTracer} reads them. */
+  private static Map<Integer, String> listReplicaAddresses(ClusterMap map) {
+    Map<Long, String> addressesById =
+        map.getNodesList().stream()
+            .collect(Collectors.toMap(NodeInfo::getNodeId, NodeInfo::getAddress));
+    return map.getGroupsList().stream()
+        .collect(
+            Collectors.toMap(
+                GroupInfo::getGroupId,
+                group ->
+                    group.getReplicaNodeIdsList().stream()
+                        .map(addressesById::get)
+                        .collect(Collectors.joining(" "))));
   }
 
   private ShardLoad createLoad(

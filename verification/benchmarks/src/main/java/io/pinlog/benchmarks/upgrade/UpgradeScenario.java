@@ -40,6 +40,7 @@ import picocli.CommandLine.Option;
     subcommands = {
       ShardCommand.class,
       MergeCommand.class,
+      TraceCommand.class,
       LegacySourceCommand.class,
       NextBuildCommand.class
     })
