@@ -6,8 +6,8 @@ Found by a model tester of retention.
 
 **Cause.** A cursor exists only in its client.
 
-**Fix.** None is possible with this interface. The cluster's state is the same whether a subscriber is slow, has ended for good, or will restart from an older checkpoint. A deletion that waited for every cursor ever issued would never finish, and one that kept the records would erase nothing. Waiting needs subscribers that register, acknowledge and unregister, which is a new feature.
+**Fix.** [Consumer groups](../consumer-groups.md), for which deletions wait. None is possible for a cursor. The cluster's state is the same whether a subscriber is slow, has ended for good, or will restart from an older checkpoint. A deletion that waited for every cursor ever issued would never finish, and one that kept the records would erase nothing. Waiting needs subscribers that register, acknowledge and unregister.
 
 **Cost and limits.** The `DELETED` record's position tells the subscriber how many records it missed, and an archive keeps them. [Refusing the cursor](deletion-overtakes-projection.md) would return none.
 
-**Test.** The case `retention/k8-*` is expected to fail.
+**Test.** `FeedTest.expiryAndDeletionWaitForTheGroup` and `ConsumerGroupTest`.

@@ -122,6 +122,7 @@ public final class RequestValidator {
           SearchExpressions.validateName(command.getSearch().getDelete());
         }
       }
+      case CONSUMER_GROUP -> ConsumerGroups.validateCommand(command.getConsumerGroup());
       case WRITE_ROWS -> RowFragments.validateCommand(command.getWriteRows());
       case WRITE_VALUES -> validateWriteValues(command.getWriteValues());
       case OPERATION_NOT_SET -> throw checker.createException("a known operation", "none");
@@ -196,6 +197,7 @@ public final class RequestValidator {
               "a number of fields", search.getRangesCount(), 1, SearchExpressions.MAX_FIELD_COUNT);
         }
       }
+      case CONSUMER_GROUP -> ConsumerGroups.validateQuery(query.getConsumerGroup());
       case FIND_REPLY -> validateAwait(query.getFindReply());
       case LIST_TASKS -> StreamIds.validateStreamId(query.getListTasks().getStreamId());
       case GET_DELIVERY -> validateDelivery(query.getGetDelivery());

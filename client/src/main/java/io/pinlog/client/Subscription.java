@@ -113,6 +113,49 @@ public final class Subscription {
             .build());
   }
 
+  /** Starts after the existing records: it gets every record that follows its return. Blocks. */
+  public static Subscription openAtLatest(RequestExecutor executor, List<String> streamTypes) {
+    StoreClient store = new StoreClient(executor);
+    List<SubscriptionCursor> cursors =
+        Futures.await(
+            Partitions.callEach(
+                Futures.await(new ClusterClient(executor).listPartitions()),
+                partition -> readLatestCursor(store, partition, streamTypes)));
+    return resume(
+        executor,
+        SubscriptionCheckpoint.newBuilder()
+            .setFormatVersion(Protocol.FORMAT_VERSION)
+            .addAllStreamTypes(streamTypes)
+            .addAllCursors(cursors)
+            .build());
+  }
+
+  private static CompletableFuture<SubscriptionCursor> readLatestCursor(
+      StoreClient store, GroupInfo partition, List<String> streamTypes) {
+    SubscriptionCursor.Builder cursor =
+        SubscriptionCursor.newBuilder().setSlots(partition.getSlots());
+    return store
+        .readChanges(
+            ReadChangesRequest.newBuilder()
+                .setCursor(cursor)
+                .addAllStreamTypes(streamTypes)
+                .setSkipsToLatest(true)
+                .setMaxRecordCount(1)
+                .build())
+        .thenCompose(
+            page ->
+                page.getCaughtUp()
+                    ? CompletableFuture.completedFuture(page.getCursor())
+                    // Only release 0.3.0 needs the state, which has every deployment.
+                    : store
+                        .getPartitionState(partition.getGroupId())
+                        .thenApply(
+                            state -> {
+                              Slots.checkPartitionSlots(state.getSlots(), partition.getSlots());
+                              return cursor.setLowIndex(state.getAppliedIndex()).build();
+                            }));
+  }
+
   /** Continues after the last record polled before {@code checkpoint} was taken. Blocks. */
   public static Subscription resume(RequestExecutor executor, SubscriptionCheckpoint checkpoint) {
     if (checkpoint.getFormatVersion() != Protocol.FORMAT_VERSION) {

@@ -77,6 +77,11 @@ public interface GroupStateMachine extends StateMachine<List<Response>> {
   /** Returns the applied revocations, or null while corruption hides them. Does not block. */
   @Nullable Set<String> findRevocationKeys();
 
+  /** Only a partition has changes to watch. */
+  default CommitWatches getWatches() {
+    return new CommitWatches();
+  }
+
   WriteHashes getWriteHashes();
 
   /** See {@link HistoryStore#rejectState}. */

@@ -108,6 +108,7 @@ final class UpcastExtension implements WorkerExtension {
       case READ_STREAM ->
           query
               .getReadStreamBuilder()
+              .clearWaitMs()
               .clearUpcast()
               .clearSerialized()
               .setMaxRecordCount(maxRecordCount);

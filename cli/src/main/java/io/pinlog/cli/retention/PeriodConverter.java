@@ -7,7 +7,7 @@ import java.util.regex.Pattern;
 import picocli.CommandLine;
 
 /** Parses and formats periods such as {@code 90d}. It refuses {@code m}, which may mean months. */
-final class PeriodConverter implements CommandLine.ITypeConverter<Duration> {
+public final class PeriodConverter implements CommandLine.ITypeConverter<Duration> {
   private static final Pattern PERIOD =
       Pattern.compile("([0-9]{1,9}) *(s|min|h|d|(?:second|minute|hour|day)s?)");
 
@@ -29,7 +29,7 @@ final class PeriodConverter implements CommandLine.ITypeConverter<Duration> {
   }
 
   /** Uses the largest unit that divides the whole seconds of {@code periodMs}. */
-  static String formatPeriod(long periodMs) {
+  public static String formatPeriod(long periodMs) {
     Duration period = Duration.ofMillis(periodMs);
     if (period.toSecondsPart() != 0 || period.toMinutes() == 0) {
       return period.toSeconds() + "s";

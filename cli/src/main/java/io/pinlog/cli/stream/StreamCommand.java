@@ -9,9 +9,10 @@ import picocli.CommandLine.Command;
 @AutoService(TopLevelCommand.class)
 @Command(
     name = "stream",
-    description = "Read, append to, hand off, export and delete streams.",
+    description = "Read, follow, append to, hand off, export and delete streams.",
     subcommands = {
       ReadCommand.class,
+      FollowCommand.class,
       AppendCommand.class,
       HandoffCommand.class,
       ExportCommand.class,

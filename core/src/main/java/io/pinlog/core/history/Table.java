@@ -8,6 +8,7 @@ import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.FeedRecord;
 import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.RequestOutcome;
+import io.pinlog.api.v1.StoredConsumerGroup;
 import io.pinlog.api.v1.StoredIndex;
 import io.pinlog.api.v1.StoredRetention;
 import io.pinlog.api.v1.StreamRecord;
@@ -98,6 +99,7 @@ public enum Table {
   REVOKED_TOKENS(86, Split.SHARED, Backup.DROPPED, Deletion.NONE),
   /** See {@link BackupMarkerTable}. */
   BACKUP_MARKERS(108, Split.SHARED, Backup.DROPPED, Deletion.NONE),
+  CONSUMER_GROUPS(121, Split.SHARED, Backup.COPIED, Deletion.NONE, StoredConsumerGroup.parser()),
   ;
 
   /** Where a key has the slot that selects its half. */

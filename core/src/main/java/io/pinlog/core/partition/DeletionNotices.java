@@ -70,15 +70,31 @@ final class DeletionNotices {
     return getMaximum(RetentionTables.readTypes(reader), StoredRetention::getLastDeletionIndex);
   }
 
-  /** Returns at most {@code maxCount} notices of the type, in log order. */
+  /** An empty {@code streamTypes} selects every type. */
+  static long getTrimmedIndex(HistoryReader reader, Set<String> streamTypes) {
+    return getMaximum(readTypes(reader, streamTypes), StoredRetention::getTrimmedIndex);
+  }
+
+  private static Map<String, StoredRetention> readTypes(
+      HistoryReader reader, Set<String> streamTypes) {
+    Map<String, StoredRetention> types = RetentionTables.readTypes(reader);
+    types.keySet().removeIf(type -> !streamTypes.isEmpty() && !streamTypes.contains(type));
+    return types;
+  }
+
+  /** Returns at most {@code maxCount} notices of the type that no group holds, in log order. */
   static List<StreamChange> listOldestNotices(
       HistoryReader reader, String streamType, int maxCount) {
     long firstIndex = RetentionTables.getType(reader, streamType).getFirstNoticeIndex();
+    long lastIndex = GroupCheckpoints.getAcknowledgedNoticeIndex(reader, streamType);
+    if (lastIndex < firstIndex) {
+      return List.of();
+    }
     return listNotices(
         reader,
         streamType,
         RetentionTables.createKey(streamType, firstIndex, ""),
-        Long.MAX_VALUE,
+        lastIndex,
         maxCount);
   }
 
@@ -121,8 +137,7 @@ final class DeletionNotices {
       long maxLogIndex,
       int maxCount,
       Predicate<StreamChange> visitor) {
-    Map<String, StoredRetention> types = RetentionTables.readTypes(reader);
-    types.keySet().removeIf(type -> !streamTypes.isEmpty() && !streamTypes.contains(type));
+    Map<String, StoredRetention> types = readTypes(reader, streamTypes);
     checkNotTrimmed(cursor, getMaximum(types, StoredRetention::getTrimmedIndex));
     long lastIndex =
         Math.min(maxLogIndex, getMaximum(types, StoredRetention::getLastDeletionIndex));
@@ -177,7 +192,7 @@ final class DeletionNotices {
   }
 
   /** Returns the log index up to which the cursor has passed every notice. */
-  private static long getDeliveredIndex(SubscriptionCursorOrBuilder cursor) {
+  static long getDeliveredIndex(SubscriptionCursorOrBuilder cursor) {
     return Math.max(
         cursor.getLowIndex(),
         cursor.getDeletionIndex() - (cursor.getDeletedStreamId().isEmpty() ? 0 : 1));

@@ -10,6 +10,7 @@ import io.pinlog.api.Splits;
 import io.pinlog.api.v1.ApplicationOwnership;
 import io.pinlog.api.v1.BackupQuery;
 import io.pinlog.api.v1.BackupResponse;
+import io.pinlog.api.v1.ConsumerGroupCommand;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.HandoffRequest;
@@ -22,6 +23,7 @@ import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StoreResponse;
 import io.pinlog.api.v1.StoredCatalog;
+import io.pinlog.core.CommitWatches;
 import io.pinlog.core.HistoryStateMachine;
 import io.pinlog.core.StoredFeatureLevel;
 import io.pinlog.core.command.Command;
@@ -49,6 +51,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
   private final SlotRange initialSlots;
   private final ImportHandler importHandler;
   private final PartitionBackups backups;
+  private final CommitWatches watches = new CommitWatches();
 
   /** Belongs to the log entry at {@code entryIndex}. */
   private final Set<String> raisedStreamTypes = new HashSet<>();
@@ -86,6 +89,11 @@ public final class PartitionStateMachine extends HistoryStateMachine {
 
   public PartitionBackups getBackups() {
     return backups;
+  }
+
+  @Override
+  public CommitWatches getWatches() {
+    return watches;
   }
 
   /** Thread-safe. */
@@ -278,9 +286,10 @@ public final class PartitionStateMachine extends HistoryStateMachine {
     return Catalog.loadCatalog(reader, Catalog.EMPTY);
   }
 
-  private static Supplier<Response> applyAppend(CommandContext context, Command.Append append) {
+  private Supplier<Response> applyAppend(CommandContext context, Command.Append append) {
     checkTargetSlot(context.slots, append.stream().getSlot());
     Restore.checkNotRestoring(context.getCatalog());
+    watches.notifyAppend(append.stream());
     return new StreamCommands(context, append.stream()).appendRecords(append);
   }
 
@@ -310,7 +319,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
 
   private static int getMinFeatureLevel(StoreCommand command) {
     return switch (command.getOperationCase()) {
-      case STORE_OUTCOME, SWEEP_OUTCOMES, LIST_REFUSAL, ANONYMIZE_REFUSAL, SEARCH ->
+      case STORE_OUTCOME, SWEEP_OUTCOMES, LIST_REFUSAL, ANONYMIZE_REFUSAL, SEARCH, CONSUMER_GROUP ->
           FeatureLevels.FOURTH_LEVEL;
       default -> 0;
     };
@@ -382,6 +391,13 @@ public final class PartitionStateMachine extends HistoryStateMachine {
               command.getRecordAttempts());
       case RETENTION -> RetentionCommands.applyCommand(context, command.getRetention(), response);
       case SEARCH -> SearchIndexes.applyCommand(context, command.getSearch());
+      case CONSUMER_GROUP -> {
+        ConsumerGroupCommand update = command.getConsumerGroup();
+        response.setConsumerGroup(GroupCheckpoints.applyCommand(context, update));
+        if (!update.hasExtend() && update.getAcquire().getLeaseId() == 0) {
+          watches.notifyKey(CommitWatches.createGroupKey(update.getGroup().getName()));
+        }
+      }
       case WRITE_ROWS -> KeyedRows.writeRows(context, command.getWriteRows());
       case WRITE_VALUES -> Values.writeValues(context, command.getWriteValues());
       case OPERATION_NOT_SET ->
@@ -417,6 +433,10 @@ public final class PartitionStateMachine extends HistoryStateMachine {
                   .findRequests(loadCatalog(view), query.getFindRequests().getRequestIdsList()));
       case SEARCH ->
           response.setSearch(SearchScan.answerQuery(view, loadCatalog(view), query.getSearch()));
+      case CONSUMER_GROUP ->
+          response.setConsumerGroup(
+              new GroupQueries(view, loadCatalog(view), slots, query.getConsumerGroup())
+                  .answerQuery());
       case FIND_REPLY ->
           response.setFindReply(
               new StreamQueries(

@@ -72,7 +72,7 @@ final class StreamDeletion {
       return createConflict(
           stream, "IMPORT_UNFINISHED", "a completed import, found an unfinished one");
     }
-    return null;
+    return GroupCheckpoints.findDeletionRefusal(reader, stream, state.getNextPosition());
   }
 
   static InspectionPage deleteStreams(CommandContext context, DeleteStreamsCommand command) {

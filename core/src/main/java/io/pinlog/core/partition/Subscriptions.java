@@ -34,7 +34,16 @@ final class Subscriptions {
     Slots.checkPartitionSlots(partitionSlots, cursor.getSlots());
     checkOutsideGaps(catalog, cursor);
     long lastLogIndex = catalog.toLogIndex(view.getAppliedIndex());
-    if (cursor.getLowIndex() > lastLogIndex) {
+    if (request.getSkipsToLatest()) {
+      return ReadChangesResponse.newBuilder()
+          .setCursor(
+              SubscriptionCursor.newBuilder()
+                  .setSlots(cursor.getSlots())
+                  .setLowIndex(lastLogIndex)
+                  .setHighIndex(lastLogIndex))
+          .setCaughtUp(true)
+          .build();
+    } else if (cursor.getLowIndex() > lastLogIndex) {
       throw createRefusal(
           ErrorCode.INVALID_ARGUMENT,
           "Expected a subscription watermark of at most the applied index %d, found %d",
@@ -112,7 +121,7 @@ final class Subscriptions {
   }
 
   /** A subscriber whose cursor is in a gap may have received records that the restore lost. */
-  private static void checkOutsideGaps(Catalog catalog, SubscriptionCursor cursor) {
+  static void checkOutsideGaps(Catalog catalog, SubscriptionCursor cursor) {
     long index =
         Math.max(
             cursor.getDeletionIndex(),

@@ -148,6 +148,12 @@ class RetryTest extends PartitionFixture {
         applySuccessfully(createCommand(StoreCommand.OperationCase.STORE_OUTCOME, epoch));
         yield RequestOutcomesTest.createSweep(Long.MAX_VALUE, ByteString.EMPTY);
       }
+      case CONSUMER_GROUP -> {
+        StoreCommand.Builder command = StoreCommand.newBuilder();
+        command.getConsumerGroupBuilder().getGroupBuilder().setName("billing").setFromLatest(true);
+        command.getConsumerGroupBuilder().getCreateBuilder();
+        yield createRequest(command);
+      }
       case SEARCH -> {
         StoreCommand.Builder command = StoreCommand.newBuilder();
         command

@@ -52,6 +52,7 @@ public final class Dispatcher {
           ErrorCode.OVERLOADED, "The stream's slot has too many pending appends");
 
   private final AppendAdmission appendAdmission = new AppendAdmission();
+  private final WaitingQueries waitingQueries = new WaitingQueries();
   private final ClusterNode node;
   private final WorkerLink workerLink;
   private final ReleaseStore releases;
@@ -148,9 +149,15 @@ public final class Dispatcher {
         RequestValidator.validateRequest(request);
         switch (request.getOperationCase()) {
           case STORE_COMMAND, IMPORT_COMMAND, METADATA_COMMAND, RESTORE_COMMAND, REVOKE_TOKEN ->
-              dispatch.addToGroup(request, commands);
-          case STORE_QUERY, IMPORT_QUERY, METADATA_QUERY, BACKUP_QUERY ->
-              dispatch.addToGroup(request, LocalGroup.isScan(request) ? scans : queries);
+              dispatch.addToGroup(addLeaseTime(request), commands);
+          case STORE_QUERY, IMPORT_QUERY, METADATA_QUERY, BACKUP_QUERY -> {
+            if (WaitingQueries.isWaiting(request.getStoreQuery())) {
+              dispatch.startWait(request);
+            } else {
+              dispatch.addToGroup(
+                  addLeaseTime(request), LocalGroup.isScan(request) ? scans : queries);
+            }
+          }
           case WORKFLOW,
               DELIVERY,
               RETENTION,
@@ -178,6 +185,24 @@ public final class Dispatcher {
     if (!refused.isEmpty()) {
       dispatch.sendResponses(refused, Collections.nCopies(refused.size(), APPENDS_OVERLOADED));
     }
+  }
+
+  /** The leases of consumer groups follow the cluster's clock, not a consumer's. */
+  private Request addLeaseTime(Request request) {
+    boolean isCommand = request.getStoreCommand().hasConsumerGroup();
+    if (!isCommand && !request.getStoreQuery().hasConsumerGroup()) {
+      return request;
+    }
+    long timeMs =
+        node.readClusterTime().getMonotonicOffsetMs()
+            + TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+    Request.Builder timed = request.toBuilder();
+    if (isCommand) {
+      timed.getStoreCommandBuilder().getConsumerGroupBuilder().setTimeMs(timeMs);
+    } else {
+      timed.getStoreQueryBuilder().getConsumerGroupBuilder().setTimeMs(timeMs);
+    }
+    return timed.build();
   }
 
   private static void checkFormatVersion(int formatVersion) {
@@ -218,6 +243,31 @@ public final class Dispatcher {
       if (acceptToken(group, request) && admitRequest(untagged)) {
         requestsByGroup.computeIfAbsent(group, key -> new ArrayList<>()).add(untagged);
       }
+    }
+
+    void startWait(Request request) {
+      waitingQueries
+          .awaitResponse(getGroup(request).getWatches(), request, this::executeAlone)
+          .thenAccept(response -> sink.sendResponses(List.of(response)));
+    }
+
+    private CompletableFuture<Response> executeAlone(Request request) {
+      CompletableFuture<Response> result = new CompletableFuture<>();
+      ResponseSink resultSink =
+          new ResponseSink() {
+            @Override
+            public void sendResponses(List<Response> responses) {
+              result.complete(responses.getFirst());
+            }
+
+            @Override
+            public MemoryBudget getBudget() {
+              return sink.getBudget();
+            }
+          };
+      dispatchRequests(
+          Protocol.FORMAT_VERSION, List.of(request), new BatchDispatch(caller, resultSink));
+      return result;
     }
 
     void addWorkerCall(Request request, List<WorkerCall> calls) {

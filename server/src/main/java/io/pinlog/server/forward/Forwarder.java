@@ -14,6 +14,7 @@ import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.ClusterStatus;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.FailDeliveryRequest;
+import io.pinlog.api.v1.FollowStreamRequest;
 import io.pinlog.api.v1.GenerationList;
 import io.pinlog.api.v1.GetProjectionRequest;
 import io.pinlog.api.v1.GetResultRequest;
@@ -48,6 +49,7 @@ import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.RetentionClient;
 import io.pinlog.client.SearchClient;
 import io.pinlog.client.StoreClient;
+import io.pinlog.client.StreamFollower;
 import io.pinlog.client.StreamPager;
 import io.pinlog.client.VersionCounts;
 import io.pinlog.client.WorkflowClient;
@@ -77,6 +79,7 @@ public final class Forwarder {
   private final MemoryBudget budget;
   private final MemoryBudget subscriptionBudget;
   private final RequestBudgets pacing;
+  private final GroupConsumers groupConsumers;
 
   Forwarder(
       PinlogClient executor,
@@ -92,6 +95,7 @@ public final class Forwarder {
     projections = new ProjectionClient(executor);
     cluster = new ClusterClient(executor);
     this.budget = budget;
+    groupConsumers = new GroupConsumers(executor, subscriptionBudget);
   }
 
   public HandoffResponse acquireStream(AcquireStreamRequest request) {
@@ -189,6 +193,19 @@ public final class Forwarder {
 
   public SubscriptionReader openSubscription(SubscribeRequest request) {
     return new SubscriptionReader(executor, subscriptionBudget, pacing, request);
+  }
+
+  public StreamFollower openFollower(FollowStreamRequest request) {
+    StreamFollower follower =
+        request.getFromLatest()
+            ? StreamFollower.openAtLatest(executor, request.getStreamId())
+            : StreamFollower.open(executor, request.getStreamId(), request.getFromPosition());
+    follower.setUpcast(request.getUpcast());
+    return follower;
+  }
+
+  public GroupConsumers getGroupConsumers() {
+    return groupConsumers;
   }
 
   /** Returns when the rollout has ended. */

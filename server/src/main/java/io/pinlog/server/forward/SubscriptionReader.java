@@ -69,7 +69,10 @@ public final class SubscriptionReader implements AutoCloseable {
     subscription =
         request.hasCheckpoint()
             ? Subscription.resume(metered, request.getCheckpoint())
-            : Subscription.open(metered, types);
+            : request.getFromLatest()
+                ? Subscription.resume(
+                    metered, Subscription.openAtLatest(executor, types).getCheckpoint())
+                : Subscription.open(metered, types);
     subscription.setUpcast(upcast);
   }
 

@@ -12,6 +12,7 @@ import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SlotRange;
+import io.pinlog.core.CommitWatches;
 import io.pinlog.core.GroupStateMachine;
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.Replica;
@@ -133,6 +134,11 @@ public final class GroupRuntime implements LocalGroup {
                 .setConfigurationIndex(stateMachine.getConfigurationIndex())
                 .build())
         : Optional.empty();
+  }
+
+  @Override
+  public CommitWatches getWatches() {
+    return stateMachine.getWatches();
   }
 
   @Override

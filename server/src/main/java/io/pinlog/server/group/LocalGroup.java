@@ -3,6 +3,7 @@ package io.pinlog.server.group;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.core.CommitWatches;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,7 @@ public interface LocalGroup {
           LIST_STREAMS,
           LIST_DELIVERIES,
           READ_CHANGES,
+          CONSUMER_GROUP,
           LIST_UNUSED_SNAPSHOTS,
           SEARCH ->
           true;
@@ -41,6 +43,8 @@ public interface LocalGroup {
   int getGroupId();
 
   boolean isLeader();
+
+  CommitWatches getWatches();
 
   /** Replicates and applies validated commands in order. Concurrent calls share log entries. */
   CompletableFuture<List<Response>> executeCommands(List<Request> commands);

@@ -9,12 +9,17 @@ import io.grpc.stub.StreamObserver;
 import io.netty.channel.Channel;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.BatchRequest;
 import io.pinlog.api.v1.ClusterServiceGrpc;
+import io.pinlog.api.v1.ConsumerBatch;
+import io.pinlog.api.v1.ConsumerGroupList;
+import io.pinlog.api.v1.ConsumerGroupServiceGrpc;
 import io.pinlog.api.v1.DeleteStreamRequest;
 import io.pinlog.api.v1.DeployServiceGrpc;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.IndexStatusList;
+import io.pinlog.api.v1.PollGroupRequest;
 import io.pinlog.api.v1.ProjectionServiceGrpc;
 import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.ReleaseManifest;
@@ -27,6 +32,8 @@ import io.pinlog.api.v1.StreamServiceGrpc;
 import io.pinlog.api.v1.SubscribeRequest;
 import io.pinlog.api.v1.SubscriptionPage;
 import io.pinlog.api.v1.WorkflowServiceGrpc;
+import io.pinlog.client.ConsumerGroupClient;
+import io.pinlog.client.GroupConsumer;
 import io.pinlog.client.RetentionClient;
 import io.pinlog.server.forward.Forwarder;
 import io.pinlog.server.forward.ForwarderFactory;
@@ -38,6 +45,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
@@ -75,6 +83,14 @@ public final class PublicServices {
             .addMethod(
                 StreamServiceGrpc.getSubscribeMethod(),
                 ServerCalls.asyncServerStreamingCall(this::startSubscription))
+            .addMethod(
+                StreamServiceGrpc.getFollowStreamMethod(),
+                ServerCalls.asyncServerStreamingCall(
+                    (request, observer) ->
+                        FollowCalls.startCall(
+                            forwarders.getForwarder(CallAuthenticator.getCaller()),
+                            request,
+                            observer)))
             .build(),
         ServerServiceDefinition.builder(WorkflowServiceGrpc.getServiceDescriptor())
             .addMethod(
@@ -164,6 +180,7 @@ public final class PublicServices {
                       return Empty.getDefaultInstance();
                     }))
             .build(),
+        createConsumerGroupService(),
         ServerServiceDefinition.builder(ProjectionServiceGrpc.getServiceDescriptor())
             .addMethod(
                 ProjectionServiceGrpc.getGetProjectionMethod(),
@@ -195,6 +212,58 @@ public final class PublicServices {
                 createHandler(
                     (forwarder, request) -> forwarder.purgeCluster(request.getRequestId())))
             .build());
+  }
+
+  private ServerServiceDefinition createConsumerGroupService() {
+    return ServerServiceDefinition.builder(ConsumerGroupServiceGrpc.getServiceDescriptor())
+        .addMethod(
+            ConsumerGroupServiceGrpc.getPutGroupMethod(),
+            createGroupHandler(ConsumerGroupClient::putGroup))
+        .addMethod(
+            ConsumerGroupServiceGrpc.getGetGroupMethod(),
+            createGroupHandler((client, group) -> client.getGroup(group.getName())))
+        .addMethod(
+            ConsumerGroupServiceGrpc.getListGroupsMethod(),
+            createGroupHandler(
+                (client, _) ->
+                    ConsumerGroupList.newBuilder().addAllGroups(client.listGroups()).build()))
+        .addMethod(
+            ConsumerGroupServiceGrpc.getDeleteGroupMethod(),
+            createGroupHandler(
+                (client, group) -> {
+                  client.deleteGroup(group.getName());
+                  return Empty.getDefaultInstance();
+                }))
+        .addMethod(
+            ConsumerGroupServiceGrpc.getPollBatchMethod(),
+            (call, headers) ->
+                this.<PollGroupRequest, ConsumerBatch>createHandler(
+                        (forwarder, poll) ->
+                            forwarder.getGroupConsumers().pollBatch(poll, call::isCancelled))
+                    .startCall(call, headers))
+        .addMethod(
+            ConsumerGroupServiceGrpc.getAcknowledgeBatchMethod(),
+            createBatchHandler(GroupConsumer::acknowledgeBatch))
+        .addMethod(
+            ConsumerGroupServiceGrpc.getExtendBatchMethod(),
+            createBatchHandler(GroupConsumer::extendBatch))
+        .addMethod(
+            ConsumerGroupServiceGrpc.getReleaseBatchMethod(),
+            createBatchHandler(GroupConsumer::releaseBatch))
+        .build();
+  }
+
+  private <Q extends Message, R extends Message> ServerCallHandler<Q, R> createGroupHandler(
+      BiFunction<ConsumerGroupClient, Q, R> operation) {
+    return createHandler(
+        (forwarder, request) ->
+            operation.apply(forwarder.getGroupConsumers().getClient(), request));
+  }
+
+  private ServerCallHandler<BatchRequest, Empty> createBatchHandler(
+      BiConsumer<GroupConsumer, String> update) {
+    return createHandler(
+        (forwarder, request) -> forwarder.getGroupConsumers().updateBatch(request, update));
   }
 
   private <Q extends Message, R extends Message> ServerCallHandler<Q, R> createHandler(

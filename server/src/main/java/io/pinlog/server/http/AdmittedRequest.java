@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.pinlog.server.forward.Forwarder;
 import io.pinlog.server.forward.ReleaseUpload;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,12 +13,14 @@ import org.jspecify.annotations.Nullable;
  * @param forwarder has the rights of the caller
  * @param upload receives the body if that is a JAR
  * @param confirmation must succeed before the request executes
+ * @param isAbandoned whether the client has closed its connection
  */
 record AdmittedRequest(
     HttpRequest head,
     Forwarder forwarder,
     @Nullable ReleaseUpload upload,
-    CompletableFuture<?> confirmation) {
+    CompletableFuture<?> confirmation,
+    BooleanSupplier isAbandoned) {
   /** Does not block. */
   void closeUpload() {
     if (upload != null) {

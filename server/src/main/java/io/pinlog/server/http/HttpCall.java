@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
@@ -12,6 +13,7 @@ import io.pinlog.server.forward.Forwarder;
 import io.pinlog.server.forward.ReleaseUpload;
 import java.net.URLDecoder;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.regex.MatchResult;
 import org.jspecify.annotations.Nullable;
 
@@ -20,13 +22,16 @@ import org.jspecify.annotations.Nullable;
  *
  * @param forwarder has the rights of the caller
  * @param upload for a deploy: the part of the JAR that precedes {@code body}
+ * @param isAbandoned whether the client has closed its connection
  */
 record HttpCall(
     MatchResult pathMatch,
     InputFields query,
     ByteString body,
     Forwarder forwarder,
-    @Nullable ReleaseUpload upload) {
+    @Nullable ReleaseUpload upload,
+    HttpHeaders headers,
+    BooleanSupplier isAbandoned) {
   /** Returns the decoded text of a group of the path pattern. */
   String getPathValue(int group) {
     String encoded = pathMatch.group(group);

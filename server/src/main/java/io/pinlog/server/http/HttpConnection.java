@@ -2,10 +2,12 @@ package io.pinlog.server.http;
 
 import com.google.protobuf.ByteString;
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.ChannelInputShutdownEvent;
 import io.netty.channel.socket.DuplexChannel;
 import io.netty.handler.codec.TooLongFrameException;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
@@ -18,6 +20,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
@@ -33,6 +36,7 @@ import io.pinlog.server.limits.MemoryBudget;
 import io.pinlog.server.limits.RequestBudgets;
 import io.pinlog.server.limits.StallTimer;
 import io.pinlog.server.security.NodeSecurity;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -68,6 +72,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private boolean executing;
   private boolean writing;
   private boolean refused;
+  private volatile boolean inputClosed;
 
   /** Parts of pipelined requests, which stop the reads. Stopping always costs two system calls. */
   private final Queue<HttpObject> heldMessages = new ArrayDeque<>(1);
@@ -137,13 +142,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
-    if (event instanceof IdleStateEvent && !executing) {
+    if (event instanceof ChannelInputShutdownEvent) {
+      inputClosed = true;
+    } else if (event instanceof IdleStateEvent && !executing) {
       context.close();
     }
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
+    inputClosed = true;
     stallTimer.stopTimer();
     heldMessages.forEach(ReferenceCountUtil::release);
     heldMessages.clear();
@@ -161,7 +169,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private void startRequest(ChannelHandlerContext context, HttpRequest head) {
-    request = guard.admitRequest(head, NodeSecurity.findSession(context.pipeline()));
+    request =
+        guard.admitRequest(head, NodeSecurity.findSession(context.pipeline()), () -> inputClosed);
     if (request.upload() == null) {
       reserveBody(HttpUtil.getContentLength(head, 0L));
     }
@@ -264,6 +273,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void writeResponse(
       ChannelHandlerContext context, HttpRequest head, FullHttpResponse response) {
+    if (response instanceof EventStream events) {
+      startEvents(context, head, events);
+      return;
+    }
     executing = false;
     writing = true;
     pacer.finishBody();
@@ -280,6 +293,51 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
           setChargedBytes(0);
           if (keepAlive && write.isSuccess()) {
             resumeReading(context);
+          } else {
+            context.close();
+          }
+        });
+  }
+
+  /** The connection stays {@link #executing}, and ends with the events. */
+  private void startEvents(ChannelHandlerContext context, HttpRequest head, EventStream events) {
+    pacer.finishBody();
+    setChargedBytes(0);
+    HttpResponse start =
+        new DefaultHttpResponse(events.protocolVersion(), events.status(), events.headers());
+    HttpUtil.setTransferEncodingChunked(start, head.protocolVersion().isKeepAliveDefault());
+    context.write(start);
+    if (head.method().equals(HttpMethod.HEAD)) {
+      writeEvents(context, events, null);
+    } else {
+      readEvents(context, events);
+    }
+  }
+
+  private void readEvents(ChannelHandlerContext context, EventStream events) {
+    CompletableFuture.supplyAsync(events::readEvents, Thread::startVirtualThread)
+        .whenCompleteAsync((text, _) -> writeEvents(context, events, text), context.executor());
+  }
+
+  private void writeEvents(
+      ChannelHandlerContext context, EventStream events, @Nullable String text) {
+    if (text == null) {
+      context.writeAndFlush(LastHttpContent.EMPTY_LAST_CONTENT).addListener(_ -> context.close());
+      return;
+    }
+    ByteBuf content = Unpooled.wrappedBuffer(text.getBytes(StandardCharsets.UTF_8));
+    setChargedBytes(content.readableBytes());
+    writeLeadingSlices(context, content);
+    ChannelFuture written = context.writeAndFlush(new DefaultHttpContent(content));
+    if (!written.isDone()) {
+      stallTimer.startTimer();
+    }
+    written.addListener(
+        write -> {
+          stallTimer.stopTimer();
+          setChargedBytes(0);
+          if (write.isSuccess()) {
+            readEvents(context, events);
           } else {
             context.close();
           }
@@ -304,12 +362,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
     context.write(
         new DefaultHttpResponse(response.protocolVersion(), response.status(), response.headers()));
+    writeLeadingSlices(context, content);
+    return context.writeAndFlush(new DefaultLastHttpContent(content));
+  }
+
+  private void writeLeadingSlices(ChannelHandlerContext context, ByteBuf content) {
     while (content.readableBytes() > StallTimer.PROGRESS_BYTES) {
       context
           .write(new DefaultHttpContent(content.readRetainedSlice(StallTimer.PROGRESS_BYTES)))
           .addListener(_ -> stallTimer.recordProgress());
     }
-    return context.writeAndFlush(new DefaultLastHttpContent(content));
   }
 
   /**

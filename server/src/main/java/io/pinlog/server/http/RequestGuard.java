@@ -18,6 +18,7 @@ import io.pinlog.server.security.AccessControl;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLSession;
@@ -48,7 +49,8 @@ final class RequestGuard {
   }
 
   /** {@code session} is null on a plaintext connection. */
-  AdmittedRequest admitRequest(HttpRequest head, @Nullable SSLSession session) {
+  AdmittedRequest admitRequest(
+      HttpRequest head, @Nullable SSLSession session, BooleanSupplier isAbandoned) {
     if (head.uri().contains("#")) {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT, "Expected %23 for each # in the request's path and query");
@@ -78,7 +80,8 @@ final class RequestGuard {
         path.equals(NodeRoutes.METRICS_PATH) || path.equals(NodeRoutes.DESCRIPTION_PATH)
             ? access.confirmCaller(caller)
             : CompletableFuture.completedFuture(caller);
-    return new AdmittedRequest(head, forwarders.getForwarder(caller), upload, confirmation);
+    return new AdmittedRequest(
+        head, forwarders.getForwarder(caller), upload, confirmation, isAbandoned);
   }
 
   /** The authority of an absolute target replaces the Host header (RFC 9112, section 3.2.2). */

@@ -64,6 +64,7 @@ public final class RouteTable {
     StreamRoutes.addRoutes(routes);
     RetentionRoutes.addRoutes(routes);
     IndexRoutes.addRoutes(routes);
+    ConsumerGroupRoutes.addRoutes(routes);
     AdminRoutes.addRoutes(routes, imports);
     ConsoleRoutes.addRoutes(routes);
     NodeRoutes.addRoutes(routes, readinessProblem, registry);
@@ -92,6 +93,7 @@ public final class RouteTable {
             .replace(".", "\\.")
             // The workflow TYPE/result is no request for a result.
             .replace("{type}/{key}/result", "((?=.+?(?:/|%2[Ff]).*/result).+)/result")
+            .replace("{type}/{key}/events", "((?=.+?(?:/|%2[Ff]).*/events).+)/events")
             .replace("{type}/{key}", "(.+)")
             .replace("{key}", "(.*)")
             .replaceAll("\\{\\w+}", "([^/]+)");
@@ -192,7 +194,14 @@ public final class RouteTable {
       AdmittedRequest request,
       ByteString body) {
     InputFields query = HttpCall.parseQuery(target, route.queryNames());
-    return new HttpCall(path, query, body, request.forwarder(), request.upload());
+    return new HttpCall(
+        path,
+        query,
+        body,
+        request.forwarder(),
+        request.upload(),
+        request.head().headers(),
+        request.isAbandoned());
   }
 
   /** A trailing slash is ignored only if it can neither end a key nor precede an empty value. */

@@ -7,9 +7,12 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.base.Splitter;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.AcquireStreamRequest;
 import io.pinlog.api.v1.AppendRequest;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.ListStreamsResponse;
@@ -22,6 +25,8 @@ import io.pinlog.api.v1.SubscribeRequest;
 import io.pinlog.api.v1.SubscriptionCheckpoint;
 import io.pinlog.api.v1.SubscriptionCursor;
 import io.pinlog.api.v1.SubscriptionPage;
+import io.pinlog.client.Futures;
+import io.pinlog.client.StoreClient;
 import io.pinlog.server.forward.SubscriptionReader;
 import java.time.Duration;
 import java.util.List;
@@ -39,10 +44,18 @@ final class StreamRoutes {
   private StreamRoutes() {}
 
   static void addRoutes(RouteTable routes) {
+    routes.addRoute(
+        GET,
+        "/v1/streams/{type}/{key}/events",
+        StreamRoutes::openEventsOrReadStream,
+        "from",
+        "limit",
+        "upcast",
+        "archived");
     routes.addJsonRoute(
         GET,
         "/v1/streams/{type}/{key}",
-        StreamRoutes::readStream,
+        call -> readStream(call, call.getPathValue(1)),
         "from",
         "limit",
         "upcast",
@@ -54,6 +67,7 @@ final class StreamRoutes {
         "/v1/changes",
         call -> readChanges(call, call.query()),
         "types",
+        "from",
         "cursor",
         "waitMs",
         "upcast");
@@ -63,6 +77,7 @@ final class StreamRoutes {
         "/v1/changes",
         call -> readChanges(call, call.parseBody("cursor")),
         "types",
+        "from",
         "waitMs",
         "upcast");
     List<String> filters =
@@ -76,12 +91,43 @@ final class StreamRoutes {
         Stream.concat(filters.stream(), SEARCH_FIELDS.stream()).toArray(String[]::new));
   }
 
-  private static JsonNode readStream(HttpCall call) {
+  /** Parses a subscription's {@code from}, which is by default the earliest record. */
+  static boolean isFromLatest(InputFields fields) {
+    return fields.hasField("from")
+        && fields.decodeString(
+            "from",
+            "earliest or latest",
+            text ->
+                switch (text.toLowerCase(Locale.ROOT)) {
+                  case "earliest" -> false;
+                  case "latest" -> true;
+                  default -> throw new IllegalArgumentException(text);
+                });
+  }
+
+  /** The same URL also reads a stream whose key ends with /events. */
+  private static FullHttpResponse openEventsOrReadStream(HttpCall call) {
+    String streamId = call.getPathValue(1);
+    if (!EventStream.isRequested(call)) {
+      try {
+        return HttpResponses.createJsonResponse(readStream(call, streamId + "/events"));
+      } catch (PinlogException e) {
+        if (e.getCode() != ErrorCode.NOT_FOUND
+            || !Futures.await(new StoreClient(call.forwarder().getExecutor()).loadHead(streamId))
+                .hasHead()) {
+          throw e;
+        }
+      }
+    }
+    return EventStream.open(call, streamId);
+  }
+
+  private static JsonNode readStream(HttpCall call, String streamId) {
     ReadStreamResponse page =
         call.forwarder()
             .readStream(
                 ReadStreamRequest.newBuilder()
-                    .setStreamId(call.getPathValue(1))
+                    .setStreamId(streamId)
                     .setFromPosition(call.query().getLong("from", 0))
                     .setUpcast(call.query().getFlag("upcast"))
                     .setArchived(call.query().getFlag("archived"))
@@ -192,6 +238,7 @@ final class StreamRoutes {
     Duration idleTimeout = Duration.ofMillis(Math.min(query.getLong("waitMs", 0), MAX_WAIT_MS));
     SubscribeRequest.Builder request =
         SubscribeRequest.newBuilder()
+            .setFromLatest(isFromLatest(query))
             .setUpcast(query.getFlag("upcast"))
             .addAllStreamTypes(
                 Splitter.on(',').omitEmptyStrings().split(query.getString("types", "")));

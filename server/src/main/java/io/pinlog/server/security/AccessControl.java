@@ -79,6 +79,13 @@ public interface AccessControl {
     return request ->
         authorizeRequest(caller, request)
             .thenCompose(executor::execute)
-            .thenApply(response -> ResponseFilter.filterResponse(caller, response));
+            .thenApply(response -> ResponseFilter.filterResponse(caller, response))
+            .thenApply(
+                response -> {
+                  if (response.hasFailure()) {
+                    throw new PinlogException(response.getFailure());
+                  }
+                  return response;
+                });
   }
 }

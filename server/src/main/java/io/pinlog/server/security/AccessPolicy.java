@@ -116,6 +116,13 @@ final class AccessPolicy {
                 forStreamType(ROLE_DEPLOY, command.getSearch().getDelete().getStreamType());
             default -> NODE_ONLY;
           };
+      // An acknowledgement takes records from the group's other consumers, so it is a write.
+      case CONSUMER_GROUP ->
+          forStreamTypes(
+              command.getConsumerGroup().hasCreate() || command.getConsumerGroup().hasDelete()
+                  ? ROLE_DEPLOY
+                  : ROLE_WRITE,
+              command.getConsumerGroup().getGroup().getStreamTypesList());
       case DECLARE_STREAM_TYPE ->
           forStreamType(ROLE_WRITE, command.getDeclareStreamType().getStreamType());
       default -> NODE_ONLY;
@@ -137,6 +144,11 @@ final class AccessPolicy {
             case LIST_INDEXES -> forStreamType(ROLE_READ, query.getSearch().getListIndexes());
             default -> NODE_ONLY;
           };
+      // ResponseFilter removes the groups of other applications.
+      case CONSUMER_GROUP ->
+          query.getConsumerGroup().hasList()
+              ? forAnyScope(ROLE_READ)
+              : forStreamTypes(ROLE_WRITE, query.getConsumerGroup().getStreamTypesList());
       case READ_CHANGES -> forStreamTypes(ROLE_READ, query.getReadChanges().getStreamTypesList());
       // ResponseFilter removes the other applications.
       case GET_PARTITION_STATE -> forAnyScope(ROLE_READ);

@@ -3,6 +3,9 @@ package io.pinlog.server.security;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import io.pinlog.api.Failures;
+import io.pinlog.api.v1.ConsumerGroupList;
+import io.pinlog.api.v1.ConsumerGroupResult;
+import io.pinlog.api.v1.ConsumerGroupStatus;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Identity;
 import io.pinlog.api.v1.NodeStatus;
@@ -60,6 +63,8 @@ public final class ResponseFilter {
       Response.Builder filtered = response.toBuilder();
       removeStreamTypes(filtered.getClusterBuilder().getNodeStatusBuilder());
       return filtered.build();
+    } else if (response.getStore().getConsumerGroup().hasList()) {
+      return filterGroups(caller, response);
     } else if (response.getStore().hasPartitionState()) {
       Response.Builder filtered = response.toBuilder();
       filtered
@@ -68,6 +73,25 @@ public final class ResponseFilter {
       return filtered.build();
     }
     return response;
+  }
+
+  private static Response filterGroups(Identity caller, Response response) {
+    List<String> scope = caller.getApplicationsList();
+    ConsumerGroupResult result = response.getStore().getConsumerGroup();
+    Response.Builder filtered = response.toBuilder();
+    ConsumerGroupList.Builder visible =
+        filtered.getStoreBuilder().getConsumerGroupBuilder().getListBuilder().clearGroups();
+    for (ConsumerGroupStatus group : result.getList().getGroupsList()) {
+      if (group.getApplicationsCount() > 0 && scope.containsAll(group.getApplicationsList())) {
+        visible.addGroups(group);
+      } else if (result.getIsNamed()) {
+        return Failures.createResponse(
+            ErrorCode.PERMISSION_DENIED,
+            "Token %s: expected a consumer group of the applications %s, found that %s reads others"
+                .formatted(caller.getName(), scope, group.getGroup().getName()));
+      }
+    }
+    return filtered.build();
   }
 
   private static void removeStreamTypes(NodeStatus.Builder node) {

@@ -322,6 +322,7 @@ paths:
       summary: Read the next page of a subscription.
       x-role: read
       parameters:
+        - $ref: "#/components/parameters/changesFrom"
         - $ref: "#/components/parameters/types"
         - $ref: "#/components/parameters/cursor"
         - $ref: "#/components/parameters/waitMs"
@@ -336,6 +337,7 @@ paths:
       summary: Read the next page of a subscription whose cursor is too long for a URL.
       x-role: read
       parameters:
+        - $ref: "#/components/parameters/changesFrom"
         - $ref: "#/components/parameters/types"
         - $ref: "#/components/parameters/waitMs"
         - $ref: "#/components/parameters/upcast"
@@ -345,6 +347,129 @@ paths:
         "200":
           description: Success.
           content: {application/json: {schema: {$ref: "#/components/schemas/ChangePage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/streams/{type}/{key}/events:
+    get:
+      operationId: followStream
+      summary: Follow a stream with server-sent events, each with a Change. Send Accept text/event-stream, because the URL also reads a stream whose key ends with /events.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/key"
+        - $ref: "#/components/parameters/eventsFrom"
+        - $ref: "#/components/parameters/upcast"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/archived"
+      responses:
+        "200":
+          description: Success.
+          content: {text/event-stream: {schema: {type: string}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/consumer-groups:
+    get:
+      operationId: listConsumerGroups
+      summary: List the consumer groups.
+      x-role: read
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ConsumerGroups"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/consumer-groups/{name}:
+    put:
+      operationId: putConsumerGroup
+      summary: Create a consumer group, or set its options.
+      x-role: deploy
+      parameters:
+        - $ref: "#/components/parameters/name"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/ConsumerGroupDefinition"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ConsumerGroup"}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: getConsumerGroup
+      summary: Get a consumer group's status.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/name"
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ConsumerGroup"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteConsumerGroup
+      summary: Delete a consumer group. Safe to repeat.
+      x-role: deploy
+      parameters:
+        - $ref: "#/components/parameters/name"
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/consumer-groups/{name}/poll:
+    post:
+      operationId: pollBatch
+      summary: Lease the next records.
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/waitMs"
+      requestBody:
+        content: {application/json: {schema: {$ref: "#/components/schemas/BatchPoll"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/ConsumerBatch"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/consumer-groups/{name}/extend:
+    post:
+      operationId: extendBatch
+      summary: Restart a batch's ack timeout.
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/name"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/BatchReceipt"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/consumer-groups/{name}/ack:
+    post:
+      operationId: acknowledgeBatch
+      summary: Store the checkpoint after a batch. Safe to repeat.
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/name"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/BatchReceipt"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/consumer-groups/{name}/release:
+    post:
+      operationId: releaseBatch
+      summary: Let the next poll have the records of a batch.
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/name"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/BatchReceipt"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {type: object}}}
         default: {$ref: "#/components/responses/Error"}
   /v1/indexes:
     get:
@@ -675,7 +800,7 @@ components:
     requestId: {name: requestId, in: query, description: Makes a refusal final., schema: {type: string}}
     type: {name: type, in: path, required: true, description: The stream type., schema: {type: string}}
     key: {name: key, in: path, required: true, description: Percent-encoded UTF-8., schema: {type: string}}
-    name: {name: name, in: path, required: true, description: The projection or the index., schema: {type: string}}
+    name: {name: name, in: path, required: true, description: "The projection, the index or the consumer group.", schema: {type: string}}
     application: {name: application, in: path, required: true, schema: {type: string}}
     typeFilter: {name: type, in: query, description: Required with a token that is limited to applications., schema: {type: string}}
     types: {name: types, in: query, description: Comma-separated stream types., schema: {type: string}}
@@ -694,6 +819,8 @@ components:
     cursor: {name: cursor, in: query, description: The cursor of the previous page., schema: {type: string}}
     limit: {name: limit, in: query, description: The most items in the page., schema: {type: integer, format: int32}}
     from: {name: from, in: query, description: The first position., schema: {type: integer, format: int64}}
+    changesFrom: {name: from, in: query, description: Where a subscription without a cursor starts., schema: {enum: [earliest, latest]}}
+    eventsFrom: {name: from, in: query, description: "The first position, or latest. The header Last-Event-ID overrides it.", schema: {type: string}}
     position: {name: position, in: query, description: The record to wait for. Defaults to the last one., schema: {type: integer, format: int64}}
     timeoutMs: {name: timeoutMs, in: query, description: Defaults to 10000 and is capped at 20000., schema: {type: integer, format: int64}}
     after: {name: after, in: query, description: The next of the previous page., schema: {type: string}}
@@ -1048,6 +1175,48 @@ components:
       required: [streamId]
       properties:
         streamId: {type: string}
+    ConsumerGroupDefinition:
+      type: object
+      properties:
+        types: {type: array, description: All types if absent or empty., items: {type: string}}
+        from: {enum: [earliest, latest]}
+        ackTimeoutMs: {type: integer, format: int32, default: 30000}
+        holdsDeletions: {type: boolean, default: true}
+    ConsumerGroup:
+      type: object
+      allOf: [{$ref: "#/components/schemas/ConsumerGroupDefinition"}]
+      required: [name, unknownTypes, lagMs, pendingPartitionCount, leasedPartitionCount, absentPartitionCount, problem]
+      properties:
+        name: {type: string}
+        unknownTypes: {type: array, items: {type: string}}
+        lagMs: {type: integer, format: int64}
+        pendingPartitionCount: {type: integer, format: int32}
+        leasedPartitionCount: {type: integer, format: int32}
+        absentPartitionCount: {type: integer, format: int32}
+        problem: {type: string}
+    ConsumerGroups:
+      type: object
+      required: [groups]
+      properties:
+        groups: {type: array, items: {$ref: "#/components/schemas/ConsumerGroup"}}
+    BatchPoll:
+      type: object
+      properties:
+        limit: {type: integer, format: int32, default: 100, maximum: 10000}
+        waitMs: {type: integer, format: int32, default: 0}
+        upcast: {type: boolean}
+    ConsumerBatch:
+      type: object
+      required: [changes, receipt, attempt]
+      properties:
+        changes: {type: array, items: {$ref: "#/components/schemas/Change"}}
+        receipt: {type: [string, "null"]}
+        attempt: {type: integer, format: int32}
+    BatchReceipt:
+      type: object
+      required: [receipt]
+      properties:
+        receipt: {type: string}
     SlotRange:
       type: object
       required: [start, end]

@@ -8,10 +8,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.BatchReceipt;
+import io.pinlog.api.v1.BatchRequest;
+import io.pinlog.api.v1.ConsumerGroup;
+import io.pinlog.api.v1.ConsumerGroupCommand;
 import io.pinlog.api.v1.FailDeliveryRequest;
 import io.pinlog.api.v1.PartitionSearch;
 import io.pinlog.api.v1.TokenRole;
+import io.pinlog.client.ConsumerGroupClient;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 
@@ -58,8 +65,11 @@ final class AccessMatrix {
   private final List<Token> tokens = new ArrayList<>();
   private final String foreignToken = SecuredCluster.createSingleNode().adminToken;
 
+  private final ConsumerGroupClient groups;
+
   AccessMatrix(SecuredCluster cluster) {
     cluster.deployExample("freight-v1");
+    groups = new ConsumerGroupClient(cluster.extension.getClient());
     // The wrong scope has the names of freight's stream type and projection, which must not count.
     List<List<String>> scopes =
         List.of(
@@ -75,10 +85,33 @@ final class AccessMatrix {
     }
   }
 
+  /** Returns a receipt that is well-formed, and belongs to no batch. */
+  static String createReceipt() {
+    return Base64.getUrlEncoder()
+        .encodeToString(BatchReceipt.newBuilder().addSlots(Slots.ALL).build().toByteArray());
+  }
+
+  /** The permission depends on the stored group, which {@code operation} may delete. */
+  Operation withConsumerGroup(Operation operation) {
+    return token -> {
+      groups.putGroup(
+          ConsumerGroup.newBuilder().setName("claim-totals").addStreamTypes("claim").build());
+      try {
+        return operation.sendRequest(token);
+      } finally {
+        groups.deleteGroup("claim-totals");
+      }
+    };
+  }
+
   /** Makes the fields of {@code message} that are outside a oneof refer to the application. */
   static Message.Builder fillFields(Message.Builder message) {
     if (message instanceof FailDeliveryRequest.Builder request) {
       request.getIdBuilder().setSenderId("claim/a");
+    } else if (message instanceof ConsumerGroupCommand.Builder command) {
+      command.getGroupBuilder().addStreamTypes("claim");
+    } else if (message instanceof BatchRequest.Builder batch) {
+      batch.setReceipt(createReceipt());
     } else if (message instanceof PartitionSearch.Builder search) {
       search.getRequestBuilder().setStreamType("claim");
     }

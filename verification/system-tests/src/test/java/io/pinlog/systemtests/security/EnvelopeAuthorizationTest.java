@@ -52,6 +52,9 @@ class EnvelopeAuthorizationTest {
       READ APPLICATION await retention.query_archive
       READ APPLICATION store_query.search.search store_query.search.list_indexes
       DEPLOY APPLICATION store_command.search.create store_command.search.delete
+      READ ANY store_query.consumer_group.list
+      DEPLOY APPLICATION store_command.consumer_group.create store_command.consumer_group.delete
+      WRITE APPLICATION store_query.consumer_group store_command.consumer_group
       DEPLOY APPLICATION workflow.reset workflow.reset_with_actions
       DEPLOY ANY blob.get_status blob.write_chunk blob.fetch deploy.inspect_release
       DEPLOY APPLICATION deploy.rollout.deploy deploy.rollout.rollback deploy.rollout.patch

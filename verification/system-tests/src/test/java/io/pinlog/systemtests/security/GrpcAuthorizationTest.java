@@ -132,7 +132,9 @@ class GrpcAuthorizationTest {
     if (name.startsWith("grpc.health.v1.Health/")) {
       assertThat(operation.sendRequest("")).isNotIn("UNAUTHENTICATED", "PERMISSION_DENIED");
     } else {
-      matrix.checkOperation(getExpectedAccess(method.getName()), operation);
+      matrix.checkOperation(
+          getExpectedAccess(method.getName()),
+          name.contains("ConsumerGroupService") ? matrix.withConsumerGroup(operation) : operation);
     }
   }
 
@@ -153,6 +155,11 @@ class GrpcAuthorizationTest {
       case "ListDeliveries", "Search", "ListIndexes" -> new Access(ROLE_READ, Scope.APPLICATION);
       case "FailDelivery", "RequestCancellation", "RetryTask", "CancelTask" ->
           new Access(ROLE_WRITE, Scope.APPLICATION);
+      case "ListGroups" -> new Access(ROLE_READ, Scope.ANY);
+      case "FollowStream", "GetGroup" -> new Access(ROLE_READ, Scope.APPLICATION);
+      case "PollBatch", "AcknowledgeBatch", "ExtendBatch", "ReleaseBatch" ->
+          new Access(ROLE_WRITE, Scope.APPLICATION);
+      case "PutGroup", "DeleteGroup" -> new Access(ROLE_DEPLOY, Scope.APPLICATION);
       case "PurgeCluster" -> new Access(ROLE_ADMIN, Scope.CLUSTER);
       case "GetRetentionPolicy", "ListRetentionPolicies", "PreviewRetentionPolicy" ->
           new Access(ROLE_READ, Scope.APPLICATION);

@@ -75,6 +75,10 @@ class OpenApiTest {
           Map.entry("cancelTask", "{requestId: r5, taskId: 'signal:0:0'}"),
           Map.entry("cancelWorkflow", "{requestId: r2}"),
           Map.entry("requestCancellation", "{requestId: r7}"),
+          Map.entry("putConsumerGroup", "{types: [claim]}"),
+          Map.entry("extendBatch", "{receipt: RECEIPT}"),
+          Map.entry("acknowledgeBatch", "{receipt: RECEIPT}"),
+          Map.entry("releaseBatch", "{receipt: RECEIPT}"),
           Map.entry("createIndex", "{fields: [claimant]}"),
           Map.entry("failDelivery", "{deliveryId: '0:0'}"),
           Map.entry("handOffStream", "{owner: test}"),
@@ -92,6 +96,7 @@ class OpenApiTest {
 
   private final Set<String> calledOperations = new HashSet<>();
   private long epoch = 1;
+  private String receipt = AccessMatrix.createReceipt();
 
   @BeforeAll
   static void readDescription() throws Exception {
@@ -153,12 +158,15 @@ class OpenApiTest {
     for (String operationId : List.of("sendSignal", "unparkWorkflow")) {
       callOperation(operationId, "claim");
     }
+    callOperation("putConsumerGroup", "claim");
+    receipt = callOperation("pollBatch", "claim").get("receipt").asText();
     for (String operationId : description.findValuesAsText("operationId")) {
       if (!calledOperations.contains(operationId) && !operationId.startsWith("delete")) {
         callOperation(operationId, "claim");
       }
     }
     await(new WorkflowClient(EXTENSION.getClient()).cancelWorkflow("claim/schema", "r6", ""));
+    callOperation("deleteConsumerGroup", "claim");
     callOperation("deleteWorkflow", "claim");
     callOperation("deleteIndex", "claim");
     callOperation("deleteStream", "ledger");
@@ -198,7 +206,7 @@ class OpenApiTest {
     AccessMatrix.Operation request =
         token ->
             switch (CLUSTER
-                .sendRequest(token, route.method(), path, createBody(operation))
+                .sendRequest(token, getMethod(route), path, createBody(operation))
                 .statusCode()) {
               case 401 -> "UNAUTHENTICATED";
               case 403 -> "PERMISSION_DENIED";
@@ -211,11 +219,13 @@ class OpenApiTest {
     Scope scope =
         switch (path) {
           case "/v1/imports", "/v1/cluster/purge", "/v1/retention", "/metrics" -> Scope.CLUSTER;
-          case "/v1/cluster", "/v1/applications", "/v1/version-counts" -> Scope.ANY;
+          case "/v1/cluster", "/v1/applications", "/v1/version-counts", "/v1/consumer-groups" ->
+              Scope.ANY;
           default -> path.startsWith("/v1/") ? Scope.APPLICATION : Scope.ANY;
         };
     matrix.checkOperation(
-        new Access(Identities.parseRole(operation.path("x-role").asText("read")), scope), request);
+        new Access(Identities.parseRole(operation.path("x-role").asText("read")), scope),
+        path.startsWith("/v1/consumer-groups/") ? matrix.withConsumerGroup(request) : request);
   }
 
   private JsonNode callOperation(String operationId, String streamType) throws Exception {
@@ -236,7 +246,7 @@ class OpenApiTest {
                 () ->
                     CLUSTER.sendRequest(
                         CLUSTER.adminToken,
-                        route.method(),
+                        getMethod(route),
                         fillPath(route, streamType, "schema", "counter"),
                         createBody(operation)),
                 attempt -> attempt.headers().firstValue("Retry-After").isEmpty());
@@ -259,6 +269,7 @@ class OpenApiTest {
     String body =
         BODIES
             .getOrDefault(operation.get("operationId").asText(), "{}")
+            .replace("RECEIPT", "'" + receipt + "'")
             .replace("epoch: 1", "epoch: " + epoch);
     return BodyPublishers.ofString(validateBody(content, MAPPER.readTree(body)).toString());
   }
@@ -282,7 +293,7 @@ class OpenApiTest {
             .filter(name -> name.matches("types?|sender"))
             .map(name -> "?" + name + "=" + streamType)
             .findFirst()
-            .orElse("");
+            .orElse(route.pathTemplate().endsWith("/events") ? "?from=latest" : "");
     return route
             .pathTemplate()
             .replace("{type}", streamType)
@@ -290,6 +301,11 @@ class OpenApiTest {
             .replace("{application}", application)
             .replace("{name}", "claim-totals")
         + query;
+  }
+
+  /** The body of an event stream never ends. */
+  private static String getMethod(RouteTable.Signature route) {
+    return route.pathTemplate().endsWith("/events") ? "HEAD" : route.method();
   }
 
   private static JsonNode getOperation(RouteTable.Signature route) {

@@ -1,0 +1,172 @@
+package io.pinlog.client;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Splits;
+import io.pinlog.api.v1.GroupProbe;
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.client.internal.Partitions;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the partitions that have a batch for a consumer group. Each is idle, probed, ready or taken
+ * by a poll. A probe waits in the partition's leader, and is renewed only by a poll, so a consumer
+ * without polls sends nothing. Thread-safe.
+ */
+final class ReadyPartitions {
+  private static final int PROBE_WAIT_MS = 5_000;
+  private static final long RETRY_DELAY_MS = 100;
+
+  private final GroupCalls calls;
+
+  // Guarded by this.
+  private final Set<SlotRange> partitions;
+  private final Set<SlotRange> unprobed;
+  private final Set<SlotRange> ready = new LinkedHashSet<>();
+  private final Set<SlotRange> taken = new HashSet<>();
+  private final Set<SlotRange> waiting = new HashSet<>();
+
+  ReadyPartitions(GroupCalls calls, List<SlotRange> ranges) {
+    this.calls = calls;
+    // Consumers that start together must not all begin with the same partition.
+    List<SlotRange> shuffled = new ArrayList<>(ranges);
+    Collections.shuffle(shuffled);
+    partitions = new LinkedHashSet<>(shuffled);
+    unprobed = new LinkedHashSet<>(shuffled);
+  }
+
+  /**
+   * Probes every partition without a wait, and yields once all have answered. Unlike a waiting
+   * probe, that sees every record that was appended before this call.
+   */
+  CompletableFuture<?> probeAll() {
+    List<SlotRange> ranges;
+    synchronized (this) {
+      ranges = List.copyOf(partitions);
+    }
+    CompletableFuture<?> pass = probeRanges(ranges);
+    pass.thenRun(this::notifyPolls);
+    return pass;
+  }
+
+  /** Waits for a partition or for the end of {@code pass}, and returns whether one is ready. */
+  synchronized boolean awaitPass(CompletableFuture<?> pass, long timeoutMs)
+      throws InterruptedException {
+    if (ready.isEmpty() && !pass.isDone()) {
+      TimeUnit.MILLISECONDS.timedWait(this, timeoutMs);
+    }
+    return !ready.isEmpty();
+  }
+
+  /** Waits for a partition or for a probe to renew, and returns whether one is ready. */
+  boolean awaitProbes(long timeoutMs) throws InterruptedException {
+    renewProbes();
+    synchronized (this) {
+      if (ready.isEmpty() && unprobed.isEmpty()) {
+        TimeUnit.MILLISECONDS.timedWait(this, timeoutMs);
+      }
+      return !ready.isEmpty();
+    }
+  }
+
+  /** Starts a waiting probe of each idle partition. */
+  private void renewProbes() {
+    List<SlotRange> ranges;
+    synchronized (this) {
+      unprobed.removeIf(
+          slots -> ready.contains(slots) || taken.contains(slots) || !waiting.add(slots));
+      ranges = List.copyOf(unprobed);
+      unprobed.clear();
+    }
+    for (SlotRange slots : ranges) {
+      calls
+          .probePartition(slots, PROBE_WAIT_MS)
+          .whenComplete((probe, error) -> finishProbe(slots, probe, error));
+    }
+  }
+
+  /** The caller must return each with {@link #returnPartition}. */
+  synchronized List<SlotRange> takePartitions(int maxCount) {
+    List<SlotRange> ranges = ready.stream().limit(maxCount).toList();
+    ranges.forEach(ready::remove);
+    taken.addAll(ranges);
+    return ranges;
+  }
+
+  /** {@code error} is that of the last request to the partition. */
+  synchronized void returnPartition(SlotRange slots, @Nullable Throwable error) {
+    taken.remove(slots);
+    if (error != null && Partitions.hasSplit(error, slots)) {
+      splitPartition(slots).forEach(this::markReady);
+    } else if (partitions.contains(slots)) {
+      unprobed.add(slots);
+      notifyAll();
+    }
+  }
+
+  private CompletableFuture<?> probeRanges(List<SlotRange> ranges) {
+    return CompletableFuture.allOf(
+        ranges.stream()
+            .map(
+                slots ->
+                    calls
+                        .probePartition(slots, 0)
+                        .handle(
+                            (probe, error) -> {
+                              if (error == null ? probe.getIsReady() : !isRetryable(error)) {
+                                markReady(slots);
+                              }
+                              return slots;
+                            }))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** A lasting failure makes the partition ready, so that a poll meets and reports it. */
+  private void finishProbe(SlotRange slots, @Nullable GroupProbe probe, @Nullable Throwable error) {
+    if (error != null && isRetryable(error)) {
+      CompletableFuture.delayedExecutor(RETRY_DELAY_MS, TimeUnit.MILLISECONDS)
+          .execute(() -> finishProbe(slots, GroupProbe.getDefaultInstance(), null));
+      return;
+    }
+    synchronized (this) {
+      waiting.remove(slots);
+      if (probe == null || probe.getIsReady()) {
+        markReady(slots);
+      } else if (partitions.contains(slots)) {
+        unprobed.add(slots);
+        notifyAll();
+      }
+    }
+  }
+
+  private synchronized void markReady(SlotRange slots) {
+    if (partitions.contains(slots) && !taken.contains(slots)) {
+      ready.add(slots);
+      notifyAll();
+    }
+  }
+
+  private synchronized void notifyPolls() {
+    notifyAll();
+  }
+
+  private List<SlotRange> splitPartition(SlotRange slots) {
+    if (!partitions.remove(slots)) {
+      return List.of();
+    }
+    List<SlotRange> halves = List.of(Splits.getLowerHalf(slots), Splits.getUpperHalf(slots));
+    partitions.addAll(halves);
+    return halves;
+  }
+
+  private static boolean isRetryable(Throwable error) {
+    return PinlogException.from(error).isRetryable();
+  }
+}

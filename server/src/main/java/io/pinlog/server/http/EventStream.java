@@ -1,0 +1,100 @@
+package io.pinlog.server.http;
+
+import com.google.protobuf.ByteString;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpVersion;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FollowStreamRequest;
+import io.pinlog.api.v1.StreamChange;
+import io.pinlog.client.StreamFollower;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The response that sends one stream's records as server-sent events. It is only the head: {@link
+ * HttpConnection} reads the body with {@link #readEvents}, after each write has finished.
+ */
+final class EventStream extends DefaultFullHttpResponse {
+  /** Keeps proxies from closing an idle connection, and detects a client that is gone. */
+  private static final Duration HEARTBEAT_INTERVAL = Duration.ofSeconds(5);
+
+  private static final String MEDIA_TYPE = "text/event-stream";
+  private static final String LAST_EVENT_ID = "Last-Event-ID";
+
+  private final StreamFollower follower;
+  private boolean hasStarted;
+  private boolean hasFailed;
+
+  private EventStream(StreamFollower follower) {
+    super(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+    this.follower = follower;
+    headers()
+        .set(HttpResponses.createResponse(MEDIA_TYPE, ByteString.EMPTY).headers())
+        .remove(HttpHeaderNames.CONTENT_LENGTH)
+        .set(HttpHeaderNames.CONNECTION, "close")
+        .set("x-accel-buffering", "no");
+  }
+
+  /** Returns whether the request cannot be a read of a stream whose key ends with /events. */
+  static boolean isRequested(HttpCall call) {
+    return call.headers().get(HttpHeaderNames.ACCEPT, "").contains(MEDIA_TYPE)
+        || call.headers().contains(LAST_EVENT_ID)
+        || call.query().getString("from", "").matches("(?i)latest|earliest");
+  }
+
+  /** A client that reconnects keeps its URL, so its last event's ID overrides {@code from}. */
+  static EventStream open(HttpCall call, String streamId) {
+    InputFields query = call.query();
+    if (query.hasField("limit") || query.hasField("archived")) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "Expected only the query parameters from and upcast for events, found limit or archived");
+    }
+    FollowStreamRequest.Builder request =
+        FollowStreamRequest.newBuilder().setStreamId(streamId).setUpcast(query.getFlag("upcast"));
+    String lastId = call.headers().get(LAST_EVENT_ID, "");
+    if (!lastId.isEmpty()) {
+      if (!lastId.matches("-1|[0-9]{1,18}")) {
+        throw new PinlogException(
+            ErrorCode.INVALID_ARGUMENT,
+            "Header %s: expected a position, found \"%.100s\"".formatted(LAST_EVENT_ID, lastId));
+      }
+      request.setFromPosition(Long.parseLong(lastId) + 1);
+    } else if (query.getString("from", "").matches("-?[0-9]+")) {
+      request.setFromPosition(query.getLong("from"));
+    } else {
+      request.setFromLatest(StreamRoutes.isFromLatest(query));
+    }
+    return new EventStream(call.forwarder().openFollower(request.build()));
+  }
+
+  /** Blocks until the next part of the body is known. Returns null after the last. */
+  @Nullable String readEvents() {
+    if (!hasStarted) {
+      hasStarted = true;
+      // Without an event, this still gives a reconnection its position.
+      return "id: " + (follower.getNextPosition() - 1) + "\n\n";
+    } else if (hasFailed) {
+      return null;
+    }
+    StringBuilder events = new StringBuilder();
+    try {
+      for (StreamChange change : follower.pollChanges(HEARTBEAT_INTERVAL)) {
+        events.append("id: ").append(change.getRecord().getPosition());
+        events.append("\ndata: ").append(ApiJson.formatChange(change)).append("\n\n");
+      }
+    } catch (PinlogException e) {
+      hasFailed = !e.isRetryable();
+      if (hasFailed) {
+        return "event: failure\ndata: " + ApiJson.formatError(e.getFailure()) + "\n\n";
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return null;
+    }
+    return events.isEmpty() ? ":\n\n" : events.toString();
+  }
+}
