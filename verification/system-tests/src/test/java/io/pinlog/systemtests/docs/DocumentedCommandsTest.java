@@ -3,12 +3,16 @@ package io.pinlog.systemtests.docs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pinlog.api.v1.TokenRole;
+import io.pinlog.local.postgres.LocalPostgres;
 import io.pinlog.systemtests.ClusterExtension;
 import io.pinlog.systemtests.security.SecuredCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import java.util.zip.ZipFile;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Nested;
@@ -16,9 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/**
- * Runs the commands of the README and the tutorials, outside the checkout, in a path with spaces.
- */
+/** Runs the commands of the READMEs and the manual, outside the checkout, in a path with spaces. */
 class DocumentedCommandsTest {
   private static final Path ROOT = Path.of(System.getProperty("pinlog.root"));
 
@@ -48,24 +50,47 @@ class DocumentedCommandsTest {
 
   @Test
   void readmeCommandsGiveTheDocumentedResults() throws Exception {
-    MarkdownScript.runPage(ROOT.resolve("README.md"), checkout, "quickstart/cluster", Map.of());
+    MarkdownScript.runPages(
+        List.of(ROOT.resolve("README.md")), checkout, "quickstart/cluster", Map.of());
   }
 
   @Test
-  void starterProjectIsTestedDeployedChangedAndRolledBack() throws Exception {
+  void installedReadmeCommandsGiveTheDocumentedResults() throws Exception {
+    MarkdownScript.runPages(
+        List.of(installation.resolve("README.md")), installation, "cluster", Map.of());
+    assertThat(installation.resolve("docs/api/io/pinlog/sdk/Context.html"))
+        .content()
+        .contains("scheduleEffect");
+  }
+
+  @Test
+  void manualCommandsGiveTheDocumentedResults() throws Exception {
     Path project = Files.createDirectory(directory.resolve("a project"));
     Map<String, String> environment =
-        Map.of(
-            "PINLOG_HOME",
-            installation.toString(),
-            "PATH",
-            installation.resolve("bin") + ":" + System.getenv("PATH"),
-            "MAVEN_OPTS",
-            System.getenv().getOrDefault("MAVEN_OPTS", "")
-                + " -Xmx512m -Dmaven.repo.local="
-                + createLocalRepository());
-    MarkdownScript.runPage(
-        installation.resolve("docs/reference/installation.md"), project, "cluster", environment);
+        new HashMap<>(
+            Map.of(
+                "PINLOG_HOME",
+                installation.toString(),
+                "PATH",
+                installation.resolve("bin") + ":" + System.getenv("PATH"),
+                "MAVEN_OPTS",
+                System.getenv().getOrDefault("MAVEN_OPTS", "")
+                    + " -Xmx512m -Dmaven.repo.local="
+                    + createLocalRepository()));
+    try (LocalPostgres postgres = LocalPostgres.start(Map.of("fsync", "off"));
+        Stream<Path> pages = Files.list(installation.resolve("docs/manual"))) {
+      environment.putAll(
+          Map.of(
+              "PGHOST",
+              "127.0.0.1",
+              "PGPORT",
+              "" + postgres.getPort(),
+              "PGDATABASE",
+              "postgres",
+              "PGUSER",
+              LocalPostgres.USER));
+      MarkdownScript.runPages(pages.sorted().toList(), project, "cluster", environment);
+    }
     assertThat(
             project.resolve("order/target/surefire-reports/com.example.order.OrderLogicTest.txt"))
         .content()

@@ -9,16 +9,19 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
  * Runs the {@code sh} blocks of a page as one script. Every command must succeed, and the output of
- * a line that ends in a comment must contain that comment.
+ * a line that ends in a comment must contain that comment. With {@code # fails: TEXT}, the command
+ * must fail and print that text.
  */
 public final class MarkdownScript {
   private static final Pattern CHECKED_LINE = Pattern.compile("(?m)^(\\S.*?) +# (.*)$");
+  private static final Pattern FAILING_LINE = Pattern.compile("(?m)^(\\S.*?) +# fails: (.*)$");
   private static final Duration TIMEOUT = Duration.ofMinutes(15);
   private static final int NODE_COUNT = 3;
   private static final String PRELUDE =
@@ -26,6 +29,7 @@ public final class MarkdownScript {
       set -euxo pipefail
       curl() { command curl --silent --show-error --fail-with-body --noproxy '*' "$@"; }
       expect_output() { local output; output=$(cat); [[ "$output " == *"$1"[!0-9]* ]]; }
+      expect_failure() { local output; ! output=$("${@:2}" 2>&1) && [[ "$output" == *"$1"* ]]; }
       """;
 
   private MarkdownScript() {}
@@ -41,13 +45,18 @@ public final class MarkdownScript {
     return text;
   }
 
-  /** Runs a page that starts a local cluster, on free ports instead of the default ones. */
-  static void runPage(
-      Path page, Path directory, String clusterDirectory, Map<String, String> environment)
+  /** Runs pages that start a local cluster, on free ports instead of the default ones. */
+  static void runPages(
+      List<Path> pages, Path directory, String clusterDirectory, Map<String, String> environment)
       throws IOException, InterruptedException {
     int basePort = reserveConsecutivePorts();
+    StringBuilder blocks = new StringBuilder();
+    for (Path page : pages) {
+      blocks.append(readBlocks(page, "sh"));
+    }
     String commands =
-        readBlocks(page, "sh")
+        blocks
+            .toString()
             .replace(":7400", ":" + basePort)
             .replace("cluster start", "cluster start --base-port " + basePort);
     assertThat(commands).containsPattern(CHECKED_LINE);
@@ -56,7 +65,9 @@ public final class MarkdownScript {
           "export PINLOG_ADDRESS=127.0.0.1:"
               + basePort
               + "\n"
-              + CHECKED_LINE.matcher(commands).replaceAll("$1 | expect_output '$2'"),
+              + CHECKED_LINE
+                  .matcher(FAILING_LINE.matcher(commands).replaceAll("expect_failure '$2' $1"))
+                  .replaceAll("$1 | expect_output '$2'"),
           directory,
           environment);
     } finally {
