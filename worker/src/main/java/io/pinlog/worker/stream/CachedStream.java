@@ -1,5 +1,6 @@
 package io.pinlog.worker.stream;
 
+import io.pinlog.api.v1.StreamStatus;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.HeadSnapshots;
 import io.pinlog.api.Tasks;
@@ -49,6 +50,9 @@ final class CachedStream {
 
   /** The last batch of steps held a repeated request ID, so the next one probably does too. */
   boolean expectsRetries;
+
+  /** This object's own append has closed the workflow, or followed its close. */
+  private boolean closedByAppend;
 
   /** The weight that the cache has for this entry; 0 if it is not in the cache. */
   volatile int cachedWeight;
@@ -109,6 +113,7 @@ final class CachedStream {
     List<HydratedState> current = List.of();
     try {
       head = nextHead;
+      closedByAppend = nextHead.getStatus() != StreamStatus.STREAM_OPEN;
       snapshots = nextSnapshots;
       current = nextStates.get();
     } finally {
@@ -117,6 +122,15 @@ final class CachedStream {
         states = current;
       }
     }
+  }
+
+  /**
+   * Returns whether the last append has left a closed workflow without tasks. Most are never used
+   * again, and their recent uses would make them displace the open ones.
+   */
+  boolean hasJustFinished() {
+    return closedByAppend
+        && states.stream().allMatch(state -> state.getInstance().getPendingTaskCount() == 0);
   }
 
   List<HydratedState> getStates() {

@@ -93,6 +93,7 @@ final class StreamCache {
     int weight = stream.estimateWeight();
     int cachedWeight = stream.cachedWeight;
     if (stream.getHead().getNextPosition() == 0
+        || stream.hasJustFinished()
         || weight > maxWeight
         || (weight >= MIN_LARGE_WEIGHT && !admitLargeStream(stream, weight))) {
       removeStream(stream);
