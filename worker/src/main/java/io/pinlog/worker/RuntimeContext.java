@@ -9,6 +9,7 @@ import io.pinlog.api.RequestValidator;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.HistoryStart;
 import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
@@ -210,11 +211,7 @@ final class RuntimeContext implements WorkerContext {
     HistoryReplayer selected = urgent ? foregroundReplayer : replayer;
     List<Replay> replays =
         selected.replayStreams(
-            Lists.transform(streamIds, streamId -> HistoryReplayer.createStart(streamId, release)),
-            (_, page, runner) ->
-                page.head().getPin().getLogicVersion() == logicVersion
-                    ? selected.startRehydration(page, release, runner)
-                    : selected.skipStream(page.head()));
+            createStarts(streamIds, release), createStarter(selected, logicVersion, release));
     CallKey key = new CallKey(CallKind.QUERY, release);
     return watchdog.runCalls(
         runner ->
@@ -224,6 +221,41 @@ final class RuntimeContext implements WorkerContext {
                         runner.runLogic(
                             key, () -> inspection.apply(replay.getHead(), replay.replayToHead())))
                 .toList());
+  }
+
+  @Override
+  public <T> List<T> compareStreams(
+      List<String> streamIds,
+      int logicVersion,
+      ByteString release,
+      Function<StreamHead, List<ByteString>> baselinesByHead,
+      Function<ComparingReplayer.Result, T> inspection) {
+    List<ComparingReplayer.Result> results =
+        comparingReplayer.replayStreams(
+            createStarts(streamIds, release),
+            createStarter(replayer, logicVersion, release),
+            head ->
+                head.getPin().getLogicVersion() == logicVersion
+                    ? baselinesByHead.apply(head)
+                    : List.of());
+    CallKey key = new CallKey(CallKind.QUERY, release);
+    return watchdog.runCalls(
+        runner ->
+            results.stream()
+                .map(result -> runner.runLogic(key, () -> inspection.apply(result)))
+                .toList());
+  }
+
+  private static List<HistoryStart> createStarts(List<String> streamIds, ByteString release) {
+    return Lists.transform(streamIds, streamId -> HistoryReplayer.createStart(streamId, release));
+  }
+
+  private static HistoryReplayer.ReplayStarter createStarter(
+      HistoryReplayer selected, int logicVersion, ByteString release) {
+    return (_, page, runner) ->
+        page.head().getPin().getLogicVersion() == logicVersion
+            ? selected.startRehydration(page, release, runner)
+            : selected.skipStream(page.head());
   }
 
   @Override

@@ -134,15 +134,15 @@ final class IndexBatches {
     heads.forEach(
         (streamId, head) -> {
           int version = head.getPin().getLogicVersion();
-          VersionAssignment assignment =
-              assignmentsByVersion.getOrDefault(version, VersionAssignment.getDefaultInstance());
+          VersionAssignment assignment = assignmentsByVersion.get(version);
+          if (assignment != null) {
+            batch.putAssignments(version, assignment);
+          }
           batch
               .addRowsBuilder()
               .mergeFrom(SearchRows.getRow(view, index.getId(), new StreamKey(streamId)))
               .setStreamId(streamId)
-              .setLogicVersion(version)
-              .setRelease(assignment.getRelease())
-              .addAllWithdrawnReleases(assignment.getWithdrawnReleasesList());
+              .setLogicVersion(version);
         });
   }
 
@@ -238,6 +238,10 @@ final class IndexBatches {
     long fingerprint = Keys.decodeLong(assignment.getRelease(), 0);
     for (ByteString release : assignment.getWithdrawnReleasesList()) {
       fingerprint = 31 * fingerprint + Keys.decodeLong(release, 0);
+    }
+    if (assignment.hasQueryCheck() && !assignment.getShadowRelease().isEmpty()) {
+      fingerprint = 37 * fingerprint + Keys.decodeLong(assignment.getShadowRelease(), 0);
+      fingerprint += 2L * assignment.getQueryCheck().getAcceptedFieldsCount();
     }
     return fingerprint | 1;
   }

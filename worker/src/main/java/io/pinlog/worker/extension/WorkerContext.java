@@ -12,6 +12,7 @@ import io.pinlog.engine.Release;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.handler.HandlerExecutor;
 import io.pinlog.worker.link.CommitFeeds;
+import io.pinlog.worker.logic.ComparingReplayer;
 import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.ReleaseCache;
 import io.pinlog.worker.logic.VersionReleases;
@@ -121,6 +122,17 @@ public interface WorkerContext {
       ByteString release,
       boolean urgent,
       BiFunction<StreamHead, HydratedState, T> inspection);
+
+  /**
+   * Like {@link #inspectStreams} in the background. It also compares each query result with that of
+   * the first baseline release that replays the stream.
+   */
+  <T> List<T> compareStreams(
+      List<String> streamIds,
+      int logicVersion,
+      ByteString release,
+      Function<StreamHead, List<ByteString>> baselinesByHead,
+      Function<ComparingReplayer.Result, T> inspection);
 
   /** The arguments of {@link #prepareStreams}. */
   record Preparation(String streamId, int logicVersion, ByteString release) {

@@ -1,12 +1,12 @@
 package io.pinlog.worker.stream;
 
-import io.pinlog.api.v1.StreamStatus;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.HeadSnapshots;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.logic.HydratedState;
 import java.util.ArrayList;

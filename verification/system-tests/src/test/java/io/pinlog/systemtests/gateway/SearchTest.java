@@ -106,6 +106,33 @@ class SearchTest {
   }
 
   @Test
+  void closedWorkflowKeepsItsRowWhileATakeoverChangesItsResult() throws Exception {
+    String source =
+        """
+        import io.pinlog.sdk.*;
+        record Put(long cents) {}
+        @Workflow(application = "fee", type = "fee", version = 1, startsOn = Put.class)
+        class Fee implements Logic<Put, Put> {
+          public Put applyEvent(Put state, Put put, Context context) {
+            return context.completeWorkflow(new Put(put.cents() + %d));
+          }
+        }
+        """;
+    DeployClient deploys = new DeployClient(CLUSTER.getClient());
+    await(deploys.deployRelease(compileRelease(source.formatted(0))));
+    await(sendPut("fee/1", "{\"cents\": 14}"));
+    runCommand("index", "create", "fee", "main", "--fields", "cents");
+
+    // The second takeover makes the first release a former shadow.
+    for (int addedCents : List.of(100, 200)) {
+      await(deploys.deployTakeover(compileRelease(source.formatted(addedCents))));
+      var request = createRequest("cents = 14").setStreamType("fee");
+      assertThat(search.searchWorkflows(request.build()).getHeadsList()).hasSize(1);
+    }
+    runCommand("index", "delete", "fee", "main");
+  }
+
+  @Test
   void divergedWorkflowKeepsItsTimeAfterARollback() throws Exception {
     String source =
         """
