@@ -154,10 +154,19 @@ public final class Deployments {
         .toList();
   }
 
-  /** Returns the fields that any takeover since the last finalization may change. */
-  public static List<String> listAcceptedFields(VersionAssignment assignment) {
+  /** Returns the former shadows and then the current one, if any. */
+  public static List<ByteString> listShadows(VersionAssignment assignment) {
+    return Stream.concat(
+            listFormerShadows(assignment).stream(), Stream.of(assignment.getShadowRelease()))
+        .filter(release -> !release.isEmpty())
+        .toList();
+  }
+
+  /** Returns the fields in which the serving release may differ from one of its shadows. */
+  public static List<String> listAcceptedFields(VersionAssignment assignment, ByteString shadow) {
     return Stream.concat(
             assignment.getDeferredFinalizationsList().stream()
+                .dropWhile(deferred -> !deferred.getShadowRelease().equals(shadow))
                 .map(DeferredFinalization::getQueryCheck),
             Stream.of(assignment.getQueryCheck()))
         .flatMap(check -> check.getAcceptedFieldsList().stream())

@@ -11,7 +11,9 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.worker.deploy.job.DivergenceCheck;
 import io.pinlog.worker.extension.WorkerContext;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -26,31 +28,45 @@ final class SegmentReleases {
   static List<ArchiveReference> findReleases(
       WorkerContext context, String streamId, Deployment deployment) {
     DivergenceCheck check = new DivergenceCheck(context, streamId);
-    return check.listSegments().stream()
-        .map(
-            start ->
-                ArchiveReference.newBuilder()
-                    .setFirstPosition(start.getPosition())
-                    .setHash(
-                        listCandidates(deployment, streamId, start)
-                            .filter(release -> check.canReplay(start, release))
-                            .findFirst()
-                            .orElseThrow(() -> createMismatch(streamId, start)))
-                    .build())
-        .toList();
+    List<StreamRecord> starts = check.listSegments();
+    List<ArchiveReference> references = new ArrayList<>();
+    for (StreamRecord start : starts) {
+      VersionAssignment assignment =
+          Deployments.findReplayAssignment(
+              deployment, StreamIds.getType(streamId), start.getPin().getLogicVersion());
+      if (assignment == null) {
+        throw createMismatch(streamId, start);
+      }
+      ByteString release =
+          Stream.of(
+                  List.of(assignment.getRelease()),
+                  Deployments.listShadows(assignment),
+                  assignment.getWithdrawnReleasesList().reversed())
+              .flatMap(List::stream)
+              .filter(candidate -> check.canReplay(start, candidate))
+              .findFirst()
+              .orElseThrow(() -> createMismatch(streamId, start));
+      references.add(
+          ArchiveReference.newBuilder()
+              .setFirstPosition(start.getPosition())
+              .setHash(
+                  start.equals(starts.getLast())
+                      ? findDisagreeingShadow(check, start, assignment, release).orElse(release)
+                      : release)
+              .build());
+    }
+    return references;
   }
 
-  private static Stream<ByteString> listCandidates(
-      Deployment deployment, String streamId, StreamRecord start) {
-    VersionAssignment assignment =
-        Deployments.findReplayAssignment(
-            deployment, StreamIds.getType(streamId), start.getPin().getLogicVersion());
-    return assignment == null
-        ? Stream.empty()
-        : Stream.concat(
-                Stream.of(assignment.getRelease(), assignment.getShadowRelease()),
-                assignment.getWithdrawnReleasesList().reversed().stream())
-            .filter(release -> !release.isEmpty());
+  /** That shadow answers the stream's queries, and no finalization will compare the archive. */
+  private static Optional<ByteString> findDisagreeingShadow(
+      DivergenceCheck check, StreamRecord start, VersionAssignment assignment, ByteString release) {
+    return Deployments.listShadows(assignment).stream()
+        .filter(
+            shadow ->
+                !check.keepsQueryResult(
+                    start, release, shadow, Deployments.listAcceptedFields(assignment, shadow)))
+        .findFirst();
   }
 
   private static PinlogException createMismatch(String streamId, StreamRecord start) {

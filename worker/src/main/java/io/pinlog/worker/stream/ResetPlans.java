@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ResetWorkflowRequest;
@@ -13,10 +14,13 @@ import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.engine.reset.ResetPlanner;
 import io.pinlog.engine.reset.ResetTarget;
+import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +46,7 @@ final class ResetPlans {
   private final StreamServices services;
   private final ResetWorkflowRequest request;
   private final Map<ByteString, Plan> plansByRelease = new HashMap<>();
+  private final Set<ByteString> outdatedShadows = new HashSet<>();
   private @Nullable Deployment deployment;
   private @Nullable ResetTarget target;
 
@@ -61,11 +66,13 @@ final class ResetPlans {
     endPosition = nextPosition;
     if (!current.equals(deployment)) {
       deployment = current;
+      outdatedShadows.clear();
       plansByRelease.clear();
     }
     if (roundCount == 0) {
       startPosition = nextPosition;
       target = null;
+      outdatedShadows.clear();
       plansByRelease.clear();
       return isHistoryLong();
     }
@@ -79,7 +86,12 @@ final class ResetPlans {
   /** Advances the plans to the head of the last turn. */
   void readHistory() {
     roundCount++;
-    listReleases().forEach(release -> plansByRelease.put(release, advancePlan(release)));
+    for (ByteString release : listReleases()) {
+      Plan plan = advanceUnlessOutdated(release);
+      if (plan != null) {
+        plansByRelease.put(release, plan);
+      }
+    }
   }
 
   ResetTarget getTarget() {
@@ -104,6 +116,28 @@ final class ResetPlans {
     return advancePlan(release).planner();
   }
 
+  /** Like {@link #takePlanner}, but null for a former shadow that cannot replay the history. */
+  @Nullable ResetPlanner takeShadowPlanner(ByteString release) {
+    Plan plan = outdatedShadows.contains(release) ? null : advanceUnlessOutdated(release);
+    return plan == null ? null : plan.planner();
+  }
+
+  /** A former shadow has not executed the steps since its takeover ended. */
+  private @Nullable Plan advanceUnlessOutdated(ByteString release) {
+    try {
+      return advancePlan(release);
+    } catch (PinlogException e) {
+      VersionAssignment assignment = requireNonNull(findAssignment());
+      if (!HistoryReplayer.isReplayFailure(e)
+          || release.equals(assignment.getRelease())
+          || release.equals(assignment.getShadowRelease())) {
+        throw e;
+      }
+      outdatedShadows.add(release);
+      return null;
+    }
+  }
+
   private boolean isHistoryLong() {
     if (endPosition <= SHORT_RECORD_COUNT || endPosition > MAX_QUEUED_RECORD_COUNT) {
       return endPosition > MAX_QUEUED_RECORD_COUNT;
@@ -120,8 +154,9 @@ final class ResetPlans {
     VersionAssignment assignment = findAssignment();
     return assignment == null
         ? List.of()
-        : Stream.of(assignment.getRelease(), assignment.getShadowRelease())
-            .filter(release -> !release.isEmpty())
+        : Stream.concat(
+                Stream.of(assignment.getRelease()), Deployments.listShadows(assignment).stream())
+            .filter(release -> !outdatedShadows.contains(release))
             .toList();
   }
 

@@ -51,7 +51,8 @@ final class ShadowQueries {
 
   private static boolean agreesWithFormerShadow(StreamSession session, HydratedState former) {
     List<String> acceptedFields =
-        Deployments.listAcceptedFields(requireNonNull(session.findAssignment()));
+        Deployments.listAcceptedFields(
+            requireNonNull(session.findAssignment()), former.getRelease());
     try {
       return listChanges(session, former, acceptedFields).isEmpty();
     } catch (PinlogException e) {

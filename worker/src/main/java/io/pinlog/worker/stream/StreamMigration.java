@@ -108,7 +108,11 @@ final class StreamMigration {
         };
     StreamRecord record = migration.record();
     changeCheck.accept(watchdog.runLogic(() -> new MigrationDiff(source, migration.instance())));
-    checkSourceShadow(session, migration);
+    VersionAssignment assignment = session.findAssignment();
+    if (assignment != null) {
+      Deployments.listShadows(assignment)
+          .forEach(shadow -> checkSourceShadow(session, shadow, migration));
+    }
     if (!target.getShadowRelease().isEmpty()) {
       WorkflowDefinition shadow =
           StepExecution.getDefinition(session, target, target.getShadowRelease());
@@ -131,12 +135,9 @@ final class StreamMigration {
    * A view may omit a field that a takeover computes wrongly, and the migration would store it. The
    * two states may have different layouts, so only their migrations can be compared.
    */
-  private void checkSourceShadow(StreamSession session, StepResult.Accepted migration) {
-    VersionAssignment assignment = session.findAssignment();
-    HydratedState state =
-        assignment == null || assignment.getShadowRelease().isEmpty()
-            ? null
-            : session.findState(assignment.getShadowRelease());
+  private void checkSourceShadow(
+      StreamSession session, ByteString release, StepResult.Accepted migration) {
+    HydratedState state = session.findState(release);
     if (state == null) {
       return;
     }

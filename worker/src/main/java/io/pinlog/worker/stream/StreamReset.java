@@ -1,6 +1,8 @@
 package io.pinlog.worker.stream;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
+import io.pinlog.api.Deployments;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestValidator;
@@ -87,8 +89,8 @@ final class StreamReset {
     ResetPlanner plan = plans.takePlanner(assignment.getRelease());
     StreamRecord record = watchdog.runLogic(() -> plan.createRecord(previous, timeMs));
     RequestValidator.validateRecord(session.streamId, record);
-    if (!assignment.getShadowRelease().isEmpty()) {
-      checkShadow(assignment, record);
+    for (ByteString shadow : Deployments.listShadows(assignment)) {
+      checkShadow(shadow, record);
     }
     record = addFinishedEffects(record, plan.listDiscardedTasks());
     if (!request.getDryRun()) {
@@ -155,10 +157,11 @@ final class StreamReset {
   /**
    * No replay recomputes the record, so a rollback could not undo a difference between releases.
    */
-  private void checkShadow(VersionAssignment assignment, StreamRecord record) {
-    ResetPlanner plan = plans.takePlanner(assignment.getShadowRelease());
-    if (!Mismatches.isSameStep(
-        watchdog.runLogic(() -> plan.createRecord(null, record.getTimeMs())), record)) {
+  private void checkShadow(ByteString shadow, StreamRecord record) {
+    ResetPlanner plan = plans.takeShadowPlanner(shadow);
+    if (plan != null
+        && !Mismatches.isSameStep(
+            watchdog.runLogic(() -> plan.createRecord(null, record.getTimeMs())), record)) {
       throw new PinlogException(
           ErrorCode.CONFLICT,
           "Stream %s: the two releases of the takeover restore different states or tasks; run `pinlog finalize` or `pinlog rollback` first"

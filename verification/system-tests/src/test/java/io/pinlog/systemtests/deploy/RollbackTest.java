@@ -11,6 +11,7 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.FieldChanges;
 import io.pinlog.api.v1.JobProgress;
+import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.VersionCounts;
@@ -169,6 +170,14 @@ class RollbackTest {
       assertThat(application.readTotal("closed")).isEqualTo(13);
       assertThatThrownBy(() -> await(deploys.finalizeTakeover(application.name, true, _ -> {})))
           .hasMessageContainingAll("cannot be finalized", closedId);
+      ResetWorkflowRequest reset =
+          ResetWorkflowRequest.newBuilder()
+              .setStreamId(closedId)
+              .setRequestId("reset-" + pass)
+              .setUndoClose(true)
+              .build();
+      assertThatThrownBy(() -> await(new WorkflowClient(CLUSTER.getClient()).resetWorkflow(reset)))
+          .hasMessageContaining(hasDecisions ? "decisions" : "restore different states");
       assertThatThrownBy(() -> await(deploys.retireRelease(application.name, original, false)))
           .hasMessageContaining("not finalized");
       await(

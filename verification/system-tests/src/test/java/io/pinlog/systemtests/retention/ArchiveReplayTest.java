@@ -13,6 +13,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** An archived history replays on its archived releases, whichever release was serving. */
 @Timeout(300)
@@ -32,7 +34,7 @@ class ArchiveReplayTest {
             return note;
           }
           context.emitEvent(new Closed("$STATEMENT"));
-          return context.completeWorkflow(state);
+          return context.completeWorkflow($RESULT);
         }
       }
       """;
@@ -51,6 +53,31 @@ class ArchiveReplayTest {
     runCommand("deploy", "--takeover", buildRelease(tickets, "second"));
 
     assertArchiveReplays(tickets, "a");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, false", "2, false", "2, true"})
+  void archiveKeepsTheResultThatNoTakeoverMayChange(int takeoverCount, boolean isAccepted)
+      throws IOException {
+    var tickets = new TicketApplication(CLUSTER, "result-" + takeoverCount + "-" + isAccepted);
+    runCommand("deploy", buildRelease(tickets, "same", "new Note(\"first\")"));
+    tickets.closeTicket("a");
+    for (int index = 0; index < takeoverCount; index++) {
+      runCommand(
+          "deploy",
+          "--takeover",
+          "--accept-change=" + (isAccepted ? "text" : "other"),
+          buildRelease(tickets, "same", "new Note(\"second\"" + ".trim()".repeat(index) + ")"));
+    }
+
+    assertArchiveReplays(tickets, "a");
+
+    assertThat(
+            CLUSTER
+                .runCommand("workflow", "result", tickets.name() + "/a")
+                .requireSuccess()
+                .output())
+        .contains(isAccepted ? "second" : "first");
   }
 
   @Test
@@ -85,10 +112,18 @@ class ArchiveReplayTest {
   }
 
   private String buildRelease(TicketApplication tickets, String statement) throws IOException {
+    return buildRelease(tickets, statement, "state");
+  }
+
+  private String buildRelease(TicketApplication tickets, String statement, String result)
+      throws IOException {
     return Files.write(
             Files.createTempFile(directory, "release", ".jar"),
             ReleaseCompiler.compileRelease(
-                LOGIC.replace("$NAME", tickets.name()).replace("$STATEMENT", statement)))
+                LOGIC
+                    .replace("$NAME", tickets.name())
+                    .replace("$STATEMENT", statement)
+                    .replace("$RESULT", result)))
         .toString();
   }
 

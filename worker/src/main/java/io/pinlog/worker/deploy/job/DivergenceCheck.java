@@ -2,9 +2,12 @@ package io.pinlog.worker.deploy.job;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.FieldChanges;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.worker.extension.ReplaySummary;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.logic.HistoryReplayer;
 import java.util.List;
@@ -29,7 +32,8 @@ public final class DivergenceCheck {
         start -> {
           starts.put(start.getPosition(), start);
           return ByteString.EMPTY;
-        });
+        },
+        List.of());
     return List.copyOf(starts.values());
   }
 
@@ -55,8 +59,7 @@ public final class DivergenceCheck {
 
   public boolean canReplay(StreamRecord start, ByteString release) {
     try {
-      verifySegments(
-          other -> other.getPosition() == start.getPosition() ? release : ByteString.EMPTY);
+      verifySegments(selectSegment(start, release), List.of());
       return true;
     } catch (PinlogException e) {
       if (!HistoryReplayer.isReplayFailure(e)) {
@@ -66,8 +69,34 @@ public final class DivergenceCheck {
     }
   }
 
-  private void verifySegments(Function<StreamRecord, ByteString> releaseBySegment) {
-    context.verifyStreams(
-        List.of(streamId), (_, start) -> releaseBySegment.apply(start), _ -> List.of());
+  /**
+   * Returns whether {@code release}, which replays the last segment, gives the query result of
+   * {@code baseline}, if that has one.
+   */
+  public boolean keepsQueryResult(
+      StreamRecord start, ByteString release, ByteString baseline, List<String> acceptedFields) {
+    try {
+      ReplaySummary summary = verifySegments(selectSegment(start, release), List.of(baseline));
+      return FieldChanges.listUnaccepted(summary.fieldChanges(), acceptedFields).isEmpty();
+    } catch (PinlogException e) {
+      // The view of the release has thrown, and that of the baseline has not.
+      if (e.getCode() != ErrorCode.LOGIC_FAILED) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  private static Function<StreamRecord, ByteString> selectSegment(
+      StreamRecord start, ByteString release) {
+    return other -> other.getPosition() == start.getPosition() ? release : ByteString.EMPTY;
+  }
+
+  private ReplaySummary verifySegments(
+      Function<StreamRecord, ByteString> releaseBySegment, List<ByteString> baselines) {
+    return context
+        .verifyStreams(
+            List.of(streamId), (_, start) -> releaseBySegment.apply(start), _ -> baselines)
+        .getFirst();
   }
 }

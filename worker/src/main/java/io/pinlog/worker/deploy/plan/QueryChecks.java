@@ -64,7 +64,10 @@ final class QueryChecks {
         if (assignment.hasQueryCheck()) {
           compared.addBaselines(target.toBuilder().setRelease(assignment.getShadowRelease()));
         }
-        acceptedFields.addAll(Deployments.listAcceptedFields(assignment));
+        Deployments.listShadows(assignment)
+            .forEach(
+                shadow ->
+                    acceptedFields.addAll(Deployments.listAcceptedFields(assignment, shadow)));
       }
     }
     return compared.addAllAcceptedFields(acceptedFields);
