@@ -32,8 +32,8 @@ public final class ComparingReplayer {
   private static final long SLOW_REPLAY_NANOS = 2_000_000;
   private static final int SLOW_REPLAY_BACKOFF_FACTOR = 8;
 
-  /** A state at {@code head}, and how its query result differs from the baseline's. */
-  public record Result(StreamHead head, HydratedState state, List<FieldChange> fieldChanges) {}
+  /** A state at {@code head}, and how its query result differs from that of {@code baseline}, if any. */
+  public record Result(StreamHead head, HydratedState state, ByteString baseline, List<FieldChange> fieldChanges) {}
 
   private final HistoryReplayer replayer;
   private final LogicWatchdog watchdog;
@@ -94,7 +94,7 @@ public final class ComparingReplayer {
     }
     if (baselines.isEmpty()) {
       return Lists.transform(
-          replays, replay -> new Result(replay.getHead(), replay.replayToHead(), List.of()));
+          replays, replay -> new Result(replay.getHead(), replay.replayToHead(), ByteString.EMPTY, List.of()));
     }
     List<Replay> alignedReplays =
         replays.stream()
@@ -186,6 +186,7 @@ public final class ComparingReplayer {
                 () ->
                     StateComparison.compareViews(
                         baseline.replayToHead().getInstance(), state.getInstance()));
-    return new Result(replay.getHead(), state, changes);
+    ByteString release = baseline == null ? ByteString.EMPTY : baseline.replayToHead().getRelease();
+ return new Result(replay.getHead(), state, release, changes);
   }
 }

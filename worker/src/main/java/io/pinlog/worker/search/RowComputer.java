@@ -40,8 +40,8 @@ final class RowComputer {
 
   private static final int MAX_DOUBLING_COUNT = 10;
 
-  /** {@code baselines} has the releases that must compute the row instead, if any. */
-  private record Attempt(IndexRow row, List<ByteString> baselines) {}
+  /** Unless it is empty, {@code baseline} is the release that must compute the row instead. */
+  private record Attempt(IndexRow row, ByteString baseline) {}
 
   private final WorkerContext context;
   private final List<String> fields;
@@ -108,11 +108,11 @@ final class RowComputer {
     return IntStream.range(0, rows.size())
         .mapToObj(
             index ->
-                attempts.get(index).baselines().isEmpty()
+                attempts.get(index).baseline().isEmpty()
                     ? attempts.get(index).row()
                     : computeRows(
                             List.of(rows.get(index)),
-                            attempts.get(index).baselines(),
+                            List.of(attempts.get(index).baseline()),
                             _ -> List.of())
                         .getFirst())
         .toList();
@@ -125,19 +125,16 @@ final class RowComputer {
       throw new PinlogException(
           ErrorCode.UNAVAILABLE, "Stream " + head.getStreamId() + " has just migrated");
     }
-    List<String> acceptedFields =
-        isUncompared(head)
-            ? Deployments.listAcceptedFields(assignment)
-            : assignment.getQueryCheck().getAcceptedFieldsList();
+    List<String> acceptedFields = Deployments.listAcceptedFields(assignment, result.baseline());
     if (!FieldChanges.listUnaccepted(result.fieldChanges(), acceptedFields).isEmpty()) {
-      return new Attempt(stored, listBaselines(isUncompared(head)));
+      return new Attempt(stored, result.baseline());
     }
     try {
       List<ByteString> values = SearchFields.encodeFields(result.state().getInstance(), fields);
-      return new Attempt(IndexRow.newBuilder().addAllValues(values).build(), List.of());
+      return new Attempt(IndexRow.newBuilder().addAllValues(values).build(), ByteString.EMPTY);
     } catch (PinlogException e) {
       // A view's failure is no divergence, so no withdrawn release may replace it.
-      return new Attempt(createFailedRow(stored, e.getCode(), BACKOFF_MS), List.of());
+      return new Attempt(createFailedRow(stored, e.getCode(), BACKOFF_MS), ByteString.EMPTY);
     }
   }
 
