@@ -32,8 +32,12 @@ public final class ComparingReplayer {
   private static final long SLOW_REPLAY_NANOS = 2_000_000;
   private static final int SLOW_REPLAY_BACKOFF_FACTOR = 8;
 
-  /** A state at {@code head}, and how its query result differs from that of {@code baseline}, if any. */
-  public record Result(StreamHead head, HydratedState state, ByteString baseline, List<FieldChange> fieldChanges) {}
+  /**
+   * A state at {@code head}, and how its query result differs from that of {@code baseline}, if
+   * any.
+   */
+  public record Result(
+      StreamHead head, HydratedState state, ByteString baseline, List<FieldChange> fieldChanges) {}
 
   private final HistoryReplayer replayer;
   private final LogicWatchdog watchdog;
@@ -94,7 +98,9 @@ public final class ComparingReplayer {
     }
     if (baselines.isEmpty()) {
       return Lists.transform(
-          replays, replay -> new Result(replay.getHead(), replay.replayToHead(), ByteString.EMPTY, List.of()));
+          replays,
+          replay ->
+              new Result(replay.getHead(), replay.replayToHead(), ByteString.EMPTY, List.of()));
     }
     List<Replay> alignedReplays =
         replays.stream()
@@ -187,6 +193,6 @@ public final class ComparingReplayer {
                     StateComparison.compareViews(
                         baseline.replayToHead().getInstance(), state.getInstance()));
     ByteString release = baseline == null ? ByteString.EMPTY : baseline.replayToHead().getRelease();
- return new Result(replay.getHead(), state, release, changes);
+    return new Result(replay.getHead(), state, release, changes);
   }
 }

@@ -166,7 +166,7 @@ final class StepBatch {
    * Returns whether one append has committed every step. Answering them then calls no user code.
    */
   boolean canFinishWithoutBlocking() {
-    CompletableFuture<StoreLink.AppendOutcome> append = session.findPendingAppend();
+    CompletableFuture<StoreLink.AppendOutcome> append = session.writer.findPendingAppend();
     return pending.isEmpty()
         || (round != null
             && round.acceptances().size() == pending.size()
@@ -396,7 +396,7 @@ final class StepBatch {
       if (execution.finishCommit()) {
         maxStepCount = Math.min(2 * maxStepCount, MAX_RECORD_COUNT);
         for (Acceptance acceptance : acceptances) {
-          boolean answered = session.hasStoreAnswered() && acceptance.step().callId() != 0;
+          boolean answered = session.writer.hasStoreAnswered() && acceptance.step().callId() != 0;
           acceptance.step().result().complete(answered ? ANSWERED_BY_STORE : acceptance.response());
         }
         return true;

@@ -317,13 +317,13 @@ final class StepExecution {
         instance.getNextPosition(), records.size(), servingState.getSnapshotBytes())) {
       queuePreviousRelease();
     }
-    session.startAppend(records, headSnapshots, answers, instance);
+    session.writer.startAppend(records, headSnapshots, answers, instance);
   }
 
   /** Waits for the append. Returns false if one of its request IDs is already stored. */
   boolean finishCommit() {
     boolean wasOpen = session.isOpen();
-    if (!session.finishAppend(this::advanceStates)) {
+    if (!session.writer.finishAppend(this::advanceStates)) {
       return false;
     }
     LogicLog.writeMessages(session.streamId, logMessages);

@@ -146,7 +146,7 @@ final class StreamActions {
             .setPosition(head.getNextPosition())
             .setRelease(assignment == null ? ByteString.EMPTY : assignment.getRelease());
     record.setDigest(Digests.computeDigest(head.getDigest(), record));
-    if (!session.appendRecords(List.of(record.build()))) {
+    if (!session.writer.appendRecords(List.of(record.build()))) {
       throw session.createOutdatedException();
     }
     return StepBatch.createResponse(

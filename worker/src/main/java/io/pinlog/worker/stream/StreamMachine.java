@@ -139,7 +139,9 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
     windowEntry = null;
     if (entry != null && session != null) {
       entry.endBatch(
-          session.runner.getCallNanos(), session.getAppendCost(), session.stream.estimateWeight());
+          session.runner.getCallNanos(),
+          session.writer.getAppendCost(),
+          session.stream.estimateWeight());
     } else if (entry != null) {
       entry.endBatch(0, 0, 0);
     }
@@ -227,7 +229,7 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
       resumeAfter(headCheck);
       return;
     }
-    CompletableFuture<?> append = opened.findPendingAppend();
+    CompletableFuture<?> append = opened.writer.findPendingAppend();
     if (append == null) {
       answerBatch(opened, batch);
     } else {
@@ -386,7 +388,7 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
     try {
       if (session != null) {
         scheduler.cache.discardPackedCopy(session.stream);
-        session.abandonAppend();
+        session.writer.abandonAppend();
       }
       failOperations(operations, error);
     } finally {

@@ -69,7 +69,7 @@ final class StreamMigration {
     if (dryRun) {
       return true;
     }
-    if (session.appendRecords(List.of(record))) {
+    if (session.writer.appendRecords(List.of(record))) {
       ReplacedStates.cacheStates(session, source, record, target);
     } else {
       checkCommitted(session, record);

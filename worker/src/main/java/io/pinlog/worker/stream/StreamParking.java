@@ -21,7 +21,7 @@ final class StreamParking {
     Deployment deployment = session.getDeployment();
     if (session.hasRecords()) {
       String reason = failure.getCode() + ": " + failure.getMessage();
-      session.setParking(
+      session.writer.setParking(
           Parking.newBuilder()
               .setReason(reason.substring(0, Math.min(reason.length(), MAX_REASON_LENGTH)))
               .setGeneration(deployment.getGeneration())
@@ -47,7 +47,7 @@ final class StreamParking {
   }
 
   static void unparkStream(StreamSession session) {
-    session.setParking(null, null);
+    session.writer.setParking(null, null);
     LOG.info(
         "Stream {} resumed under generation {}",
         session.streamId,

@@ -200,7 +200,7 @@ final class StreamReset {
         record.getResetBuilder().addIrreversibleTaskIds(task.getTaskId());
       }
     }
-    if (!session.appendRecords(List.of(record.build()))) {
+    if (!session.writer.appendRecords(List.of(record.build()))) {
       throw session.createOutdatedException();
     }
     session.reportDueLinks();

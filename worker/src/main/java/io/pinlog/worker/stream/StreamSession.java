@@ -7,7 +7,6 @@ import io.pinlog.api.Deployments;
 import io.pinlog.api.Failures;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
-import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
@@ -16,16 +15,11 @@ import io.pinlog.api.v1.FindRequestsRequest;
 import io.pinlog.api.v1.FindRequestsResponse;
 import io.pinlog.api.v1.LoadStreamResponse;
 import io.pinlog.api.v1.Ownership;
-import io.pinlog.api.v1.Parking;
-import io.pinlog.api.v1.RecordAttemptsRequest;
-import io.pinlog.api.v1.SetParkingRequest;
 import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamHead;
-import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.Futures;
-import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.link.StoreLink;
 import io.pinlog.worker.logic.FirstPage;
 import io.pinlog.worker.logic.HistoryReplayer;
@@ -41,7 +35,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Exclusive access to one stream: its ownership, its states and its writes. Methods block. One that
+ * Exclusive access to one stream: its ownership, its head and its states. Methods block. One that
  * finds the cache or the ownership outdated throws {@code STALE_EPOCH} or {@code WRONG_POSITION},
  * and {@link #runOperation} starts the operation again.
  */
@@ -50,16 +44,6 @@ final class StreamSession {
 
   /** A snapshot's size understates the heap use of a state that has many small values. */
   private static final int MAX_UNMEASURED_BYTES = 4 << 10;
-
-  /** Whatever reads the records is computed before the append, while they are in the CPU cache. */
-  private record PendingAppend(
-      List<StreamRecord> records,
-      StreamHead nextHead,
-      ByteString headSnapshots,
-      boolean migrates,
-      boolean unparks,
-      boolean createsTasks,
-      CompletableFuture<StoreLink.AppendOutcome> response) {}
 
   final String streamId;
   final String streamType;
@@ -70,18 +54,16 @@ final class StreamSession {
   /** Null unless the batch has queries that an append or a check may answer. */
   @Nullable GuardedQueries queries;
 
-  private final int slot;
+  final int slot;
+  final StreamWriter writer = new StreamWriter(this);
   final OwnedPartition partition;
 
   private OwnedApplication application;
   private final StreamLoader loader;
 
-  private @Nullable PendingAppend pendingAppend;
   private boolean suspended;
   private int attemptCount;
   private boolean hasRequiredParking;
-  private boolean storeAnswered;
-  private long appendCost;
   // The store has confirmed the head during this session, which began after its requests arrived.
   private boolean headConfirmed;
 
@@ -359,11 +341,6 @@ final class StreamSession {
     }
   }
 
-  /** Returns whether the store has sent the answers of the last committed append. */
-  boolean hasStoreAnswered() {
-    return storeAnswered;
-  }
-
   /** Returns whether the head includes everything that committed before the session began. */
   boolean isHeadConfirmed() {
     return headConfirmed && !stream.invalidated && stream.confirmedEpoch == getEpoch();
@@ -381,38 +358,6 @@ final class StreamSession {
                 .setStreamId(streamId)
                 .addAllRequestIds(requestIds)
                 .build());
-  }
-
-  /**
-   * Appends {@code records}, advances the head and drops the cached states. Returns false, with
-   * nothing appended, if one of the request IDs is already stored.
-   */
-  boolean appendRecords(List<StreamRecord> records) {
-    startAppend(records, ByteString.EMPTY, List.of(), null);
-    return finishAppend(List::of);
-  }
-
-  /** Sends an append without waiting. The operation's next action must be {@link #finishAppend}. */
-  void startAppend(
-      List<StreamRecord> records,
-      ByteString headSnapshots,
-      List<StoreLink.Answer> answers,
-      @Nullable WorkflowInstance nextInstance) {
-    StreamHead nextHead = stream.computeNextHead(records);
-    List<StoreLink.GuardedResponse> responses =
-        queries == null ? List.of() : queries.computeResponses(this, nextHead, nextInstance);
-    AppendRequest request =
-        describeHead().addAllRecords(records).setHeadSnapshots(headSnapshots).build();
-    pendingAppend =
-        new PendingAppend(
-            records,
-            nextHead,
-            headSnapshots,
-            Tasks.replacesState(records.getLast().getKind()),
-            getHead().hasParking(),
-            Tasks.createsTasks(records),
-            startWrite(() -> services.link().appendRecords(slot, request, answers, responses)));
-    appendCost += BatchWindows.computeAppendCost(request);
   }
 
   /** Returns whether reads can run on the cached head, which {@link #startHeadCheck} confirms. */
@@ -439,70 +384,11 @@ final class StreamSession {
     }
   }
 
-  private AppendRequest.Builder describeHead() {
+  AppendRequest.Builder describeHead() {
     return AppendRequest.newBuilder()
         .setStreamId(streamId)
         .setEpoch(getEpoch())
         .setExpectedPosition(getHead().getNextPosition());
-  }
-
-  /** Returns the sum of {@link BatchWindows#computeAppendCost} over this session's appends. */
-  long getAppendCost() {
-    return appendCost;
-  }
-
-  @Nullable CompletableFuture<StoreLink.AppendOutcome> findPendingAppend() {
-    return pendingAppend == null ? null : pendingAppend.response();
-  }
-
-  /** Fences the append, if any, whose outcome an error has prevented the session from reading. */
-  void abandonAppend() {
-    if (pendingAppend != null) {
-      partition.fenceEpoch(application);
-    }
-  }
-
-  /**
-   * Waits like {@link #appendRecords}. If the append has committed, {@code nextStates} supplies the
-   * states after it.
-   */
-  boolean finishAppend(Supplier<List<HydratedState>> nextStates) {
-    PendingAppend append = requireNonNull(pendingAppend);
-    pendingAppend = null;
-
-    StoreLink.AppendOutcome response;
-    try {
-      response = awaitWrite(append.response());
-    } catch (PinlogException e) {
-      if (e.getCode() == ErrorCode.CONFLICT || e.isFinal()) {
-        // Nothing was written, so the head need not be read again.
-        stream.invalidated = false;
-        if (!e.isFinal()) {
-          return false;
-        }
-      }
-      throw e.getCode() == ErrorCode.STREAM_PARKED ? createOutdatedException() : e;
-    }
-    if (response.duplicate()) {
-      return false;
-    }
-    storeAnswered = response.answered();
-    stream.advanceHead(append.nextHead(), append.headSnapshots(), nextStates);
-    if (append.migrates()) {
-      stream.minimumEpoch = response.logIndex();
-    }
-    markHeadConfirmed();
-    services.listener().onAppend(streamId, append.records());
-    if (queries != null) {
-      queries.answerQueries(storeAnswered);
-    }
-    if (append.createsTasks()) {
-      services.listener().onRecordsCommitted(partition.getGroupId(), streamId, append.records());
-    }
-    if (append.unparks()) {
-      services.listener().onStreamResumed(partition.getGroupId());
-    }
-    return true;
   }
 
   /** Follows the commit of a record that may have closed a workflow with links. */
@@ -538,7 +424,17 @@ final class StreamSession {
     return stream.confirmedTerm != partition.getTerm();
   }
 
-  private void markHeadConfirmed() {
+  /** Precedes a write, whose outcome decides whether the head is current. */
+  void invalidateHead() {
+    stream.invalidated = true;
+    loader.dropPages();
+  }
+
+  void fenceEpoch() {
+    partition.fenceEpoch(application);
+  }
+
+  void markHeadConfirmed() {
     stream.confirmedTerm = partition.getTerm();
     stream.confirmedEpoch = getEpoch();
     stream.invalidated = false;
@@ -547,59 +443,6 @@ final class StreamSession {
 
   boolean hasFourthLevel() {
     return partition.getFeatureLevel() >= FeatureLevels.FOURTH_LEVEL;
-  }
-
-  void setParking(@Nullable Parking parking, @Nullable RecordAttemptsRequest keptResult) {
-    var request =
-        SetParkingRequest.newBuilder()
-            .setStreamId(streamId)
-            .setEpoch(getEpoch())
-            .setExpectedPosition(getHead().getNextPosition());
-    if (keptResult != null) {
-      request.setKeptResult(keptResult);
-    }
-    StreamHead.Builder head = getHead().toBuilder().clearParking();
-    if (parking != null) {
-      request.setParking(parking);
-      head.setParking(parking);
-    }
-    stream.replaceHead(
-        awaitWrite(
-            startWrite(
-                () -> services.store().setParking(request.build()).thenApply(_ -> head.build()))));
-    markHeadConfirmed();
-  }
-
-  /** Leaves the head invalidated. */
-  private <T> CompletableFuture<T> startWrite(Supplier<CompletableFuture<T>> write) {
-    stream.invalidated = true;
-    loader.dropPages();
-    try {
-      return write.get();
-    } catch (RuntimeException | OutOfMemoryError e) {
-      return CompletableFuture.failedFuture(e);
-    }
-  }
-
-  /**
-   * A write with an unknown outcome ends the epoch: otherwise it could commit after a retry of one
-   * of its signals had been rejected.
-   */
-  private <T> T awaitWrite(CompletableFuture<T> write) {
-    try {
-      return Futures.await(write);
-    } catch (RuntimeException | OutOfMemoryError e) {
-      PinlogException failure = PinlogException.from(e);
-      if (failure.getCode() != ErrorCode.UNAVAILABLE && failure.getCode() != ErrorCode.INTERNAL) {
-        throw failure;
-      }
-      partition.fenceEpoch(application);
-      throw new PinlogException(
-          ErrorCode.UNAVAILABLE,
-          "Stream %s: the outcome of a write is unknown: %s"
-              .formatted(streamId, failure.getMessage()),
-          failure);
-    }
   }
 
   /** The owner is compared too, because another owner's migration also raises the minimum epoch. */
