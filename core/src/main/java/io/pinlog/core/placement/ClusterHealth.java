@@ -23,16 +23,9 @@ public final class ClusterHealth {
   private ClusterHealth() {}
 
   public static ClusterStatus summarizeStatus(ClusterMap map, List<NodeStatus> nodes) {
-    Map<Integer, Map<Long, ReplicaReport>> reports = new HashMap<>();
+    Map<Integer, Map<Long, ReplicaReport>> reports = indexReports(nodes);
     Map<Long, NodeResources> resources = new HashMap<>();
-    for (NodeStatus node : nodes) {
-      resources.put(node.getNode().getNodeId(), node.getResources());
-      for (ReplicaReport report : node.getReplicasList()) {
-        reports
-            .computeIfAbsent(report.getGroupId(), _ -> new HashMap<>())
-            .put(node.getNode().getNodeId(), report);
-      }
-    }
+    nodes.forEach(node -> resources.put(node.getNode().getNodeId(), node.getResources()));
     List<GroupStatus> groups =
         map.getGroupsList().stream()
             .map(group -> summarizeGroup(group, reports.getOrDefault(group.getGroupId(), Map.of())))
@@ -79,6 +72,19 @@ public final class ClusterHealth {
         .addAllNodes(nodes)
         .addAllGroups(groups)
         .build();
+  }
+
+  /** Returns the reports by group ID and node ID. */
+  static Map<Integer, Map<Long, ReplicaReport>> indexReports(List<NodeStatus> nodes) {
+    Map<Integer, Map<Long, ReplicaReport>> reports = new HashMap<>();
+    for (NodeStatus node : nodes) {
+      for (ReplicaReport report : node.getReplicasList()) {
+        reports
+            .computeIfAbsent(report.getGroupId(), _ -> new HashMap<>())
+            .put(node.getNode().getNodeId(), report);
+      }
+    }
+    return reports;
   }
 
   private static int countMissingReplicas(ClusterMap map) {

@@ -3,6 +3,7 @@ package io.pinlog.core.placement;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Maps;
 import io.pinlog.api.ClusterMaps;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
@@ -16,7 +17,6 @@ import io.pinlog.api.v1.PermitStop;
 import io.pinlog.api.v1.PermitStop.GroupVoters;
 import io.pinlog.api.v1.ReplicaReport;
 import io.pinlog.api.v1.StopPermit;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -82,8 +82,10 @@ public final class StopPermits {
                   .findAny()
                   .orElse(0));
     }
-    listAffectedGroups(map, request)
-        .forEach(group -> observed.addGroups(observeVoters(group, statuses)));
+    Map<Integer, Map<Long, ReplicaReport>> reports = ClusterHealth.indexReports(statuses);
+    for (GroupInfo group : listAffectedGroups(map, request)) {
+      observed.addGroups(observeVoters(group, reports.getOrDefault(group.getGroupId(), Map.of())));
+    }
     return observed.build();
   }
 
@@ -135,13 +137,8 @@ public final class StopPermits {
   /**
    * The replicas answer at different times, so a voter of any healthy one's configuration counts.
    */
-  private static GroupVoters observeVoters(GroupInfo group, List<NodeStatus> statuses) {
-    Map<Long, ReplicaReport> healthyReports = new HashMap<>();
-    for (NodeStatus status : statuses) {
-      status.getReplicasList().stream()
-          .filter(report -> report.getGroupId() == group.getGroupId() && isHealthy(report))
-          .forEach(report -> healthyReports.put(status.getNode().getNodeId(), report));
-    }
+  private static GroupVoters observeVoters(GroupInfo group, Map<Long, ReplicaReport> reports) {
+    Map<Long, ReplicaReport> healthyReports = Maps.filterValues(reports, StopPermits::isHealthy);
     Set<Long> unhealthyIds =
         new TreeSet<>(healthyReports.isEmpty() ? group.getReplicaNodeIdsList() : List.of());
     int voterCount = group.getReplicaNodeIdsCount();
@@ -210,9 +207,9 @@ public final class StopPermits {
   }
 
   private static List<GroupInfo> listAffectedGroups(ClusterMap map, PermitStop request) {
-    return request.getNodeIdsList().stream()
-        .flatMap(id -> ClusterMaps.listHostedGroups(map, id).stream())
-        .distinct()
+    Set<Long> nodeIds = Set.copyOf(request.getNodeIdsList());
+    return map.getGroupsList().stream()
+        .filter(group -> ClusterMaps.listHostIds(group).stream().anyMatch(nodeIds::contains))
         .toList();
   }
 

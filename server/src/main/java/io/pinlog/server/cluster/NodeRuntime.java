@@ -203,6 +203,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     leadership = new LeadershipManager(membership, groups, transport, host, threads, getClockMs());
     resources =
         new ResourceMonitor(
+            new CoreSpeed(directory.getCoreSpeedFile(), CoreSpeed::timeCompressions),
             () -> Map.copyOf(Maps.transformValues(replicas.getStores(), stores::getStoredBytes)),
             disk::getDiskStatus);
     gossip =

@@ -47,6 +47,7 @@ public final class DataDirectory implements Closeable {
   private final List<ChecksummedFile> nodeFiles;
 
   private final ChecksummedFile restartFile;
+  private final ChecksummedFile coreSpeedFile;
   private byte[] savedContent = new byte[0];
 
   private DataDirectory(Path path, DiskDirectory directory, FileChannel lockChannel) {
@@ -57,6 +58,7 @@ public final class DataDirectory implements Closeable {
             new ChecksummedFile(directory, "node", FORMAT_VERSION),
             new ChecksummedFile(directory, "node.copy", FORMAT_VERSION));
     this.restartFile = new ChecksummedFile(directory, "restart", FORMAT_VERSION);
+    this.coreSpeedFile = new ChecksummedFile(directory, "core-speed", FORMAT_VERSION);
   }
 
   public static synchronized DataDirectory open(Path path) throws IOException {
@@ -76,6 +78,10 @@ public final class DataDirectory implements Closeable {
 
   public ChecksummedFile getRestartFile() {
     return restartFile;
+  }
+
+  public ChecksummedFile getCoreSpeedFile() {
+    return coreSpeedFile;
   }
 
   public Path getLogDirectory() {
