@@ -66,6 +66,9 @@ public final class RequestValidator {
       String streamId = request.getAwait().getStreamId();
       validateAwait(request.getAwait());
       validateTargetSlot(request, streamId, Slots.computeSlot(streamId));
+    } else if (request.hasEffect()) {
+      int slot = EffectRequests.validateRequest(request.getEffect());
+      new FieldChecker("Request", "target").checkRange("slot", request.getSlot(), slot, slot);
     } else if (request.hasFanOut()) {
       FanOuts.validateFanOut(request.getFanOut());
     }
@@ -123,6 +126,7 @@ public final class RequestValidator {
         }
       }
       case CONSUMER_GROUP -> ConsumerGroups.validateCommand(command.getConsumerGroup());
+      case UPDATE_EFFECT -> validateStream(command.getUpdateEffect().getTask().getStreamId());
       case WRITE_ROWS -> RowFragments.validateCommand(command.getWriteRows());
       case WRITE_VALUES -> validateWriteValues(command.getWriteValues());
       case OPERATION_NOT_SET -> throw checker.createException("a known operation", "none");
@@ -198,6 +202,11 @@ public final class RequestValidator {
         }
       }
       case CONSUMER_GROUP -> ConsumerGroups.validateQuery(query.getConsumerGroup());
+      case READ_EFFECT_QUEUE -> {
+        if (query.getReadEffectQueue().hasEffect()) {
+          EffectRequests.validateName(query.getReadEffectQueue().getEffect());
+        }
+      }
       case FIND_REPLY -> validateAwait(query.getFindReply());
       case LIST_TASKS -> StreamIds.validateStreamId(query.getListTasks().getStreamId());
       case GET_DELIVERY -> validateDelivery(query.getGetDelivery());

@@ -163,6 +163,11 @@ public final class Tasks {
     return !attempts.getHandlerFingerprint().isEmpty();
   }
 
+  /** Returns whether {@code task} is a remote effect that waits for a poll. */
+  public static boolean isQueued(Task task) {
+    return task.getRemote().getQueueIndex() != 0;
+  }
+
   /** Saturates, because a handler's backoff may be {@link Long#MAX_VALUE}. */
   public static long computeNextAttemptTimeMs(TaskAttempts attempts) {
     long timeMs = attempts.getFailureTimeMs();

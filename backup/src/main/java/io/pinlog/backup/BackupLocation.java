@@ -31,8 +31,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The directory or the S3 prefix of a cluster's backups; docs/internals/formats/backup.md has the format. A
- * backup exists once its manifest does, and a file that a manifest names never changes.
+ * The directory or the S3 prefix of a cluster's backups; docs/internals/formats/backup.md has the
+ * format. A backup exists once its manifest does, and a file that a manifest names never changes.
  * Thread-safe; blocks.
  */
 public final class BackupLocation {

@@ -14,6 +14,7 @@ import io.pinlog.api.v1.DeclareStreamTypeRequest;
 import io.pinlog.api.v1.DeleteSnapshotsRequest;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.EffectQueuePage;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FindRecordRequest;
@@ -40,6 +41,7 @@ import io.pinlog.api.v1.PartitionState;
 import io.pinlog.api.v1.PutSnapshotsRequest;
 import io.pinlog.api.v1.ReadChangesRequest;
 import io.pinlog.api.v1.ReadChangesResponse;
+import io.pinlog.api.v1.ReadEffectQueueRequest;
 import io.pinlog.api.v1.ReadHistoriesRequest;
 import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.ReadStreamResponse;
@@ -61,6 +63,7 @@ import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
 import io.pinlog.api.v1.TaskPage;
+import io.pinlog.api.v1.UpdateEffectCommand;
 import io.pinlog.api.v1.WriteRowsCommand;
 import io.pinlog.api.v1.WriteValuesRequest;
 import java.util.List;
@@ -219,6 +222,22 @@ public final class StoreClient {
                                 ErrorCode.NOT_FOUND,
                                 "Stream %s: expected the pending task %s, found none"
                                     .formatted(streamId, taskId))));
+  }
+
+  /** Yields the stored task, or an empty one if it has finished. */
+  public CompletableFuture<Task> updateEffect(UpdateEffectCommand command) {
+    return executeCommand(
+        targetStream(command.getTask().getStreamId()),
+        StoreCommand.newBuilder().setUpdateEffect(command),
+        StoreResponse::getUpdateEffect);
+  }
+
+  public CompletableFuture<EffectQueuePage> readEffectQueue(
+      int groupId, ReadEffectQueueRequest request) {
+    return executeQuery(
+        targetGroup(groupId),
+        StoreQuery.newBuilder().setReadEffectQueue(request),
+        StoreResponse::getEffectQueue);
   }
 
   /** Stores snapshots whose streams all lie in one partition. */

@@ -27,6 +27,18 @@ public @interface Effect {
 
   long maxBackoffMs() default 60_000;
 
-  /** The maximum number of concurrent attempts in one worker. */
+  /** The maximum number of concurrent attempts in one worker. Unused for a remote handler. */
   int maxConcurrency() default 64;
+
+  /**
+   * How many attempts may start each second in the whole cluster, such as 0.5 for one every two
+   * seconds. 0 means no limit. Waiting for the limit uses neither an attempt nor its timeout.
+   */
+  double maxAttemptsPerSecond() default 0;
+
+  /**
+   * Only for a {@link RemoteEffectHandler}: how long a lease lasts after the poll and after each
+   * heartbeat. With 0, it lasts for {@link #timeoutMs}.
+   */
+  long heartbeatTimeoutMs() default 0;
 }

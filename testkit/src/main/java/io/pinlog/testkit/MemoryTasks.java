@@ -70,6 +70,10 @@ final class MemoryTasks {
   private final Streams streams;
   private final TaskQueue queue = new TaskQueue();
   private final Map<Task, TaskAttempts> attemptsByTask = new HashMap<>();
+
+  /** The stored form of each effect that a remote handler has had, in the order of its changes. */
+  private final Map<Task, Task> remoteTasks = new LinkedHashMap<>();
+
   private final Map<String, Function<Payload, @Nullable Payload>> stubs = new HashMap<>();
   private final Map<String, String> secrets = new HashMap<>();
 
@@ -100,6 +104,7 @@ final class MemoryTasks {
   /** Resumes the streams that the effect has parked. */
   void stubEffect(String name, Function<Payload, @Nullable Payload> stub) {
     stubs.put(name, stub);
+    offerQueuedEffects();
     for (List<TaskQueue.Entry> entries : List.copyOf(parkedEntries.values())) {
       Task cause = entries.get(0).task();
       if (TaskKind.getKind(cause) == TaskKind.EFFECT
@@ -128,9 +133,54 @@ final class MemoryTasks {
           task ->
               task.getStreamId().equals(streamId)
                   && TaskKind.getKind(task) == TaskKind.EFFECT
+                  && !getStoredTask(task).getRemote().hasLease()
                   && isCancellationRequested(task),
           timeMs);
+      offerQueuedEffects();
     }
+  }
+
+  /** Lets each queued effect find out whether it still waits for a poll. */
+  void offerQueuedEffects() {
+    listRemoteTasks().stream()
+        .filter(task -> Tasks.isQueued(getStoredTask(task)))
+        .forEach(task -> queue.scheduleTask(task, timeMs));
+  }
+
+  /** Returns the pending effects that a remote handler has had, as their records created them. */
+  List<Task> listRemoteTasks() {
+    remoteTasks.keySet().removeIf(task -> !isPending(task));
+    return List.copyOf(remoteTasks.keySet());
+  }
+
+  Task getStoredTask(Task task) {
+    Task stored = remoteTasks.getOrDefault(task, task);
+    return attemptsByTask.containsKey(task)
+        ? stored.toBuilder().setAttempts(getAttempts(task)).build()
+        : stored;
+  }
+
+  /** Stores a successor from {@link Leases}. A kept result is due at once. */
+  void replaceTask(Task task, Task next) {
+    remoteTasks.remove(task);
+    remoteTasks.put(task, next.toBuilder().clearAttempts().build());
+    if (next.hasAttempts()) {
+      attemptsByTask.put(task, next.getAttempts());
+    }
+    queue.removeTask(task);
+    if (!Tasks.isQueued(next)) {
+      queue.scheduleTask(task, Tasks.hasKeptResult(next) ? timeMs : next.getDueTimeMs());
+    }
+  }
+
+  /** Applies the kept result of a remote effect, unless its stream is parked. */
+  void applyResult(Task task) {
+    queue.removeTask(task);
+    runOrPark(new TaskQueue.Entry(task, timeMs, /* sequence= */ 0));
+  }
+
+  boolean isParked(Task task) {
+    return parkedEntries.containsKey(task.getStreamId());
   }
 
   void unparkAllStreams() {
@@ -245,7 +295,10 @@ final class MemoryTasks {
 
   private void runAttempt(Task task) throws InterruptedException {
     AttemptResult result =
-        TaskMachine.runAttempt(task, getAttempts(task).getFailedCount() + 1, new Attempt(task));
+        TaskMachine.runAttempt(
+            remoteTasks.containsKey(task) ? getStoredTask(task) : task,
+            getAttempts(task).getFailedCount() + 1,
+            new Attempt(task));
     if (!isPending(task)) {
       attemptsByTask.remove(task);
       pendingSignals.remove(task);
@@ -260,7 +313,7 @@ final class MemoryTasks {
     return streams.getInstance(task.getStreamId()).isTaskPending(task);
   }
 
-  private boolean isCancellationRequested(Task task) {
+  boolean isCancellationRequested(Task task) {
     return task.getPosition() < streams.getInstance(task.getStreamId()).getCancellationPosition();
   }
 
@@ -330,6 +383,18 @@ final class MemoryTasks {
     @Override
     public void storeAttempts(TaskAttempts attempts) {
       attemptsByTask.put(task, attempts);
+      remoteTasks.remove(task);
+    }
+
+    @Override
+    public void replaceTask(Task next) {
+      MemoryTasks.this.replaceTask(task, next);
+    }
+
+    /** A stub replaces the remote service too. */
+    @Override
+    public boolean isRemote() {
+      return !stubs.containsKey(task.getDecision().getName()) && getDefinition().isRemote();
     }
 
     @Override

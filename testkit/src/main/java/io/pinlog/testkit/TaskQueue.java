@@ -31,6 +31,10 @@ final class TaskQueue {
     entries.add(new Entry(task, dueTimeMs, nextSequence++));
   }
 
+  void removeTask(Task task) {
+    entries.removeIf(entry -> entry.task().equals(task));
+  }
+
   /** Makes the matching tasks due at {@code timeMs}, if they are due later. */
   void advanceTasks(Predicate<Task> filter, long timeMs) {
     List<Entry> delayed =

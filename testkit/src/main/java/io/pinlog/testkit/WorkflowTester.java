@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
+import io.pinlog.api.EffectRequests;
 import io.pinlog.api.FieldChanges;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Replies;
@@ -112,6 +113,7 @@ public final class WorkflowTester implements AutoCloseable {
   public void deployRelease(Release release) {
     releases.addFirst(release);
     tasks.unparkAllStreams();
+    tasks.offerQueuedEffects();
   }
 
   /**
@@ -127,6 +129,12 @@ public final class WorkflowTester implements AutoCloseable {
           Object event = stub.apply(decodeEvent(request, requestType));
           return event == null ? null : codecs.encodeEvent(event);
         });
+  }
+
+  /** Returns the service's side of a {@code RemoteEffectHandler} that has no stub. */
+  public RemoteEffects getRemoteEffects(String streamType, String name) {
+    return new RemoteEffects(
+        EffectRequests.createName(streamType, name), tasks, new TesterStreams(), codecs);
   }
 
   public void setSecret(String name, String value) {

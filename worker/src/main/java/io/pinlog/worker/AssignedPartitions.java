@@ -70,13 +70,16 @@ final class AssignedPartitions {
   }
 
   OwnedPartition getPartition(int groupId) {
+    return getEntry(groupId).partition();
+  }
+
+  Entry getEntry(int groupId) {
     return findEntry(groupId)
         .orElseThrow(
             () ->
                 new PinlogException(
                     ErrorCode.NOT_LEADER,
-                    "Partition " + groupId + " is not assigned to this worker"))
-        .partition();
+                    "Partition " + groupId + " is not assigned to this worker"));
   }
 
   OwnedPartition getPartitionOfSlot(int slot) {

@@ -82,6 +82,7 @@ public final class WorkerRuntime implements AutoCloseable {
   private final WorkflowRequestHandler workflowHandler;
   private final WorkerContext context;
   private final AssignedPartitions partitions = new AssignedPartitions();
+  private final EffectRequestHandler effectRequests = new EffectRequestHandler(partitions);
   private final List<WorkerExtension> extensions = new CopyOnWriteArrayList<>();
   private final Semaphore extensionPermits = new Semaphore(MAX_EXTENSION_REQUESTS);
   private final StoreLink link;
@@ -110,7 +111,7 @@ public final class WorkerRuntime implements AutoCloseable {
         config.startsHandlerProcesses()
             ? new HandlerProcesses(releases::downloadJar, config.stepTimeout())
             : _ -> localExecutor;
-    effects = new EffectRunner(releases, handlers, environment);
+    effects = new EffectRunner(releases, handlers, environment, watchdog, cluster.executor());
     largeTaskBudget = new LargeTaskBudget(config.memoryBytes() / 16);
     link =
         new StoreLink(
@@ -291,6 +292,7 @@ public final class WorkerRuntime implements AutoCloseable {
         .ifPresent(
             entry -> {
               entry.scanner().retryPendingSignals();
+              entry.scanner().resumeEffectQueues();
               entry.sweeper().requestSweep();
             });
     extensions.forEach(extension -> acquired.forEach(extension::onOwnershipAcquired));
@@ -301,6 +303,9 @@ public final class WorkerRuntime implements AutoCloseable {
       return waiters
           .awaitDecision(request.getAwait())
           .thenApply(response -> Response.newBuilder().setAwait(response).build());
+    }
+    if (request.hasEffect()) {
+      return effectRequests.handleRequest(request);
     }
     WorkerExtension extension =
         extensions.stream()

@@ -1,8 +1,6 @@
 package io.pinlog.cli.workflow;
 
-import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
-import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.ReplyStatus;
@@ -56,21 +54,11 @@ final class SignalCommand extends ClientCommand {
 
   @Override
   protected void runCommand(PinlogClient client) throws IOException {
-    ByteString json =
-        data.equals("-")
-            ? ByteString.copyFrom(System.in.readNBytes(Protocol.MAX_MESSAGE_BYTES))
-            : ByteString.copyFromUtf8(data);
-    if (json.size() == Protocol.MAX_MESSAGE_BYTES) {
-      throw new PinlogException(
-          ErrorCode.LIMIT_EXCEEDED,
-          "Stream %s: expected at most %d bytes of data, found at least %d"
-              .formatted(streamId, Protocol.MAX_EVENT_BYTES, json.size()));
-    }
     Payload payload =
         Payload.newBuilder()
             .setType(signalType)
             .setSchemaVersion(schemaVersion)
-            .setData(ApiJson.parseData(json))
+            .setData(WorkflowOutput.readData(data))
             .build();
     SignalResponse response =
         WorkflowOutput.awaitStep(

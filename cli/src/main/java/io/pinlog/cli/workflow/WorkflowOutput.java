@@ -3,6 +3,7 @@ package io.pinlog.cli.workflow;
 import com.google.common.base.CharMatcher;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GetWorkflowResponse;
@@ -14,6 +15,7 @@ import io.pinlog.api.v1.TaskPage;
 import io.pinlog.cli.TextTable;
 import io.pinlog.client.Futures;
 import io.pinlog.server.http.ApiJson;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.EnumSet;
@@ -87,6 +89,22 @@ final class WorkflowOutput {
     return state.isEmpty() ? "(the history cannot be replayed)" : state.toStringUtf8();
   }
 
+  private static String formatDueTime(Task task) {
+    String time = Instant.ofEpochMilli(task.getDueTimeMs()).toString();
+    if (task.getRemote().hasLease()) {
+      String worker = task.getRemote().getLease().getWorker();
+      return "leased%s until %s"
+          .formatted(
+              worker.isEmpty()
+                  ? ""
+                  : " by " + CharMatcher.javaIsoControl().replaceFrom(worker, ' '),
+              time);
+    } else if (Tasks.isQueued(task)) {
+      return "waits for a poll";
+    }
+    return task.getDueTimeMs() == Tasks.NEVER_DUE_TIME_MS ? "on close" : time;
+  }
+
   private static String formatTasks(TaskPage page) {
     if (page.getTasksCount() == 0) {
       return "";
@@ -100,9 +118,7 @@ final class WorkflowOutput {
           task.getTaskId(),
           task.getDecision().getName(),
           task.getDecision().getPayload().getType(),
-          task.getDueTimeMs() == Tasks.NEVER_DUE_TIME_MS
-              ? "on close"
-              : Instant.ofEpochMilli(task.getDueTimeMs()),
+          formatDueTime(task),
           attempts.getFailedCount(),
           task.hasAttempts() ? Instant.ofEpochMilli(Tasks.computeNextAttemptTimeMs(attempts)) : "",
           CharMatcher.javaIsoControl()
@@ -118,5 +134,20 @@ final class WorkflowOutput {
         + (page.getNextTaskId().isEmpty()
             ? ""
             : "\nFor more tasks, add --first-task " + page.getNextTaskId());
+  }
+
+  /** Parses a JSON argument. A dash stands for standard input. */
+  static ByteString readData(String argument) throws IOException {
+    ByteString json =
+        argument.equals("-")
+            ? ByteString.copyFrom(System.in.readNBytes(Protocol.MAX_MESSAGE_BYTES))
+            : ByteString.copyFromUtf8(argument);
+    if (json.size() == Protocol.MAX_MESSAGE_BYTES) {
+      throw new PinlogException(
+          ErrorCode.LIMIT_EXCEEDED,
+          "Expected at most %d bytes of data, found at least %d"
+              .formatted(Protocol.MAX_EVENT_BYTES, json.size()));
+    }
+    return ApiJson.parseData(json);
   }
 }

@@ -23,6 +23,7 @@ import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StoreResponse;
 import io.pinlog.api.v1.StoredCatalog;
+import io.pinlog.api.v1.UpdateEffectCommand;
 import io.pinlog.core.CommitWatches;
 import io.pinlog.core.HistoryStateMachine;
 import io.pinlog.core.StoredFeatureLevel;
@@ -319,7 +320,13 @@ public final class PartitionStateMachine extends HistoryStateMachine {
 
   private static int getMinFeatureLevel(StoreCommand command) {
     return switch (command.getOperationCase()) {
-      case STORE_OUTCOME, SWEEP_OUTCOMES, LIST_REFUSAL, ANONYMIZE_REFUSAL, SEARCH, CONSUMER_GROUP ->
+      case STORE_OUTCOME,
+          SWEEP_OUTCOMES,
+          LIST_REFUSAL,
+          ANONYMIZE_REFUSAL,
+          SEARCH,
+          CONSUMER_GROUP,
+          UPDATE_EFFECT ->
           FeatureLevels.FOURTH_LEVEL;
       default -> 0;
     };
@@ -398,6 +405,11 @@ public final class PartitionStateMachine extends HistoryStateMachine {
           watches.notifyKey(CommitWatches.createGroupKey(update.getGroup().getName()));
         }
       }
+      case UPDATE_EFFECT -> {
+        UpdateEffectCommand update = command.getUpdateEffect();
+        StreamKey stream = resolveStream(slots, request, update.getTask().getStreamId());
+        response.setUpdateEffect(EffectQueues.updateEffect(context, stream, update));
+      }
       case WRITE_ROWS -> KeyedRows.writeRows(context, command.getWriteRows());
       case WRITE_VALUES -> Values.writeValues(context, command.getWriteValues());
       case OPERATION_NOT_SET ->
@@ -449,6 +461,8 @@ public final class PartitionStateMachine extends HistoryStateMachine {
           response.setListStreams(new StreamListing(query.getListStreams()).readPage(view));
       case LIST_DUE_TASKS ->
           response.setListDueTasks(PendingTasks.listDueTasks(view, query.getListDueTasks()));
+      case READ_EFFECT_QUEUE ->
+          response.setEffectQueue(EffectQueues.readPage(view, query.getReadEffectQueue()));
       case LIST_TASKS ->
           response.setListTasks(
               TaskListing.readPage(

@@ -24,8 +24,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
- * One stream's pending tasks. A task is in the due index exactly while its stream is not parked, so
- * parked tasks cost a scan nothing. Tasks are never added to a parked stream.
+ * One stream's pending tasks. While the stream is not parked, a task is either in the due index or
+ * in one of the {@link EffectQueues}. So parked and queued tasks cost a scan nothing. Tasks are
+ * never added to a parked stream.
  */
 final class PendingTasks implements Tasks.Listener {
   private static final long LOOKAHEAD_MS = 10_000;
@@ -112,11 +113,40 @@ final class PendingTasks implements Tasks.Listener {
     Task task = transaction.getMessage(Table.TASKS, key, Task.parser());
     if (task != null
         && task.getAttempts().getFailedCount() < request.getAttempts().getFailedCount()) {
-      transaction.putValue(
-          Table.TASKS,
-          key,
-          task.toBuilder().setAttempts(request.getAttempts()).build().toByteString());
+      Task.Builder next = task.toBuilder().setAttempts(request.getAttempts());
+      if (!task.hasRemote()) {
+        transaction.putValue(Table.TASKS, key, next.build().toByteString());
+        return;
+      }
+      // These attempts supersede whatever a remote handler has begun.
+      next.getRemoteBuilder().clearQueueIndex().clearLease().clearFinalFailure();
+      if (!Tasks.hasKeptResult(request.getAttempts())) {
+        next.getRemoteBuilder().clearReceipt();
+      }
+      next.setDueTimeMs(task.getDecision().getDueTimeMs());
+      replaceRemoteEffect(transaction, stream, task, next);
     }
+  }
+
+  /** Stores {@code next} with a new revision. The effect of a parked stream is never queued. */
+  static Task replaceRemoteEffect(
+      HistoryTransaction transaction, StreamKey stream, Task task, Task.Builder next) {
+    PendingTasks tasks = new PendingTasks(transaction, stream, 1);
+    if (transaction.getStream(stream).getHead().hasParking()) {
+      next.getRemoteBuilder().clearQueueIndex();
+      return tasks.storeRevision(task, next);
+    }
+    tasks.unscheduleTask(task);
+    Task stored = tasks.storeRevision(task, next);
+    tasks.scheduleTask(stored);
+    return stored;
+  }
+
+  private Task storeRevision(Task task, Task.Builder next) {
+    next.getRemoteBuilder().setRevision(task.getRemote().getRevision() + 1);
+    Task stored = next.build();
+    transaction.putValue(Table.TASKS, createTaskKey(task.getTaskId()), stored.toByteString());
+    return stored;
   }
 
   /** Limits the stream's pending tasks, and those that this command creates or replaces. */
@@ -166,9 +196,18 @@ final class PendingTasks implements Tasks.Listener {
     visitTasks("", this::removeTask);
   }
 
-  /** Adds every task to the due index, or removes every task from it. */
+  /** Adds every task to the due index, or removes every task from it and from its queue. */
   void setScheduled(boolean scheduled) {
-    visitTasks("", scheduled ? this::scheduleTask : this::unscheduleTask);
+    visitTasks("", scheduled ? this::scheduleTask : this::suspendTask);
+  }
+
+  /** A queue only grows at its end, so the worker queues the effect again after the parking. */
+  private void suspendTask(Task task) {
+    unscheduleTask(task);
+    if (Tasks.isQueued(task)) {
+      storeRevision(
+          task, task.toBuilder().setRemote(task.getRemote().toBuilder().clearQueueIndex()));
+    }
   }
 
   /** Moves each link of a stream that is not parked to {@code dueTimeMs}. */
@@ -207,11 +246,11 @@ final class PendingTasks implements Tasks.Listener {
   }
 
   private void scheduleTask(Task task) {
-    transaction.putValue(Table.DUE_TASKS, createDueKey(task), ByteString.EMPTY);
+    transaction.putValue(getIndexTable(task), createIndexKey(task), ByteString.EMPTY);
   }
 
   private void unscheduleTask(Task task) {
-    transaction.deleteValue(Table.DUE_TASKS, createDueKey(task));
+    transaction.deleteValue(getIndexTable(task), createIndexKey(task));
   }
 
   private void visitTasks(String taskIdPrefix, Consumer<Task> visitor) {
@@ -234,7 +273,15 @@ final class PendingTasks implements Tasks.Listener {
     return stream.toBytes().concat(ByteString.copyFromUtf8(taskId));
   }
 
-  private ByteString createDueKey(Task task) {
-    return Keys.encodeLong(task.getDueTimeMs()).concat(createTaskKey(task.getTaskId()));
+  private static Table getIndexTable(Task task) {
+    return Tasks.isQueued(task) ? Table.EFFECT_QUEUES : Table.DUE_TASKS;
+  }
+
+  private ByteString createIndexKey(Task task) {
+    ByteString prefix =
+        Tasks.isQueued(task)
+            ? EffectQueues.createKeyPrefix(task)
+            : Keys.encodeLong(task.getDueTimeMs());
+    return prefix.concat(createTaskKey(task.getTaskId()));
   }
 }

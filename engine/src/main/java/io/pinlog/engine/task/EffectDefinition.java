@@ -19,6 +19,7 @@ import io.pinlog.sdk.Effect;
 import io.pinlog.sdk.EffectContext;
 import io.pinlog.sdk.EffectHandler;
 import io.pinlog.sdk.NonRetryableException;
+import io.pinlog.sdk.RemoteEffectHandler;
 import io.pinlog.sdk.Secrets;
 import io.pinlog.sdk.Upcaster;
 import java.lang.reflect.Constructor;
@@ -31,10 +32,13 @@ import java.util.Set;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** An effect handler and its policy, which the caller enforces. Thread-safe. */
 public final class EffectDefinition {
+  private static final double MIN_ATTEMPTS_PER_SECOND = 0.001;
+
   private final Codecs codecs;
   private final Effect policy;
   private final Constructor<?> constructor;
@@ -60,6 +64,7 @@ public final class EffectDefinition {
         "expected a positive timeoutMs, maxAttempts and maxConcurrency and no negative backoff, found "
             + policy);
     constructor = UserCode.findConstructor(type);
+    checkRemotePolicy(type, policy);
     List<Converter> upcasters = Converter.findConverters(List.of(type), Upcaster.class);
     requestReader =
         new PayloadReader(
@@ -68,6 +73,43 @@ public final class EffectDefinition {
             upcasters,
             codecs::getEventCodec);
     resultCodecs = codecs.listEventCodecs(codecs.resolveTypeArgument(type, EffectHandler.class, 1));
+  }
+
+  private static void checkRemotePolicy(Class<?> type, Effect policy) {
+    double rate = policy.maxAttemptsPerSecond();
+    UserCode.checkDeclaration(
+        rate == 0 || (rate >= MIN_ATTEMPTS_PER_SECOND && Double.isFinite(rate)),
+        "expected a maxAttemptsPerSecond of 0 or at least %s, found %s"
+            .formatted(MIN_ATTEMPTS_PER_SECOND, rate));
+    boolean isRemote = RemoteEffectHandler.class.isAssignableFrom(type);
+    long maxTimeoutMs = isRemote ? policy.timeoutMs() : 0;
+    UserCode.checkDeclaration(
+        policy.heartbeatTimeoutMs() >= 0 && policy.heartbeatTimeoutMs() <= maxTimeoutMs,
+        "expected %s, found %d"
+            .formatted(
+                isRemote
+                    ? "a heartbeatTimeoutMs from 0 to the timeoutMs of " + maxTimeoutMs
+                    : "a heartbeatTimeoutMs only in a RemoteEffectHandler",
+                policy.heartbeatTimeoutMs()));
+    UserCode.checkDeclaration(
+        !isRemote
+            || Stream.of(type.getMethods())
+                .filter(method -> method.getName().equals("runEffect"))
+                .allMatch(method -> method.getDeclaringClass() == RemoteEffectHandler.class),
+        "expected no runEffect in a RemoteEffectHandler, because it would never run");
+  }
+
+  public boolean isRemote() {
+    return RemoteEffectHandler.class.isAssignableFrom(constructor.getDeclaringClass());
+  }
+
+  public long getHeartbeatTimeoutMs() {
+    return policy.heartbeatTimeoutMs();
+  }
+
+  /** Returns 0 if there is no limit. */
+  public double getMaxAttemptsPerSecond() {
+    return policy.maxAttemptsPerSecond();
   }
 
   public String getName() {
@@ -115,6 +157,36 @@ public final class EffectDefinition {
 
   public boolean canReadRequest(Payload request) {
     return requestReader.canReadPayload(request);
+  }
+
+  public boolean needsUpcasting(Payload request) {
+    return requestReader.needsUpcasting(request);
+  }
+
+  /** Returns the request that a remote service receives. */
+  public Payload upcastRequest(Task task) {
+    return UserCode.callLogic(() -> codecs.encodeEvent(readRequest(task)));
+  }
+
+  /**
+   * Throws {@code INVALID_ARGUMENT} unless a remote service may complete with {@code result}.
+   * Returns false for another schema version of a result, which only its workflow can check.
+   */
+  public boolean checkResult(Payload result) {
+    for (PayloadCodec codec : resultCodecs) {
+      if (codec.matchesPayload(result)) {
+        UserCode.callLogic(() -> codec.decodePayload(result));
+        return true;
+      }
+    }
+    List<String> names = resultCodecs.stream().map(PayloadCodec::name).sorted().toList();
+    if (!names.contains(result.getType())) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "expected noEvent or a result type in %s, found \"%.200s\""
+              .formatted(names, result.getType()));
+    }
+    return false;
   }
 
   public boolean hasResultsReadableBy(PayloadReader reader) {
@@ -224,6 +296,7 @@ public final class EffectDefinition {
     return EffectManifest.newBuilder()
         .setName(getName())
         .setStreamType(policy.type())
+        .setRemote(isRemote())
         .addAllRequests(requestReader.describeSchemas())
         .addAllResults(resultCodecs.stream().map(PayloadCodec::describeSchema).toList())
         .build();

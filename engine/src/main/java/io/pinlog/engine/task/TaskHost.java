@@ -8,6 +8,7 @@ import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.api.v1.Task;
 import io.pinlog.api.v1.TaskAttempts;
 import java.util.Optional;
 import java.util.function.Function;
@@ -22,6 +23,8 @@ public interface TaskHost {
   /** The effect handler that the stream's release is bound to. */
   interface Handler {
     EffectDefinition getDefinition();
+
+    boolean isRemote();
 
     /** Returns a value that is not empty, and that marks a kept result. */
     ByteString getFingerprint();
@@ -62,6 +65,12 @@ public interface TaskHost {
   TaskAttempts loadAttempts();
 
   void storeAttempts(TaskAttempts attempts) throws InterruptedException;
+
+  /**
+   * Stores a successor from {@link Leases}, unless the task has changed. Whichever is stored runs
+   * again at its due time, or waits for a poll.
+   */
+  void replaceTask(Task next) throws InterruptedException;
 
   /** Throws {@code UNKNOWN_VERSION} if there is none. */
   Handler findHandler();

@@ -17,6 +17,7 @@ import io.pinlog.api.v1.Task;
 import io.pinlog.api.v1.TaskAttempts;
 import java.util.Optional;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The life of a pending task, for the worker and the test kit alike. Its whole state is the stored
@@ -30,6 +31,8 @@ import java.util.function.Function;
  * kept    --the stream applies that event; no handler runs-----> finished
  * kept    --an operator discards the result--------------------> pending
  * </pre>
+ *
+ * <p>{@link Leases} has the states of a pending effect whose handler is remote.
  */
 public final class TaskMachine {
   private static final Backoff SIGNAL_BACKOFF = new Backoff(100, 30_000);
@@ -85,10 +88,14 @@ public final class TaskMachine {
     Optional<Payload> event;
     try {
       handler = host.findHandler();
-      HandlerResponse response =
-          attempt > 1 && host.isCancellationRequested()
-              ? describeEndOfRetries(earlier)
-              : handler.runEffect(attempt).orElse(null);
+      HandlerResponse response;
+      if (handler.isRemote() || Leases.isRemote(task)) {
+        response = advanceRemoteEffect(handler);
+      } else if (attempt > 1 && host.isCancellationRequested()) {
+        response = createFinalFailure(describeEndOfRetries(earlier));
+      } else {
+        response = handler.runEffect(attempt).orElse(null);
+      }
       if (response == null) {
         return new AttemptResult.Skipped();
       }
@@ -126,14 +133,29 @@ public final class TaskMachine {
     return host.isCancellationRequested() || (host.prepareTask() && host.isCancellationRequested());
   }
 
-  private static HandlerResponse describeEndOfRetries(TaskAttempts earlier) {
+  /** Returns the final failure, if there is one. The attempts themselves run elsewhere. */
+  private @Nullable HandlerResponse advanceRemoteEffect(TaskHost.Handler handler)
+      throws InterruptedException {
+    if (task.getRemote().hasFinalFailure()) {
+      return createFinalFailure(task.getRemote().getFinalFailure());
+    }
+    Task next =
+        Leases.advanceTask(
+            task, handler.isRemote(), host.isCancellationRequested(), host.getTimeMs());
+    if (next != null) {
+      host.replaceTask(next);
+    }
+    return null;
+  }
+
+  static String describeEndOfRetries(TaskAttempts earlier) {
+    return "A cancellation request ended the retries after: "
+        + earlier.getLastFailure().getMessage();
+  }
+
+  private static HandlerResponse createFinalFailure(String message) {
     return HandlerResponse.newBuilder()
-        .setThrown(
-            HandlerResponse.Thrown.newBuilder()
-                .setNonRetryable(true)
-                .setMessage(
-                    "A cancellation request ended the retries after: "
-                        + earlier.getLastFailure().getMessage()))
+        .setThrown(HandlerResponse.Thrown.newBuilder().setNonRetryable(true).setMessage(message))
         .build();
   }
 
@@ -217,7 +239,7 @@ public final class TaskMachine {
     return new AttemptResult.Failed(attempts);
   }
 
-  private static TaskAttempts.Builder createAttempts(int count, Failure failure, long timeMs) {
+  static TaskAttempts.Builder createAttempts(int count, Failure failure, long timeMs) {
     return TaskAttempts.newBuilder()
         .setFailedCount(count)
         .setLastFailure(

@@ -28,7 +28,10 @@ public final class TaskRecords {
   /** Without a {@code result}, the record finishes the task and does not reach the logic. */
   public static StreamRecord createEffectFinished(
       Task task, @Nullable Payload result, long timeMs) {
-    return createOutcome(task, result, timeMs);
+    StreamRecord outcome = createOutcome(task, result, timeMs);
+    return task.hasRemote()
+        ? outcome.toBuilder().setEffectReceipt(task.getRemote().getReceipt()).build()
+        : outcome;
   }
 
   /** Records that the receiver accepted the signal or, with {@code failure}, refused it. */

@@ -165,6 +165,7 @@ public final class Dispatcher {
               PROJECTION,
               UPCAST_QUERY,
               CHECK_MAPPING,
+              EFFECT,
               AWAIT ->
               dispatch.addWorkerCall(request, workerCalls);
           case CLUSTER, BLOB, TOKEN, FAN_OUT, BACKUP_REQUEST -> dispatch.executeOnNode(request);

@@ -2,6 +2,7 @@ package io.pinlog.server.forward;
 
 import com.google.protobuf.Message;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.AcquireStreamRequest;
@@ -13,6 +14,8 @@ import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.ClusterStatus;
 import io.pinlog.api.v1.Delivery;
+import io.pinlog.api.v1.EffectName;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FailDeliveryRequest;
 import io.pinlog.api.v1.FollowStreamRequest;
 import io.pinlog.api.v1.GenerationList;
@@ -22,11 +25,14 @@ import io.pinlog.api.v1.GetWorkflowRequest;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.HandoffResponse;
+import io.pinlog.api.v1.LeasedEffect;
 import io.pinlog.api.v1.ListDeliveriesRequest;
 import io.pinlog.api.v1.ListDeliveriesResponse;
 import io.pinlog.api.v1.ListRowsRequest;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.ListStreamsResponse;
+import io.pinlog.api.v1.PollEffectsRequest;
+import io.pinlog.api.v1.PollEffectsResponse;
 import io.pinlog.api.v1.ProjectionView;
 import io.pinlog.api.v1.PurgeReport;
 import io.pinlog.api.v1.ReadStreamRequest;
@@ -43,6 +49,7 @@ import io.pinlog.api.v1.VersionCount;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.DeliveryClient;
 import io.pinlog.client.DeployClient;
+import io.pinlog.client.EffectClient;
 import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.ProjectionClient;
@@ -59,6 +66,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** The operations behind the HTTP routes and the gRPC services. Thread-safe; methods block. */
@@ -184,6 +192,36 @@ public final class Forwarder {
   /** The client has the rights of the caller. */
   public SearchClient getSearchClient() {
     return new SearchClient(executor);
+  }
+
+  /** Ends, without keeping a lease, once the caller {@code isAbandoned}. */
+  public PollEffectsResponse pollEffects(PollEffectsRequest request, BooleanSupplier isAbandoned) {
+    EffectClient effects = new EffectClient(executor, request.getEffect());
+    // A grant that reaches a caller who has left must not become a lease.
+    RequestExecutor guarded =
+        call ->
+            isAbandoned.getAsBoolean() && !call.getEffect().hasReturnLease()
+                ? CompletableFuture.failedFuture(
+                    new PinlogException(ErrorCode.CONFLICT, "The caller has disconnected"))
+                : executor.execute(call);
+    List<LeasedEffect> leases =
+        Futures.await(
+            new EffectClient(guarded, request.getEffect())
+                .pollEffects(
+                    request.getWorker(),
+                    request.getMaxCount() == 0 ? 1 : request.getMaxCount(),
+                    Duration.ofMillis(Math.min(request.getWaitMs(), MAX_WAIT_MS))));
+    if (isAbandoned.getAsBoolean()) {
+      effects.returnLeases(leases);
+      return PollEffectsResponse.getDefaultInstance();
+    }
+    return PollEffectsResponse.newBuilder().addAllEffects(leases).build();
+  }
+
+  /** Makes {@code call} with the rights of the caller, and waits for its result. */
+  public <T extends Message> T callEffect(
+      EffectName effect, Function<EffectClient, CompletableFuture<T>> call) {
+    return awaitResponse(call.apply(new EffectClient(executor, effect)));
   }
 
   /** Makes {@code call} with the rights of the caller, and waits for its result. */

@@ -27,6 +27,7 @@ public interface LocalGroup {
       case READ_HISTORIES,
           LIST_STREAMS,
           LIST_DELIVERIES,
+          READ_EFFECT_QUEUE,
           READ_CHANGES,
           CONSUMER_GROUP,
           LIST_UNUSED_SNAPSHOTS,

@@ -11,14 +11,21 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.BatchRequest;
 import io.pinlog.api.v1.ClusterServiceGrpc;
+import io.pinlog.api.v1.CompleteEffectRequest;
 import io.pinlog.api.v1.ConsumerBatch;
 import io.pinlog.api.v1.ConsumerGroupList;
 import io.pinlog.api.v1.ConsumerGroupServiceGrpc;
 import io.pinlog.api.v1.DeleteStreamRequest;
 import io.pinlog.api.v1.DeployServiceGrpc;
+import io.pinlog.api.v1.EffectName;
+import io.pinlog.api.v1.EffectServiceGrpc;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FailEffectRequest;
+import io.pinlog.api.v1.HeartbeatEffectRequest;
 import io.pinlog.api.v1.IndexStatusList;
+import io.pinlog.api.v1.PollEffectsRequest;
+import io.pinlog.api.v1.PollEffectsResponse;
 import io.pinlog.api.v1.PollGroupRequest;
 import io.pinlog.api.v1.ProjectionServiceGrpc;
 import io.pinlog.api.v1.ReadStreamRequest;
@@ -33,6 +40,7 @@ import io.pinlog.api.v1.SubscribeRequest;
 import io.pinlog.api.v1.SubscriptionPage;
 import io.pinlog.api.v1.WorkflowServiceGrpc;
 import io.pinlog.client.ConsumerGroupClient;
+import io.pinlog.client.EffectClient;
 import io.pinlog.client.GroupConsumer;
 import io.pinlog.client.RetentionClient;
 import io.pinlog.server.forward.Forwarder;
@@ -47,6 +55,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Implements services.proto. Each call but a small signal runs on a virtual thread. */
@@ -154,6 +163,7 @@ public final class PublicServices {
                 createRetentionHandler(
                     (client, scope) -> client.removePolicy(scope.getStreamType())))
             .build(),
+        createEffectService(),
         ServerServiceDefinition.builder(SearchServiceGrpc.getServiceDescriptor())
             .addMethod(
                 SearchServiceGrpc.getSearchMethod(),
@@ -276,6 +286,38 @@ public final class PublicServices {
               (ServerCallStreamObserver<R>) observer,
               () -> executeOnThread(request, () -> operation.apply(forwarder, request)));
         });
+  }
+
+  private ServerServiceDefinition createEffectService() {
+    return ServerServiceDefinition.builder(EffectServiceGrpc.getServiceDescriptor())
+        .addMethod(
+            EffectServiceGrpc.getPollEffectsMethod(),
+            (call, headers) ->
+                this.<PollEffectsRequest, PollEffectsResponse>createHandler(
+                        (forwarder, poll) -> forwarder.pollEffects(poll, call::isCancelled))
+                    .startCall(call, headers))
+        .addMethod(
+            EffectServiceGrpc.getHeartbeatEffectMethod(),
+            createEffectHandler(HeartbeatEffectRequest::getEffect, EffectClient::sendHeartbeat))
+        .addMethod(
+            EffectServiceGrpc.getCompleteEffectMethod(),
+            createEffectHandler(CompleteEffectRequest::getEffect, EffectClient::completeEffect))
+        .addMethod(
+            EffectServiceGrpc.getFailEffectMethod(),
+            createEffectHandler(FailEffectRequest::getEffect, EffectClient::failEffect))
+        .addMethod(
+            EffectServiceGrpc.getGetEffectStatusMethod(),
+            createEffectHandler(effect -> effect, (client, _) -> client.getStatus()))
+        .build();
+  }
+
+  private <Q extends Message, R extends Message> ServerCallHandler<Q, R> createEffectHandler(
+      Function<Q, EffectName> nameGetter,
+      BiFunction<EffectClient, Q, CompletableFuture<R>> operation) {
+    return createHandler(
+        (forwarder, request) ->
+            forwarder.callEffect(
+                nameGetter.apply(request), client -> operation.apply(client, request)));
   }
 
   private void startSignal(SignalRequest request, StreamObserver<SignalResponse> observer) {

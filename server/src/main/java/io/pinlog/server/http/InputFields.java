@@ -155,12 +155,17 @@ final class InputFields {
         });
   }
 
+  /** Returns the source text of a field of a JSON object. */
+  ByteString getJson(String name) {
+    return ByteString.copyFromUtf8(getSource(name).toString());
+  }
+
   /** Reads {@code type}, {@code schemaVersion}, and either {@code data} or {@code dataBase64}. */
   Payload getPayload() {
     Payload.Builder payload =
         Payload.newBuilder().setType(getString("type")).setSchemaVersion(getInt("schemaVersion"));
     if (!hasField("dataBase64")) {
-      return payload.setData(ByteString.copyFromUtf8(getSource("data").toString())).build();
+      return payload.setData(getJson("data")).build();
     }
     if (hasField("data")) {
       throw createError("Expected either \"data\" or \"dataBase64\", found both");

@@ -58,6 +58,9 @@ public final class RepairJson {
           .put("nextAttemptTimeMs", Tasks.computeNextAttemptTimeMs(attempts))
           .set("lastFailure", ApiJson.formatFailure(attempts.getLastFailure()));
     }
+    if (task.hasRemote()) {
+      json.set("remote", EffectJson.formatRemoteState(task));
+    }
     if (Tasks.hasKeptResult(task)) {
       json.put("keptResult", Tasks.describeKeptResult(task));
     }

@@ -65,6 +65,7 @@ public final class RouteTable {
     RetentionRoutes.addRoutes(routes);
     IndexRoutes.addRoutes(routes);
     ConsumerGroupRoutes.addRoutes(routes);
+    EffectRoutes.addRoutes(routes);
     AdminRoutes.addRoutes(routes, imports);
     ConsoleRoutes.addRoutes(routes);
     NodeRoutes.addRoutes(routes, readinessProblem, registry);

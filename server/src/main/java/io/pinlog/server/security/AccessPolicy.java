@@ -23,6 +23,7 @@ import io.pinlog.api.v1.BlobRequest;
 import io.pinlog.api.v1.ClusterRequest;
 import io.pinlog.api.v1.DeliveryRequest;
 import io.pinlog.api.v1.DeployRequest;
+import io.pinlog.api.v1.EffectRequest;
 import io.pinlog.api.v1.FanOutRequest;
 import io.pinlog.api.v1.ListDeliveriesRequest;
 import io.pinlog.api.v1.MetadataCommand;
@@ -64,6 +65,7 @@ final class AccessPolicy {
       case WORKFLOW -> getPermission(request.getWorkflow());
       case DELIVERY -> getPermission(request.getDelivery());
       case AWAIT -> forStream(ROLE_READ, request.getAwait().getStreamId());
+      case EFFECT -> getPermission(request.getEffect());
       case DEPLOY -> getPermission(request.getDeploy());
       case RETENTION -> getPermission(request.getRetention());
       case PROJECTION -> getPermission(request.getProjection());
@@ -191,6 +193,16 @@ final class AccessPolicy {
       case RETRY_TASK -> forStream(ROLE_WRITE, request.getRetryTask().getStreamId());
       case CANCEL_TASK -> forStream(ROLE_WRITE, request.getCancelTask().getStreamId());
       case UNPARK -> forStream(ROLE_WRITE, request.getUnpark().getStreamId());
+      default -> NODE_ONLY;
+    };
+  }
+
+  private static Permission getPermission(EffectRequest request) {
+    String streamType = request.getEffect().getStreamType();
+    return switch (request.getOperationCase()) {
+      case AWAIT_GRANTS, LEASE, HEARTBEAT, COMPLETE, FAIL, RETURN_LEASE ->
+          forStreamType(ROLE_WRITE, streamType);
+      case GET_STATUS -> forStreamType(ROLE_READ, streamType);
       default -> NODE_ONLY;
     };
   }

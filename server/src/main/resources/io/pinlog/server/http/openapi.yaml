@@ -471,6 +471,84 @@ paths:
           description: Success.
           content: {application/json: {schema: {type: object}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/effects/{type}/{name}:
+    get:
+      operationId: getEffectStatus
+      summary: Count the effects and polls that wait for a remote handler.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/name"
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/EffectStatus"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/effects/{type}/{name}/poll:
+    post:
+      operationId: pollEffects
+      summary: Lease remote effects.
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/name"
+        - $ref: "#/components/parameters/waitMs"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/EffectPoll"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/LeasedEffects"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/effects/{type}/{name}/heartbeat:
+    post:
+      operationId: heartbeatEffect
+      summary: Extend a lease.
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/name"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/EffectHeartbeat"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/EffectHeartbeatResult"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/effects/{type}/{name}/complete:
+    post:
+      operationId: completeEffect
+      summary: Complete a leased effect. Safe to repeat.
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/name"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/EffectCompletion"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/EffectCompletionResult"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/effects/{type}/{name}/fail:
+    post:
+      operationId: failEffect
+      summary: Fail the attempt of a lease. Safe to repeat.
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/name"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/EffectFailure"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/EffectFailureResult"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/indexes:
     get:
       operationId: listIndexes
@@ -800,7 +878,7 @@ components:
     requestId: {name: requestId, in: query, description: Makes a refusal final., schema: {type: string}}
     type: {name: type, in: path, required: true, description: The stream type., schema: {type: string}}
     key: {name: key, in: path, required: true, description: Percent-encoded UTF-8., schema: {type: string}}
-    name: {name: name, in: path, required: true, description: "The projection, the index or the consumer group.", schema: {type: string}}
+    name: {name: name, in: path, required: true, description: "The projection, index, effect or consumer group.", schema: {type: string}}
     application: {name: application, in: path, required: true, schema: {type: string}}
     typeFilter: {name: type, in: query, description: Required with a token that is limited to applications., schema: {type: string}}
     types: {name: types, in: query, description: Comma-separated stream types., schema: {type: string}}
@@ -1042,6 +1120,81 @@ components:
         lagMs: {type: integer, format: int64}
         refreshing: {type: boolean, description: Some rows are still those of a replaced release.}
         incomplete: {type: boolean, description: "With allowIncomplete: a workflow that may match could not be indexed."}
+    EffectStatus:
+      type: object
+      required: [readyCount, waitingPollCount, maxAttemptsPerSecond]
+      properties:
+        readyCount: {type: integer, format: int64, description: Up to 256 for each partition.}
+        waitingPollCount: {type: integer, format: int32}
+        maxAttemptsPerSecond: {type: number, description: 0 means no limit.}
+    EffectPoll:
+      type: object
+      properties:
+        worker: {type: string}
+        maxCount: {type: integer, minimum: 1, maximum: 100, default: 1}
+        waitMs: {type: integer, format: int64, default: 20000}
+    LeasedEffects:
+      type: object
+      required: [effects]
+      properties:
+        effects:
+          type: array
+          items:
+            type: object
+            required: [leaseToken, streamId, taskId, idempotencyKey, attempt, leaseMs, timeoutMs, type, schemaVersion, data, progress]
+            properties:
+              leaseToken: {type: string}
+              streamId: {type: string}
+              taskId: {type: string}
+              idempotencyKey: {type: string}
+              attempt: {type: integer, format: int32}
+              leaseMs: {type: integer, format: int64}
+              timeoutMs: {type: integer, format: int64}
+              type: {type: string}
+              schemaVersion: {type: integer, format: int32}
+              data: {}
+              progress: {}
+    EffectHeartbeat:
+      type: object
+      required: [leaseToken]
+      properties:
+        leaseToken: {type: string}
+        extendMs: {type: integer, format: int64}
+        progress: {}
+    EffectHeartbeatResult:
+      type: object
+      required: [leaseMs, cancelRequested]
+      properties:
+        leaseMs: {type: integer, format: int64}
+        cancelRequested: {type: boolean}
+    EffectCompletion:
+      type: object
+      description: Needs either noEvent, or type, schemaVersion and data.
+      required: [leaseToken]
+      properties:
+        leaseToken: {type: string}
+        type: {type: string}
+        schemaVersion: {type: integer, format: int32}
+        data: {}
+        noEvent: {type: boolean}
+    EffectCompletionResult:
+      type: object
+      required: [position]
+      properties:
+        position: {type: [integer, "null"], format: int64, description: Null while the workflow is parked.}
+    EffectFailure:
+      type: object
+      required: [leaseToken, message]
+      properties:
+        leaseToken: {type: string}
+        message: {type: string}
+        nonRetryable: {type: boolean}
+        retryAfterMs: {type: integer, format: int64}
+    EffectFailureResult:
+      type: object
+      required: [willRetry]
+      properties:
+        willRetry: {type: boolean}
     IndexFields:
       type: object
       required: [fields]

@@ -74,6 +74,10 @@ public final class LocalHandlerExecutor implements HandlerExecutor {
                     getEffect(release, failed.getTask())
                         .createFailureEvent(failed.getTask(), failed.getMessage())));
       }
+      case UPCAST_REQUEST -> {
+        Task task = request.getUpcastRequest();
+        yield watchdog.runLogic(() -> wrapEvent(getEffect(release, task).upcastRequest(task)));
+      }
       case CREATE_TABLES ->
           SqlStatements.encodeStatements(
               watchdog.runLogic(

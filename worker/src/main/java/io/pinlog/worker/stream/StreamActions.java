@@ -11,6 +11,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.FindRequestsResponse;
 import io.pinlog.api.v1.GetWorkflowResponse;
+import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.PendingTask;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.SignalResponse;
@@ -23,8 +24,10 @@ import io.pinlog.client.Futures;
 import io.pinlog.engine.Inputs;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.engine.task.TaskHost;
+import io.pinlog.engine.task.TaskRecords;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
+import io.pinlog.worker.logic.InputConversion;
 import io.pinlog.worker.logic.LogicRunner.CallKey;
 import io.pinlog.worker.logic.LogicRunner.CallKind;
 import io.pinlog.worker.ownership.OwnedPartition;
@@ -212,16 +215,36 @@ final class StreamActions {
     if (execution.getInstance().hasEarlierSignal(task)) {
       return Optional.empty();
     }
+    return Optional.of(
+        createTaskContext(
+            session, task.getPosition() < execution.getInstance().getCancellationPosition()));
+  }
+
+  static TaskContext createTaskContext(StreamSession session, boolean isCancellationRequested) {
     VersionAssignment assignment =
         Deployments.findReplayAssignment(
             session.getDeployment(),
             session.streamType,
             session.getHead().getPin().getLogicVersion());
-    return Optional.of(
-        new TaskContext(
+    return new TaskContext(
+        session.getDeployment(),
+        Objects.requireNonNullElse(assignment, VersionAssignment.getDefaultInstance()),
+        isCancellationRequested);
+  }
+
+  static List<Payload> upcastEffectResult(StreamSession session, Task task, Payload result) {
+    WorkflowInstance instance = replayInstance(session);
+    StreamRecord input =
+        InputConversion.convertInput(
+            TaskRecords.createEffectFinished(task, result, session.getTimeMs()),
+            instance,
+            null,
             session.getDeployment(),
-            Objects.requireNonNullElse(assignment, VersionAssignment.getDefaultInstance()),
-            task.getPosition() < execution.getInstance().getCancellationPosition()));
+            session.services.releases(),
+            session.runner);
+    return session.runner.runLogic(
+        new CallKey(CallKind.QUERY, ByteString.EMPTY),
+        () -> instance.getDefinition().upcastInput(input));
   }
 
   static List<PendingTask> listDueTimers(StreamSession session, long timeMs, int maxCount) {

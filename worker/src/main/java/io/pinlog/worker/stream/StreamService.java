@@ -9,6 +9,7 @@ import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.Parking;
+import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.PendingTask;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.ResetWorkflowResponse;
@@ -290,6 +291,25 @@ public final class StreamService {
         task.getStreamId(),
         /* isRead= */ true,
         session -> StreamActions.prepareTask(session, task));
+  }
+
+  /** Like {@link #prepareTask}, for any stream that exists. It knows of no cancellation request. */
+  public CompletableFuture<TaskContext> describeStream(OwnedPartition partition, String streamId) {
+    return submitAction(
+        partition,
+        streamId,
+        /* isRead= */ true,
+        session -> StreamActions.createTaskContext(session, /* isCancellationRequested= */ false));
+  }
+
+  /** Fails unless the stream's logic can read {@code result}, after the deployment's converters. */
+  public CompletableFuture<?> checkEffectResult(
+      OwnedPartition partition, Task task, Payload result) {
+    return submitAction(
+        partition,
+        task.getStreamId(),
+        /* isRead= */ true,
+        session -> StreamActions.upcastEffectResult(session, task, result));
   }
 
   /** The result is the first due timers in firing order; none if the stream is parked. */

@@ -4,9 +4,13 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.EffectRequests;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.EffectName;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.HandlerRequest;
 import io.pinlog.api.v1.HandlerResponse;
@@ -18,11 +22,14 @@ import io.pinlog.engine.check.ReleaseChecks;
 import io.pinlog.engine.check.SchemaKey;
 import io.pinlog.engine.task.EffectDefinition;
 import io.pinlog.engine.task.TaskHost;
+import io.pinlog.worker.effect.HandlerPolicies;
+import io.pinlog.worker.effect.RatePermits;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.handler.HandlerExecutor;
 import io.pinlog.worker.handler.HandlerExecutors;
 import io.pinlog.worker.handler.LocalHandlerExecutor;
 import io.pinlog.worker.handler.ProcessExitException;
+import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ReleaseCache;
 import io.pinlog.worker.stream.TaskContext;
 import java.time.Duration;
@@ -57,6 +64,10 @@ public final class EffectRunner {
   private final ReleaseCache releases;
   private final HandlerExecutors executors;
   private final WorkerEnvironment environment;
+  private final RequestExecutor cluster;
+  private final LogicWatchdog watchdog;
+  private final HandlerPolicies policies;
+  private final Map<EffectName, RatePermits> ratePermits = new ConcurrentHashMap<>();
   private final LoadingCache<EffectDefinition, HandlerPermits> permits =
       Caffeine.newBuilder()
           .weakKeys()
@@ -78,14 +89,30 @@ public final class EffectRunner {
       new ConcurrentHashMap<>();
 
   public EffectRunner(
-      ReleaseCache releases, HandlerExecutors executors, WorkerEnvironment environment) {
+      ReleaseCache releases,
+      HandlerExecutors executors,
+      WorkerEnvironment environment,
+      LogicWatchdog watchdog,
+      RequestExecutor cluster) {
+    this.watchdog = watchdog;
     this.releases = releases;
+    this.cluster = cluster;
+    policies = new HandlerPolicies(releases);
     this.executors = executors;
     this.environment = environment;
   }
 
+  HandlerPolicies.Policy getPolicy(Deployment deployment, EffectName effect) {
+    return policies.getPolicy(deployment, effect);
+  }
+
+  /** See {@link EffectDefinition#checkResult}. Results are events, which the worker decodes. */
+  boolean checkResult(EffectDefinition definition, Payload result) {
+    return watchdog.runLogicOnce(() -> definition.checkResult(result));
+  }
+
   /** {@code isRunnable} checks again, after a wait for a permit, that {@code task} may run. */
-  Optional<TaskHost.Handler> findHandler(
+  Optional<Handler> findHandler(
       TaskContext context, Task task, TaskQueue queue, BooleanSupplier isRunnable) {
     Decision decision = task.getDecision();
     return new Bindings(context.deployment(), id -> releases.getRelease(id).getManifest())
@@ -95,18 +122,25 @@ public final class EffectRunner {
             decision.getName(),
             new SchemaKey(
                 decision.getPayload().getType(), decision.getPayload().getSchemaVersion()))
-        .map(release -> new Handler(release, task, queue, isRunnable));
+        .map(release -> new Handler(context.deployment(), release, task, queue, isRunnable));
   }
 
   /** The handler of one task. Its calls block for a permit, and then for the handler's process. */
-  private final class Handler implements TaskHost.Handler {
+  final class Handler implements TaskHost.Handler {
+    private final Deployment deployment;
     private final ByteString release;
     private final EffectDefinition definition;
     private final Task task;
     private final TaskQueue queue;
     private final BooleanSupplier isRunnable;
 
-    Handler(ByteString release, Task task, TaskQueue queue, BooleanSupplier isRunnable) {
+    Handler(
+        Deployment deployment,
+        ByteString release,
+        Task task,
+        TaskQueue queue,
+        BooleanSupplier isRunnable) {
+      this.deployment = deployment;
       this.release = release;
       this.task = task;
       this.queue = queue;
@@ -118,6 +152,11 @@ public final class EffectRunner {
     @Override
     public EffectDefinition getDefinition() {
       return definition;
+    }
+
+    @Override
+    public boolean isRemote() {
+      return definition.isRemote();
     }
 
     /** A worker of release 0.3.0 runs the effect again if it computes another. */
@@ -138,6 +177,9 @@ public final class EffectRunner {
       HandlerResponse response;
       try (Invocation invocation = new Invocation(release, task, queue)) {
         invocation.acquirePermit(permits.get(definition));
+        if (definition.getMaxAttemptsPerSecond() > 0 && deployment.hasBindingTable()) {
+          invocation.acquireRatePermit(deployment, EffectRequests.getName(task));
+        }
         invocation.selectProcess();
         if (invocation.hasWaited && !isRunnable.getAsBoolean()) {
           return Optional.empty();
@@ -161,21 +203,34 @@ public final class EffectRunner {
 
     @Override
     public Optional<Payload> createFailureEvent(String message) throws InterruptedException {
-      HandlerRequest request =
+      return callHandler(
+          "createFailureEvent",
           HandlerRequest.newBuilder()
-              .setRelease(release)
               .setCreateFailureEvent(
-                  HandlerRequest.FailedEffect.newBuilder().setTask(task).setMessage(message))
-              .build();
+                  HandlerRequest.FailedEffect.newBuilder().setTask(task).setMessage(message)));
+    }
+
+    /** Returns the request of {@code leased} that a remote service receives. */
+    Payload upcastRequest(Task leased) throws InterruptedException {
+      Payload request = leased.getDecision().getPayload();
+      return definition.needsUpcasting(request)
+          ? callHandler("an upcaster", HandlerRequest.newBuilder().setUpcastRequest(leased))
+              .orElseThrow()
+          : request;
+    }
+
+    private Optional<Payload> callHandler(String methodName, HandlerRequest.Builder request)
+        throws InterruptedException {
       try (Invocation invocation = new Invocation(release, task, queue)) {
         invocation.selectProcess();
-        HandlerResponse response = invocation.runCall(request, HandlerExecutor.CALL_TIMEOUT);
+        HandlerResponse response =
+            invocation.runCall(request.setRelease(release).build(), HandlerExecutor.CALL_TIMEOUT);
         return response.hasEvent() ? Optional.of(response.getEvent()) : Optional.empty();
       } catch (ProcessExitException | TimeoutException e) {
         throw new PinlogException(
             ErrorCode.LOGIC_FAILED,
-            "Stream %s: createFailureEvent of effect %s failed: %s"
-                .formatted(task.getStreamId(), definition.getName(), e.getMessage()),
+            "Stream %s: %s of effect %s failed: %s"
+                .formatted(task.getStreamId(), methodName, definition.getName(), e.getMessage()),
             e);
       }
     }
@@ -201,6 +256,15 @@ public final class EffectRunner {
     void acquirePermit(HandlerPermits source) throws InterruptedException {
       hasWaited |= source.acquirePermit(queue);
       heldPermits.add(source);
+    }
+
+    void acquireRatePermit(Deployment deployment, EffectName effect) throws InterruptedException {
+      hasWaited = true;
+      // The start of the process would release the attempts that it has delayed together.
+      executors.getExecutor(processName).loadRelease(release);
+      ratePermits
+          .computeIfAbsent(effect, _ -> new RatePermits(cluster, effect))
+          .acquirePermit(policies.getPolicy(deployment, effect).rateLimit());
     }
 
     void selectProcess() throws InterruptedException {

@@ -59,6 +59,7 @@ final class TaskRunner {
   private final StreamService streams;
   private final EffectRunner effects;
   private final TimerRunner timers;
+  private final RemoteTasks remoteTasks;
   private final WorkflowClient workflows;
   private final StoreClient store;
   private final Cache<DeliveryId, Failure> lastFailures =
@@ -86,6 +87,7 @@ final class TaskRunner {
       StreamService streams,
       EffectRunner effects,
       TimerRunner timers,
+      RemoteTasks remoteTasks,
       WorkflowClient workflows,
       StoreClient store) {
     this.store = store;
@@ -93,6 +95,7 @@ final class TaskRunner {
     this.streams = streams;
     this.effects = effects;
     this.timers = timers;
+    this.remoteTasks = remoteTasks;
     this.workflows = workflows;
     handoffNanos = partition.getEnvironment().getNanoTime();
   }
@@ -229,6 +232,14 @@ final class TaskRunner {
             task.getTaskId(),
             e);
       }
+    }
+
+    @Override
+    public void replaceTask(Task next) throws InterruptedException {
+      // A wrong clock must not end a lease.
+      partition.getEnvironment().getRecordTimeMs(task.getStreamId());
+      var remote = next.getRemote().toBuilder().setGeneration(getDeployment().getGeneration());
+      remoteTasks.replaceTask(task, next.toBuilder().setRemote(remote).build());
     }
 
     private RecordAttemptsRequest createRequest(TaskAttempts attempts) {

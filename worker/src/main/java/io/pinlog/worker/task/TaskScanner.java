@@ -65,6 +65,8 @@ public final class TaskScanner {
   private final StoreClient localStore;
 
   private final TaskRunner runner;
+  private final RemoteTasks remoteTasks;
+  private final LeaseService leases;
   private final TaskDispatcher dispatcher;
   private final WorkerEnvironment environment;
   private final WakeupSignal scanRequests;
@@ -87,8 +89,11 @@ public final class TaskScanner {
     this.store = new StoreClient(executor);
     this.localStore = new StoreClient(localExecutor);
     TimerRunner timers = new TimerRunner(partition, streams, store);
+    remoteTasks = new RemoteTasks(partition, effects, executor, localStore, this::scheduleTask);
+    leases = new LeaseService(remoteTasks, streams, store);
     this.runner =
-        new TaskRunner(partition, streams, effects, timers, new WorkflowClient(executor), store);
+        new TaskRunner(
+            partition, streams, effects, timers, remoteTasks, new WorkflowClient(executor), store);
     this.dispatcher = new TaskDispatcher(partition, runner, timers, budget, this::resumeScan);
   }
 
@@ -116,6 +121,23 @@ public final class TaskScanner {
     runner.recordHandoff();
     dispatcher.resetSignalBackoffs();
     requestFullScan();
+  }
+
+  /** Offers the stored remote effects to their pollers. Call it after each handoff. */
+  public void resumeEffectQueues() {
+    remoteTasks.resumeQueues();
+  }
+
+  public LeaseService getLeaseService() {
+    return leases;
+  }
+
+  /** The attempt that has changed {@code task} may still be running, so a scan offers it too. */
+  private void scheduleTask(Task task) {
+    if (task.getDueTimeMs() <= environment.getTimeMs()) {
+      dispatcher.offerTask(task, TaskQueue.PUNCTUAL);
+    }
+    recordDueTime(task.getDueTimeMs());
   }
 
   /** Starts a pending effect or signal without waiting for its backoff. It does not block. */

@@ -17,6 +17,18 @@ public sealed interface LegEvent {
   @Internal
   record ReservationFailed(String message) implements ReservationResult {}
 
+  /** The leg crosses a border, so a broker must clear its goods. */
+  record CustomsRequested(String goods) implements LegEvent {}
+
+  /** The outcome of a customs declaration. */
+  sealed interface CustomsResult extends LegEvent {}
+
+  @Internal
+  record CustomsCleared(String reference) implements CustomsResult {}
+
+  @Internal
+  record CustomsFailed(String message) implements CustomsResult {}
+
   @Internal
   record ReleaseRequested() implements LegEvent {}
 }

@@ -5,16 +5,23 @@ import io.pinlog.examples.freight.transport.LegEvent.ReservationResult;
 import io.pinlog.sdk.Effect;
 import io.pinlog.sdk.EffectContext;
 import io.pinlog.sdk.EffectHandler;
+import io.pinlog.sdk.RemoteEffectHandler;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** The effects of a leg. They call the carrier whose URL is the secret {@code CARRIER_URL}. */
+/**
+ * The effects of a leg. The local ones call the carrier whose URL is the secret {@code
+ * CARRIER_URL}.
+ */
 public final class LegHandlers {
   /** The request of {@code reserve-leg}. */
   public record Reserve(String route) {}
 
   /** The request of {@code release-leg}. */
   public record Release(String reference) {}
+
+  /** The request of {@code clear-customs}. */
+  public record Declaration(String goods) {}
 
   private LegHandlers() {}
 
@@ -54,6 +61,21 @@ public final class LegHandlers {
     @Override
     public @Nullable Void createFailureEvent(Release request, String message) {
       return null;
+    }
+  }
+
+  /** A broker's own service polls for declarations, and may take days to clear one. */
+  @Effect(
+      type = "leg",
+      name = "clear-customs",
+      timeoutMs = 3 * 86_400_000L,
+      heartbeatTimeoutMs = 30_000,
+      maxAttemptsPerSecond = 20)
+  public static final class Customs
+      implements RemoteEffectHandler<Declaration, LegEvent.CustomsResult> {
+    @Override
+    public LegEvent.CustomsResult createFailureEvent(Declaration request, String message) {
+      return new LegEvent.CustomsFailed(message);
     }
   }
 }

@@ -16,11 +16,19 @@ public final class LegLogic
     implements Logic<LegLogic.Leg, LegEvent>, CancellationHandler<LegEvent> {
   /** The state of a leg. Its reference is empty until the carrier has confirmed. */
   public record Leg(
-      String transportId, String reference, boolean isCancelled, boolean hasArrived) {}
+      String transportId,
+      String reference,
+      boolean isCancelled,
+      boolean hasArrived,
+      String customs) {
+    Leg withCustoms(String status) {
+      return new Leg(transportId, reference, isCancelled, hasArrived, status);
+    }
+  }
 
   @Override
   public Leg createInitialState() {
-    return new Leg("", "", false, false);
+    return new Leg("", "", false, false, "");
   }
 
   @Override
@@ -37,22 +45,31 @@ public final class LegLogic
         }
         String route = order.origin() + " -> " + order.destination();
         context.scheduleEffect("reserve-leg", new LegHandlers.Reserve(route), "reservation");
-        yield new Leg(order.transportId(), "", false, false);
+        yield new Leg(order.transportId(), "", false, false, "");
       }
       case Reserved(String reference) -> {
         context.sendSignal(
             leg.transportId(), new TransportEvent.LegReserved(context.getStreamId(), reference));
         yield releaseIfCancelled(
-            new Leg(leg.transportId(), reference, leg.isCancelled(), false), context);
+            new Leg(leg.transportId(), reference, leg.isCancelled(), false, leg.customs()),
+            context);
       }
       case ReservationFailed _ -> context.completeWorkflow(leg);
       case ReleaseRequested _ ->
-          releaseIfCancelled(new Leg(leg.transportId(), leg.reference(), true, false), context);
+          releaseIfCancelled(
+              new Leg(leg.transportId(), leg.reference(), true, false, leg.customs()), context);
+      case LegEvent.CustomsRequested(String goods) -> {
+        context.scheduleEffect("clear-customs", new LegHandlers.Declaration(goods));
+        yield leg.withCustoms("pending");
+      }
+      case LegEvent.CustomsCleared(String reference) -> leg.withCustoms("cleared as " + reference);
+      case LegEvent.CustomsFailed(String message) -> leg.withCustoms("failed: " + message);
       case Arrived _ -> {
         if (leg.reference().isEmpty()) {
           throw context.rejectSignal("The leg is not reserved yet");
         }
-        yield context.completeWorkflow(new Leg(leg.transportId(), leg.reference(), false, true));
+        yield context.completeWorkflow(
+            new Leg(leg.transportId(), leg.reference(), false, true, leg.customs()));
       }
     };
   }

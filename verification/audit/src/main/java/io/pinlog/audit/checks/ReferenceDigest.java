@@ -9,7 +9,8 @@ import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.StreamRecord;
 
 /**
- * The digest of docs/internals/formats/digest.md. It shares no code with the product, in order to check it.
+ * The digest of docs/internals/formats/digest.md. It shares no code with the product, in order to
+ * check it.
  */
 final class ReferenceDigest {
   private final ByteArrayDataOutput output = ByteStreams.newDataOutput();

@@ -36,7 +36,10 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
-/** Executes the typed clients' requests on one node's HTTP API, as docs/reference/http-api.md defines it. */
+/**
+ * Executes the typed clients' requests on one node's HTTP API, as docs/reference/http-api.md
+ * defines it.
+ */
 record HttpExecutor(HttpClient http, String address, Duration timeout) implements RequestExecutor {
   /** Blocks, and throws a {@link PinlogException} instead of returning a failed future. */
   @Override

@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.SplittableRandom;
 
-/** Routes each write by the errors of the source and of Pinlog, as docs/reference/import.md says to. */
+/**
+ * Routes each write by the errors of the source and of Pinlog, as docs/reference/import.md says to.
+ */
 final class LegacyApplication {
   private final RecordingClient client;
   private final AuditRecord record;

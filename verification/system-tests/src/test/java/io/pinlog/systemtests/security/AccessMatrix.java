@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import com.google.protobuf.Message;
+import io.pinlog.api.EffectRequests;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.BatchReceipt;
 import io.pinlog.api.v1.BatchRequest;
@@ -15,6 +16,7 @@ import io.pinlog.api.v1.ConsumerGroup;
 import io.pinlog.api.v1.ConsumerGroupCommand;
 import io.pinlog.api.v1.FailDeliveryRequest;
 import io.pinlog.api.v1.PartitionSearch;
+import io.pinlog.api.v1.Task;
 import io.pinlog.api.v1.TokenRole;
 import io.pinlog.client.ConsumerGroupClient;
 import java.util.ArrayList;
@@ -115,6 +117,13 @@ final class AccessMatrix {
     } else if (message instanceof PartitionSearch.Builder search) {
       search.getRequestBuilder().setStreamType("claim");
     }
+    for (FieldDescriptor field : message.getDescriptorForType().getFields()) {
+      if (field.getName().equals("lease_token")) {
+        message.setField(field, createLeaseToken("claim/a"));
+      } else if (field.getName().equals("effect") && field.getRealContainingOneof() == null) {
+        message.setField(field, EffectRequests.createName("claim", "pay"));
+      }
+    }
     message.getDescriptorForType().getFields().stream()
         .filter(
             field ->
@@ -123,6 +132,13 @@ final class AccessMatrix {
                     && FIELD_VALUES.containsKey(field.getName()))
         .forEach(field -> fillField(message, field));
     return message;
+  }
+
+  /** Returns a well-formed token of a lease that does not exist. */
+  static String createLeaseToken(String streamId) {
+    Task.Builder task = Task.newBuilder().setStreamId(streamId).setTaskId("effect:0:0");
+    task.getRemoteBuilder().getLeaseBuilder().setId(1);
+    return EffectRequests.formatToken(task.build());
   }
 
   static Message.Builder fillField(Message.Builder message, FieldDescriptor field) {

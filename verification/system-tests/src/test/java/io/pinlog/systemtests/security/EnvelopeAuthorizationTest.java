@@ -50,6 +50,9 @@ class EnvelopeAuthorizationTest {
       WRITE APPLICATION workflow.signal workflow.cancel workflow.unpark
       WRITE APPLICATION workflow.retry_task workflow.cancel_task workflow.request_cancel
       READ APPLICATION await retention.query_archive
+      READ APPLICATION effect.get_status
+      WRITE APPLICATION effect.await_grants effect.lease effect.heartbeat effect.complete
+      WRITE APPLICATION effect.fail effect.return_lease
       READ APPLICATION store_query.search.search store_query.search.list_indexes
       DEPLOY APPLICATION store_command.search.create store_command.search.delete
       READ ANY store_query.consumer_group.list

@@ -17,8 +17,10 @@ import io.grpc.reflection.v1.ServerReflectionGrpc;
 import io.grpc.reflection.v1.ServerReflectionRequest;
 import io.grpc.reflection.v1.ServerReflectionResponse;
 import io.grpc.reflection.v1.ServiceResponse;
+import io.pinlog.api.v1.CompleteEffectRequest;
 import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.Empty;
+import io.pinlog.api.v1.FailEffectRequest;
 import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.ReleaseChunk;
 import io.pinlog.api.v1.ReleaseManifest;
@@ -160,6 +162,9 @@ class GrpcAuthorizationTest {
       case "PollBatch", "AcknowledgeBatch", "ExtendBatch", "ReleaseBatch" ->
           new Access(ROLE_WRITE, Scope.APPLICATION);
       case "PutGroup", "DeleteGroup" -> new Access(ROLE_DEPLOY, Scope.APPLICATION);
+      case "GetEffectStatus" -> new Access(ROLE_READ, Scope.APPLICATION);
+      case "PollEffects", "HeartbeatEffect", "CompleteEffect", "FailEffect" ->
+          new Access(ROLE_WRITE, Scope.APPLICATION);
       case "PurgeCluster" -> new Access(ROLE_ADMIN, Scope.CLUSTER);
       case "GetRetentionPolicy", "ListRetentionPolicies", "PreviewRetentionPolicy" ->
           new Access(ROLE_READ, Scope.APPLICATION);
@@ -187,6 +192,10 @@ class GrpcAuthorizationTest {
       policy.setClosedAfterMs(3_600_000);
     } else if (request instanceof RolloutRequest.Builder rollout) {
       rollout.setRollback(RollbackOptions.getDefaultInstance());
+    } else if (request instanceof CompleteEffectRequest.Builder completion) {
+      completion.setNoEvent(true);
+    } else if (request instanceof FailEffectRequest.Builder failure) {
+      failure.setMessage("down");
     } else if (request instanceof SearchRequest.Builder search) {
       search.setWhere("amount > 1");
     } else if (request instanceof SearchIndex.Builder index) {

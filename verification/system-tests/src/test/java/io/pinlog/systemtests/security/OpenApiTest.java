@@ -79,6 +79,10 @@ class OpenApiTest {
           Map.entry("extendBatch", "{receipt: RECEIPT}"),
           Map.entry("acknowledgeBatch", "{receipt: RECEIPT}"),
           Map.entry("releaseBatch", "{receipt: RECEIPT}"),
+          Map.entry("pollEffects", "{waitMs: 0}"),
+          Map.entry("heartbeatEffect", "{leaseToken: LEASE, progress: 1}"),
+          Map.entry("completeEffect", "{leaseToken: LEASE, noEvent: true}"),
+          Map.entry("failEffect", "{leaseToken: LEASE, message: down, retryAfterMs: 0}"),
           Map.entry("createIndex", "{fields: [claimant]}"),
           Map.entry("failDelivery", "{deliveryId: '0:0'}"),
           Map.entry("handOffStream", "{owner: test}"),
@@ -97,6 +101,7 @@ class OpenApiTest {
   private final Set<String> calledOperations = new HashSet<>();
   private long epoch = 1;
   private String receipt = AccessMatrix.createReceipt();
+  private String leaseToken = AccessMatrix.createLeaseToken("claim/access");
 
   @BeforeAll
   static void readDescription() throws Exception {
@@ -145,6 +150,19 @@ class OpenApiTest {
   @Test
   void bodiesOfEveryOperationMatchTheirSchemas(@TempDir Path directory) throws Exception {
     createPendingDelivery(directory);
+    for (String operationId : List.of("failEffect", "heartbeatEffect")) {
+      Awaitility.await()
+          .atMost(SecuredCluster.TIMEOUT)
+          .until(
+              () -> {
+                leaseToken =
+                    callOperation("pollEffects", "relay").at("/effects/0/leaseToken").asText();
+                return !leaseToken.isEmpty();
+              });
+      callOperation(operationId, "relay");
+    }
+    callOperation("completeEffect", "relay");
+    callOperation("getEffectStatus", "relay");
     for (String operationId :
         List.of("retryTask", "failDelivery", "cancelTask", "requestCancellation", "getResult")) {
       callOperation(operationId, "relay");
@@ -184,7 +202,12 @@ class OpenApiTest {
               public Start applyEvent(Start state, Start event, Context context) {
                 if (state != null) return context.completeWorkflow(state);
                 context.sendSignal("undeployed/a", event);
+                context.scheduleEffect("claim-totals", event);
                 return event;
+              }
+              @Effect(type = "relay", name = "claim-totals")
+              public static final class Remote implements RemoteEffectHandler<Start, Void> {
+                public Void createFailureEvent(Start request, String message) { return null; }
               }
             }
             """);
@@ -270,7 +293,8 @@ class OpenApiTest {
         BODIES
             .getOrDefault(operation.get("operationId").asText(), "{}")
             .replace("RECEIPT", "'" + receipt + "'")
-            .replace("epoch: 1", "epoch: " + epoch);
+            .replace("epoch: 1", "epoch: " + epoch)
+            .replace("LEASE", leaseToken);
     return BodyPublishers.ofString(validateBody(content, MAPPER.readTree(body)).toString());
   }
 

@@ -19,8 +19,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The procedure of docs/reference/operations.md for a node that was restored from before it joined a group.
- * It never votes there, so a group whose other voters are no healthy majority needs an operator.
+ * The procedure of docs/reference/operations.md for a node that was restored from before it joined
+ * a group. It never votes there, so a group whose other voters are no healthy majority needs an
+ * operator.
  */
 final class LostNodeProcedure {
   private static final Logger LOG = LoggerFactory.getLogger(LostNodeProcedure.class);

@@ -7,7 +7,10 @@ import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Restarts nodes gracefully on another build, as docs/reference/upgrades.md prescribes. Methods block. */
+/**
+ * Restarts nodes gracefully on another build, as docs/reference/upgrades.md prescribes. Methods
+ * block.
+ */
 public final class RollingUpgrade {
   private RollingUpgrade() {}
 

@@ -54,4 +54,23 @@ public final class Waits {
     Thread.currentThread().interrupt();
     return new PinlogException(ErrorCode.UNAVAILABLE, "The operation was interrupted", cause);
   }
+
+  /** A blocking call that an interrupt ends. */
+  @FunctionalInterface
+  public interface BlockingCall<T> {
+    T call() throws InterruptedException;
+  }
+
+  /** Runs {@code call} on a virtual thread of its own. */
+  public static <T> CompletableFuture<T> startCall(BlockingCall<T> call) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return call.call();
+          } catch (InterruptedException e) {
+            throw translateInterrupt(e);
+          }
+        },
+        Thread::startVirtualThread);
+  }
 }

@@ -1,0 +1,121 @@
+package io.pinlog.core.partition;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.EffectRequests;
+import io.pinlog.api.Hashes;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.TaskKind;
+import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.EffectName;
+import io.pinlog.api.v1.EffectQueuePage;
+import io.pinlog.api.v1.QueuedEffect;
+import io.pinlog.api.v1.ReadEffectQueueRequest;
+import io.pinlog.api.v1.Task;
+import io.pinlog.api.v1.UpdateEffectCommand;
+import io.pinlog.core.history.HistoryView;
+import io.pinlog.core.history.KeyBuilder;
+import io.pinlog.core.history.Keys;
+import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.history.Table;
+import io.pinlog.core.replica.CorruptDataException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * The remote effects that wait for a poll. A key is the handler's name, the log index that queued
+ * the effect, and the task's key. So a queue only grows at its end, and a reader with a cursor
+ * neither misses an effect nor passes deleted keys again.
+ */
+final class EffectQueues {
+  private EffectQueues() {}
+
+  static ByteString createKeyPrefix(Task task) {
+    return startKey(EffectRequests.getName(task)).addLong(task.getRemote().getQueueIndex()).build();
+  }
+
+  private static KeyBuilder startKey(EffectName effect) {
+    return new KeyBuilder().addString(EffectRequests.formatName(effect));
+  }
+
+  static Task updateEffect(CommandContext context, StreamKey stream, UpdateEffectCommand command) {
+    Task update = command.getTask();
+    Task task =
+        context.transaction.getMessage(
+            Table.TASKS, PendingTasks.createTaskKey(stream, update.getTaskId()), Task.parser());
+    if (task == null
+        || task.getPosition() != update.getPosition()
+        || TaskKind.getKind(task) != TaskKind.EFFECT) {
+      return Task.getDefaultInstance();
+    }
+    if (task.getRemote().getRevision() != update.getRemote().getRevision()
+        || task.getAttempts().getFailedCount() != command.getExpectedFailedCount()) {
+      return task;
+    }
+    Task.Builder next = update.toBuilder().setDecision(task.getDecision());
+    if (Tasks.isQueued(update)) {
+      // A new owner lists the queues once, so a former one must not add to them.
+      Values.checkOwner(context, command.getApplication(), command.getOwner(), stream.getSlot());
+      next.getRemoteBuilder().setQueueIndex(context.logIndex);
+    }
+    return PendingTasks.replaceRemoteEffect(context.transaction, stream, task, next);
+  }
+
+  static EffectQueuePage readPage(HistoryView view, ReadEffectQueueRequest request) {
+    if (!request.hasEffect()) {
+      return EffectQueuePage.newBuilder().addAllQueues(listQueues(view)).build();
+    }
+    EffectQueuePage.Builder page = EffectQueuePage.newBuilder().setCursor(request.getCursor());
+    PageLimit limit = new PageLimit(request.getMaxCount());
+    ByteString prefix = startKey(request.getEffect()).build();
+    view.scanRange(
+        Table.EFFECT_QUEUES,
+        prefix.concat(request.getCursor()),
+        Keys.getPrefixEnd(prefix),
+        (key, _) -> {
+          Task task =
+              view.getMessage(
+                  Table.TASKS, key.substring(prefix.size() + Long.BYTES), Task.parser());
+          if (task == null) {
+            throw new CorruptDataException(
+                "Expected a task for the queue key " + Hashes.formatHex(key) + ", found none");
+          }
+          if (!limit.tryAdd(task)) {
+            return false;
+          }
+          Task.Builder header = task.toBuilder();
+          header.getDecisionBuilder().getPayloadBuilder().clearData();
+          page.addEffects(
+                  QueuedEffect.newBuilder()
+                      .setTask(header)
+                      .setRequestBytes(task.getSerializedSize()))
+              .setCursor(Keys.getSuccessor(key.substring(prefix.size())));
+          return true;
+        });
+    return page.build();
+  }
+
+  /** Reads one key of each queue. */
+  private static List<EffectName> listQueues(HistoryView view) {
+    List<EffectName> queues = new ArrayList<>();
+    boolean isEnd = false;
+    while (!isEnd) {
+      isEnd =
+          view.scanRange(
+              Table.EFFECT_QUEUES,
+              queues.isEmpty()
+                  ? ByteString.EMPTY
+                  : requireNonNull(Keys.getPrefixEnd(startKey(queues.getLast()).build())),
+              null,
+              (key, _) -> {
+                String text = key.toStringUtf8();
+                String name = text.substring(0, text.indexOf('\0'));
+                queues.add(
+                    EffectRequests.createName(StreamIds.getType(name), StreamIds.getKey(name)));
+                return false;
+              });
+    }
+    return queues;
+  }
+}
