@@ -18,9 +18,11 @@ public final class Leader implements Requester {
   private final RaftOptions options;
   private final RaftLog log;
   private final List<Progress> followers = new ArrayList<>();
+  private final ReplicationPacer pacer;
   private final long termStartIndex;
   private long round;
   private long lastSentSequence = 1;
+  private long requestedSequence;
   private long heartbeatPeriod;
   private long quorumContactMs;
   private long transferTargetId;
@@ -37,6 +39,7 @@ public final class Leader implements Requester {
     this.context = context;
     options = context.options;
     log = context.log;
+    pacer = new ReplicationPacer(context, followers);
     termStartIndex = log.getLastIndex() + 1;
     quorumContactMs = context.getTimeMillis();
     catchUpIndex = log.getCommitIndex();
@@ -99,6 +102,7 @@ public final class Leader implements Requester {
    */
   public long requestConfirmation() {
     followers.forEach(follower -> follower.confirmationDue = true);
+    requestedSequence = lastSentSequence + 1;
     return lastSentSequence + 1;
   }
 
@@ -184,6 +188,9 @@ public final class Leader implements Requester {
   public void onTick() {
     long now = context.getTimeMillis();
     maybeCompletePromotion();
+    if (context.environment.isPaced()) {
+      pacer.checkProgress(requestedSequence, getConfirmedSequence());
+    }
     // Periods are aligned to the clock, so the heartbeats of all groups share a frame.
     long period = now / options.heartbeatMs();
     if (period == heartbeatPeriod) {
@@ -225,15 +232,20 @@ public final class Leader implements Requester {
 
   @Override
   public void flushMessages() {
+    Progress deferred = transferTargetId == 0 ? pacer.findDeferredFollower() : null;
     for (Progress follower : followers) {
       if (follower.nextIndex <= log.getCheckpoint().index()) {
         follower.startProbing(log.getCheckpoint().index(), lastSentSequence);
       }
+      if (follower.equals(deferred) && !follower.heartbeatDue) {
+        continue;
+      }
       sendEntries(follower);
-      if (follower.heartbeatDue || follower.confirmationDue) {
-        follower.heartbeatDue = false;
+      if (follower.confirmationDue
+          || (follower.heartbeatDue && !pacer.isHeartbeatRedundant(follower))) {
         sendRequest(follower, List.of());
       }
+      follower.heartbeatDue = false;
       if (follower.peerId == transferTargetId
           && timeoutNowDue
           && follower.matchIndex == log.getLastIndex()) {
@@ -430,6 +442,7 @@ public final class Leader implements Requester {
             entries));
     if (!entries.isEmpty()) {
       follower.recordSentEntries(entries);
+      follower.entriesSentMs = context.getTimeMillis();
     }
   }
 

@@ -21,6 +21,8 @@ final class Progress {
   /** The time of the last response that can count toward a quorum, or 0. */
   long responseMs;
 
+  long entriesSentMs;
+
   /** The index in the last response, where the follower's log ends or diverges, or -1. */
   long reportedIndex = -1;
 

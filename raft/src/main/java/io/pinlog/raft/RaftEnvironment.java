@@ -37,6 +37,9 @@ public interface RaftEnvironment {
   /** Returns why this replica, if it leads, should transfer leadership, or null. */
   @Nullable String findTransferReason();
 
+  /** Returns whether the node prefers fewer messages to a few milliseconds of latency. */
+  boolean isPaced();
+
   /** Returns whether entries may be sent to the peer now. */
   boolean isWritable(long peerId);
 

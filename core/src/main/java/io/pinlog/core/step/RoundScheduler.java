@@ -21,6 +21,9 @@ public final class RoundScheduler {
   static final long MIN_OVERRUN_NANOS = 2_000_000;
   private static final long MAX_OVERRUN_NANOS = 5_000_000;
 
+  private static final long LONG_INTERVAL_NANOS = 16_000_000;
+  private static final long LONG_INTERVAL_MEMORY_NANOS = 1_000_000_000;
+
   /** The node's event loop. */
   public interface Loop {
     long getNanoTime();
@@ -64,6 +67,7 @@ public final class RoundScheduler {
   private Round round = new Round();
   private long intervalEndNanos;
   private volatile long lastIntervalNanos;
+  private long longIntervalsEndNanos;
   private long overrunNanos;
   private long timerNanos;
   private boolean isTimerSet;
@@ -74,6 +78,7 @@ public final class RoundScheduler {
     this.loop = loop;
     this.pacing = pacing;
     intervalEndNanos = loop.getNanoTime();
+    longIntervalsEndNanos = intervalEndNanos;
   }
 
   public void setPacing(Pacing pacing) {
@@ -88,6 +93,11 @@ public final class RoundScheduler {
   /** Returns the interval of the last round that had calls. Thread-safe. */
   public long getIntervalNanos() {
     return lastIntervalNanos;
+  }
+
+  /** Returns whether a recent round was so long that a commit may as well wait for a tick. */
+  public boolean hasLongIntervals() {
+    return longIntervalsEndNanos - loop.getNanoTime() > 0;
   }
 
   /** Makes sure that another round starts. */
@@ -175,6 +185,9 @@ public final class RoundScheduler {
     overrunNanos = Math.clamp(intervalNanos, MIN_OVERRUN_NANOS, MAX_OVERRUN_NANOS);
     if (callCount > 0) {
       lastIntervalNanos = intervalNanos;
+    }
+    if (intervalNanos >= LONG_INTERVAL_NANOS) {
+      longIntervalsEndNanos = nowNanos + LONG_INTERVAL_MEMORY_NANOS;
     }
     if (callCount == 0 || isWorkerLate) {
       runProposers();

@@ -483,6 +483,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   }
 
   private void runTick() {
+    host.setPaced(threads.getLoop().getRounds().hasLongIntervals());
     host.tick();
     threads.maybeAddThreads();
     threads.getLoop().setPeerCount(transport.getConnectionCount());

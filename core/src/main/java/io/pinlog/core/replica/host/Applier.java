@@ -139,15 +139,16 @@ final class Applier<R> {
     }
   }
 
-  /** No request waits for a follower, so its small batches share the wakeup of the next tick. */
+  /** No request waits for a follower, so its small batches share the wakeup of a later tick. */
   private boolean deferBatch() {
     long nowMs = group.host.timeMs;
+    long periodMs = group.host.paced ? group.host.options.raft().heartbeatMs() / 2 : 1;
     boolean deferred =
         node.getRole() == Role.FOLLOWER
             && node.getHealth() == Health.HEALTHY
             && group.log.getCachedBytes()
                 < group.host.options.raft().maxBatchBytes() / SMALL_BATCH_DIVISOR
-            && (deferralMs == 0 || deferralMs == nowMs);
+            && (deferralMs == 0 || deferralMs / periodMs == nowMs / periodMs);
     deferralMs = deferred ? nowMs : 0;
     return deferred;
   }

@@ -287,6 +287,11 @@ final class Group implements RaftEnvironment {
   }
 
   @Override
+  public boolean isPaced() {
+    return host.paced;
+  }
+
+  @Override
   public boolean isWritable(long peerId) {
     return host.environment.transport().isWritable(peerId);
   }
@@ -300,12 +305,14 @@ final class Group implements RaftEnvironment {
   public void saveHardState(HardState hardState) {
     writeAheadLog.saveHardState(groupId, hardState);
     host.unsyncedGroups.add(this);
+    host.syncDue = true;
   }
 
   @Override
   public void appendEntries(List<Entry> entries) {
     writeAheadLog.appendEntries(groupId, entries);
     host.unsyncedGroups.add(this);
+    host.syncDue |= node.getLeader() != null;
   }
 
   @Override

@@ -39,6 +39,11 @@ final class HostContext {
   boolean leadershipAvoided;
   boolean successionAvoided;
   boolean transfersResumable;
+  boolean paced;
+
+  /** Unless this is set, a paced host leaves its unsynced writes to the next tick. */
+  boolean syncDue;
+
   long slowDiskAvoidanceUntilMs;
   long slowDiskTransferUntilMs;
   int exportCount;

@@ -160,6 +160,7 @@ public final class ReplicaHost {
                         replica.group.node.evictEntries(options.maxCacheBytes() / replicas.size()));
           }
           maybeCompactLogs();
+          context.syncDue |= !context.unsyncedGroups.isEmpty();
           flushEffects();
         });
   }
@@ -254,6 +255,14 @@ public final class ReplicaHost {
   /** While set, the node keeps its leaderships, but campaigns late and is no leader's successor. */
   public void setSuccessionAvoided(boolean avoided) {
     context.successionAvoided = avoided;
+  }
+
+  /**
+   * While set, followers share the sync of the next tick or proposal, and leaders defer the
+   * messages that no commit needs. That adds up to a tick to each commit.
+   */
+  public void setPaced(boolean paced) {
+    context.paced = paced;
   }
 
   /** Limits the state transfers to the learners of groups that have all their voters. */
@@ -423,9 +432,11 @@ public final class ReplicaHost {
   }
 
   private void maybeStartSync() {
-    if (syncing || stopped || (context.unsyncedGroups.isEmpty() && syncCallbacks.isEmpty())) {
+    boolean isDue = !context.unsyncedGroups.isEmpty() && (context.syncDue || !context.paced);
+    if (syncing || stopped || (!isDue && syncCallbacks.isEmpty())) {
       return;
     }
+    context.syncDue = false;
     syncing = true;
     syncStartMs = context.timeMs;
     List<Group> groups = drainCollection(context.unsyncedGroups);

@@ -32,6 +32,7 @@ import java.util.stream.Stream;
 /** One run of a node: the production host, log and stores, on simulated executors. */
 final class NodeProcess implements Transport, SplitHandler {
   private static final long SCRUB_INTERVAL_MS = 2_000;
+  private static final long PACING_PERIOD_MS = 3_000;
 
   /** An open replica, its state machine, and the feature level of its proposals. */
   record LocalReplica(
@@ -288,6 +289,9 @@ final class NodeProcess implements Transport, SplitHandler {
     scheduleTask(
         scheduler.random.nextInt(10, 60),
         () -> {
+          if (cluster.settings.hasPacedNodes()) {
+            host.setPaced((scheduler.getTimeMillis() / PACING_PERIOD_MS + node.nodeId) % 4 != 0);
+          }
           host.tick();
           scheduleTick();
         });

@@ -19,6 +19,7 @@ record Settings(
     int maxDiskMs,
     int maxApplyMs,
     int maxThinkMs,
+    boolean hasPacedNodes,
     ReplicaOptions replicaOptions,
     LogOptions logOptions) {
 
@@ -31,6 +32,7 @@ record Settings(
         1,
         0,
         20,
+        false,
         ReplicaOptions.DEFAULT,
         new LogOptions(256 << 10, 256 << 10, 1 << 20, true));
   }
@@ -43,6 +45,7 @@ record Settings(
         maxDiskMs,
         maxApplyMs,
         maxThinkMs,
+        hasPacedNodes,
         replicaOptions,
         logOptions);
   }
@@ -79,6 +82,8 @@ record Settings(
         scheduler.drawElement(List.of(1, 5, 40)),
         scheduler.drawElement(List.of(0, 2, 10)),
         scheduler.drawElement(List.of(100, 400, 400, 1_000)),
+        // A draw of its own would change the run of every seed.
+        replicaOptions.compactionIntervalMs() % 3 == 0,
         replicaOptions,
         logOptions);
   }
