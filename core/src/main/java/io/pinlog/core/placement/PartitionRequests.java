@@ -17,6 +17,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,11 @@ final class PartitionRequests {
 
   private static final long MAX_TRIAL_BACKOFF_MS = 5 * 60_000;
 
+  /** The first steps of many light partitions together overload a new leader like a busy one. */
+  private static final int LIGHT_BATCH_SIZE = 4;
+
+  private static final long LIGHT_BATCH_INTERVAL_MS = 250;
+
   private record Trial(int groupId, long startMs) {}
 
   private final MoveBackoff trialBackoff = new MoveBackoff(OBSERVATION_MS, MAX_TRIAL_BACKOFF_MS);
@@ -53,6 +60,8 @@ final class PartitionRequests {
   private final List<Integer> failedGroupIds = new ArrayList<>();
   private final Map<Integer, Long> passingSinceMs = new HashMap<>();
   private List<Integer> standbyGroupIds = List.of();
+  private final Set<Integer> requestedLightIds = new TreeSet<>();
+  private long nextLightBatchMs;
   private long nextTrialMs;
   private long nextRequestMs;
   private @Nullable Trial trial;
@@ -60,6 +69,7 @@ final class PartitionRequests {
   PartitionRequests(long nowMs) {
     nextTrialMs = nowMs;
     nextRequestMs = nowMs;
+    nextLightBatchMs = nowMs;
   }
 
   void recordShedding(long nowMs) {
@@ -83,16 +93,20 @@ final class PartitionRequests {
   List<Integer> requestGroups(NodeObservation node, LeadershipReport.Builder report, long nowMs) {
     List<HostedGroup> required = new ArrayList<>();
     List<HostedGroup> optional = new ArrayList<>();
+    List<Integer> lightIds = new ArrayList<>();
     for (HostedGroup group : listOfferedGroups(node, report.getState())) {
       if (nowMs < nextRequestMs && group.isPartition()) {
         continue;
       }
-      if (!node.isFollowedGroupBusy(group)) {
+      if (!group.isPartition() || (group.entriesPerSecond() == 0 && node.getReportedLoad(group) == 0)) {
         report.addRequestedGroupIds(group.getId());
+      } else if (!node.isFollowedGroupBusy(group)) {
+        lightIds.add(group.getId());
       } else if (!wouldSaturateNode(node, group, report)) {
         (node.getOffer(group) == OFFER_REQUIRED ? required : optional).add(group);
       }
     }
+    report.addAllRequestedGroupIds(selectLightIds(node, lightIds, nowMs));
     List<HostedGroup> trialGroups =
         updateTrial(node, required.isEmpty() ? optional : List.of(), nowMs);
     List<HostedGroup> followed =
@@ -108,6 +122,22 @@ final class PartitionRequests {
     report.setDefersReturns(
         report.getState() == LeadershipState.LEADERSHIP_SATURATED || !failedGroupIds.isEmpty());
     return standbyGroupIds;
+  }
+
+  /** A request stays, so one that its leader does not grant holds up no other. */
+  private Set<Integer> selectLightIds(NodeObservation node, List<Integer> lightIds, long nowMs) {
+    requestedLightIds.retainAll(Set.copyOf(lightIds));
+    if (nowMs >= nextLightBatchMs
+        && requestedLightIds.addAll(
+            lightIds.stream()
+                .filter(id -> !requestedLightIds.contains(id))
+                .limit(LIGHT_BATCH_SIZE)
+                .toList())) {
+      nextLightBatchMs =
+          nowMs
+              + (node.delayMillis() < MAX_READY_DELAY_MS ? LIGHT_BATCH_INTERVAL_MS : OBSERVATION_MS);
+    }
+    return requestedLightIds;
   }
 
   /** Returns the groups that the node may request, the lightest first. */

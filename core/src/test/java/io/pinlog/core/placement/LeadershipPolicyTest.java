@@ -61,6 +61,19 @@ final class LeadershipPolicyTest {
   }
 
   @Test
+  void lightPartitionsReturnInSmallBatchesDespiteOnesThatAreNotGranted() {
+    entriesPerSecond = 2;
+    IntStream.rangeClosed(4, 43).forEach(index -> leaderIds.put(3 * index, B));
+    laggingGroupIds.addAll(List.of(12, 15, 18, 21));
+    runFor(5_000);
+    assertThat(moves).hasSize(36);
+    for (int index = 4; index < moves.size(); index++) {
+      assertThat(moves.get(index).timeMs() - moves.get(index - 4).timeMs())
+          .isGreaterThanOrEqualTo(250);
+    }
+  }
+
+  @Test
   void busyPartitionsOfSeveralLeadersReturnOneAtATimeAndLightestFirst() {
     leaderIds.putAll(Map.of(3, B, 6, C, 9, B));
     loads.putAll(Map.of(3, 3_000L, 6, 2_000L, 9, 1_000L));
