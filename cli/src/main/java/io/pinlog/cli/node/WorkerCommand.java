@@ -26,7 +26,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
@@ -41,6 +43,8 @@ import picocli.CommandLine.Option;
 @Command(name = "worker", hidden = true, description = "Run a node's worker.")
 public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
   private static final String JAVA_OPTIONS_VARIABLE = "PINLOG_WORKER_JAVA_OPTIONS";
+  private static final Pattern COLLECTOR_OPTION =
+      Pattern.compile("-XX:\\+Use(Serial|Parallel|Shenandoah|Z)GC");
   private static final int MAX_INITIAL_RELEASE_COUNT = 16;
 
   @SuppressWarnings("UnusedVariable") // It identifies the worker in process listings.
@@ -61,6 +65,13 @@ public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
     command.addAll(JvmOptions.readNodeOptions());
     command.addAll(JvmOptions.readWorkerOptions());
     command.add("-XX:ActiveProcessorCount=" + Runtime.getRuntime().availableProcessors());
+    // On one core the JVM would select the serial collector, whose full collections take about a
+    // second with 1,000 releases (journal/cold-owner.md). It refuses to start with two collectors.
+    if (Stream.of(JAVA_OPTIONS_VARIABLE, "JAVA_TOOL_OPTIONS", "JDK_JAVA_OPTIONS")
+        .map(name -> System.getenv().getOrDefault(name, ""))
+        .noneMatch(COLLECTOR_OPTION.asPredicate())) {
+      command.add("-XX:+UseG1GC");
+    }
     Splitter.on(CharMatcher.whitespace())
         .omitEmptyStrings()
         .split(System.getenv().getOrDefault(JAVA_OPTIONS_VARIABLE, ""))

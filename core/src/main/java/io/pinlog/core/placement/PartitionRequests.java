@@ -98,7 +98,8 @@ final class PartitionRequests {
       if (nowMs < nextRequestMs && group.isPartition()) {
         continue;
       }
-      if (!group.isPartition() || (group.entriesPerSecond() == 0 && node.getReportedLoad(group) == 0)) {
+      if (!group.isPartition()
+          || (group.entriesPerSecond() == 0 && node.getReportedLoad(group) == 0)) {
         report.addRequestedGroupIds(group.getId());
       } else if (!node.isFollowedGroupBusy(group)) {
         lightIds.add(group.getId());
@@ -135,7 +136,9 @@ final class PartitionRequests {
                 .toList())) {
       nextLightBatchMs =
           nowMs
-              + (node.delayMillis() < MAX_READY_DELAY_MS ? LIGHT_BATCH_INTERVAL_MS : OBSERVATION_MS);
+              + (node.delayMillis() < MAX_READY_DELAY_MS
+                  ? LIGHT_BATCH_INTERVAL_MS
+                  : OBSERVATION_MS);
     }
     return requestedLightIds;
   }
