@@ -27,6 +27,7 @@ final class MachineTrace {
   /** A restarted node runs cold code for about this long. */
   private static final long COLD_MS = 120_000;
 
+  private static final long FAULT_MS = 10_000;
   private static final int SATURATED_PERCENT = 90;
   private static final int MIN_STEAL_PERCENT = 30;
   private static final int MIN_STALL_MS = 500;
@@ -115,7 +116,9 @@ final class MachineTrace {
   Set<Cause> findCauses(Range<Long> window) {
     List<Sample> during = listSamples(window);
     Set<Cause> causes = EnumSet.noneOf(Cause.class);
-    if (listLogLines(window).stream().anyMatch(line -> line.text().contains("fleet: fault"))) {
+    if (listLogLines(Range.closed(window.lowerEndpoint() - FAULT_MS, window.upperEndpoint()))
+        .stream()
+        .anyMatch(line -> line.text().contains("fleet: fault"))) {
       causes.add(Cause.INJECTED_FAULT);
     }
     if (computeMax(during, Sample::durationMs) >= 1_000 + MIN_STALL_MS) {

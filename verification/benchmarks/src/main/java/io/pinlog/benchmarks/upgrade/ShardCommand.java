@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static io.pinlog.client.Futures.await;
 import static io.pinlog.local.cluster.Polling.sleepFor;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
 import io.pinlog.api.RequestExecutor;
@@ -35,6 +36,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -194,11 +196,18 @@ final class ShardCommand implements Callable<Integer> {
     RequestExecutor executor =
         request ->
             clients.get(ThreadLocalRandom.current().nextInt(clients.size())).execute(request);
-    if (httpPercent > 0) {
-      executor = new HttpCallers(executor, nodeAddresses, httpPercent);
-    }
-    SlowRequests slowRequests = new SlowRequests(executor);
-    ShardLoad load = createLoad(client, slowRequests, streamCount, violations);
+    SlowRequests slowRequests =
+        new SlowRequests(
+            httpPercent > 0 ? new HttpCallers(executor, nodeAddresses, httpPercent) : executor);
+    // The creation of the streams saturates the cluster, so HTTP callers would only time out.
+    AtomicReference<RequestExecutor> currentExecutor = new AtomicReference<>(executor);
+    ShardLoad load =
+        createLoad(
+            client,
+            request -> requireNonNull(currentExecutor.get()).execute(request),
+            streamCount,
+            violations);
+    currentExecutor.set(slowRequests);
     LOG.info("The load is running");
     long staleProbeCount =
         recordLoad(
