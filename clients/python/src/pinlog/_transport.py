@@ -1,0 +1,197 @@
+"""Sends HTTP requests, and repeats them unchanged on the next node."""
+
+import json
+import random
+import ssl
+import time
+from collections import deque
+from collections.abc import Callable, Generator, Mapping, Sequence
+from contextlib import closing
+from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
+from typing import Any, TypeVar
+from urllib.parse import urlencode
+
+_CONNECT_TIMEOUT_SECONDS = 3.0
+# A node retries for 15 s before it answers, and a consistent search adds a wait of its own.
+_RESPONSE_TIMEOUT_SECONDS = 20.0
+_MAX_BACKOFF_SECONDS = 2.0
+_MAX_IDLE_CONNECTION_COUNT = 64
+
+_T = TypeVar("_T")
+
+
+class PinlogError(Exception):
+    """A refusal, or the last failure before the timeout.
+
+    Unless `final` is true, the request may have taken effect: repeat it with `request_id`.
+    """
+
+    def __init__(self, failure: Mapping[str, Any]) -> None:
+        super().__init__(failure)
+        self.code: str = failure["code"]
+        self.message: str = failure["message"]
+        self.reason: str = failure.get("reason", "")
+        self.retryable: bool = failure.get("retryable", False)
+        self.final: bool = failure.get("final", False)
+        self.request_id: str | None = None
+
+    def __str__(self) -> str:
+        return f"{self.code}: {self.message}"
+
+
+def format_path(path: str, **query: object) -> str:
+    """Omits the parameters that are None or False."""
+    present = {
+        name: "true" if value is True else value
+        for name, value in query.items()
+        if value is not None and value is not False
+    }
+    return f"{path}?{urlencode(present)}" if present else path
+
+
+class Transport:
+    """Thread-safe."""
+
+    def __init__(
+        self, addresses: Sequence[str], token: str, ca_file: str, timeout_seconds: float
+    ) -> None:
+        if not addresses or any("/" in address for address in addresses):
+            raise ValueError(f"Expected addresses of the form HOST:PORT, found {addresses}")
+        self._addresses = addresses
+        self._node_index = random.randrange(len(addresses))
+        # A token is never sent in plaintext.
+        self._tls = ssl.create_default_context(cafile=ca_file or None) if ca_file or token else None
+        self._headers = {"Authorization": f"Bearer {token}"} if token else {}
+        self._timeout_seconds = timeout_seconds
+        self._idle: list[deque[HTTPConnection]] = [deque() for _ in addresses]
+
+    def close(self) -> None:
+        for connections in self._idle:
+            while connections:
+                connections.pop().close()
+
+    def send_request(
+        self,
+        method: str,
+        path: str,
+        body: Mapping[str, Any] | None = None,
+        *,
+        wait_seconds: float = 0,
+        headers: Mapping[str, str] | None = None,
+    ) -> Any:
+        """`wait_seconds` is how long the request asks the node to wait."""
+        content = None if body is None else json.dumps(body, allow_nan=False).encode()
+
+        def attempt_request(node_index: int, timeout_seconds: float) -> Any:
+            try:
+                connection = self._idle[node_index].pop()
+            except IndexError:
+                connection = self._create_connection(node_index)
+            try:
+                response = self._exchange(
+                    connection, method, path, content, headers or {}, timeout_seconds
+                )
+                result = json.loads(response.read())
+            except BaseException:
+                connection.close()
+                raise
+            if len(self._idle[node_index]) < _MAX_IDLE_CONNECTION_COUNT:
+                self._idle[node_index].append(connection)
+            else:
+                connection.close()
+            return result
+
+        return self._retry_request(attempt_request, wait_seconds)
+
+    def read_lines(self, path: str, headers: Mapping[str, str]) -> Generator[str, None, None]:
+        """Yields the complete lines of a response, until it ends or its connection fails."""
+
+        def attempt_request(
+            node_index: int, timeout_seconds: float
+        ) -> tuple[HTTPConnection, HTTPResponse]:
+            connection = self._create_connection(node_index)
+            try:
+                return connection, self._exchange(
+                    connection, "GET", path, None, headers, timeout_seconds
+                )
+            except BaseException:
+                connection.close()
+                raise
+
+        connection, response = self._retry_request(attempt_request, 0)
+        with closing(connection), response:
+            try:
+                while (line := response.readline()).endswith(b"\n"):
+                    yield line.decode().rstrip("\r\n")
+            except (OSError, HTTPException):
+                return
+
+    def _create_connection(self, node_index: int) -> HTTPConnection:
+        address = self._addresses[node_index]
+        if self._tls is None:
+            return HTTPConnection(address, timeout=_CONNECT_TIMEOUT_SECONDS)
+        return HTTPSConnection(address, timeout=_CONNECT_TIMEOUT_SECONDS, context=self._tls)
+
+    def _exchange(
+        self,
+        connection: HTTPConnection,
+        method: str,
+        path: str,
+        content: bytes | None,
+        headers: Mapping[str, str],
+        timeout_seconds: float,
+    ) -> HTTPResponse:
+        if connection.sock is None:
+            connection.connect()
+        connection.sock.settimeout(timeout_seconds)
+        connection.request(method, path, content, {**self._headers, **headers})
+        response = connection.getresponse()
+        if response.status >= 300:
+            raise _parse_error(response.status, response.read())
+        return response
+
+    def _retry_request(
+        self, attempt_request: Callable[[int, float], _T], wait_seconds: float
+    ) -> _T:
+        deadline = time.monotonic() + wait_seconds + self._timeout_seconds
+        backoff_seconds = 0.02
+        while True:
+            node_index = self._node_index
+            remaining_seconds = max(0.1, deadline - time.monotonic())
+            try:
+                return attempt_request(
+                    node_index, min(wait_seconds + _RESPONSE_TIMEOUT_SECONDS, remaining_seconds)
+                )
+            except PinlogError as refusal:
+                error = refusal
+            except (OSError, HTTPException) as cause:
+                error = PinlogError(
+                    {
+                        "code": "UNAVAILABLE",
+                        "message": f"Node {self._addresses[node_index]}: {cause!r}",
+                        "retryable": not isinstance(cause, ssl.SSLCertVerificationError),
+                    }
+                )
+                error.__cause__ = cause
+            if not error.retryable or error.reason == "TOO_MANY_REFUSALS":
+                raise error
+            self._node_index = (node_index + 1) % len(self._addresses)
+            if time.monotonic() + backoff_seconds >= deadline:
+                raise error
+            time.sleep(random.uniform(backoff_seconds / 2, backoff_seconds))
+            backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
+
+
+def _parse_error(status: int, body: bytes) -> PinlogError:
+    """A proxy's error has another form than a node's."""
+    try:
+        return PinlogError(json.loads(body))
+    except (ValueError, KeyError, TypeError):
+        retryable = status in (429, 502, 503, 504)
+        return PinlogError(
+            {
+                "code": "UNAVAILABLE" if retryable else "INTERNAL",
+                "message": f"Expected a Pinlog response, found HTTP {status}: {body[:200]!r}",
+                "retryable": retryable,
+            }
+        )
