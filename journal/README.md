@@ -75,6 +75,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [One declaration and one state machine for tasks](task-kinds.md) | Holds |
 | [Replies are indexed, and children are deliveries](replies-and-children.md) | Holds |
 | [Search indexes follow the change feed](search.md) | Holds |
+| [Records store their spans](tracing.md) | Holds |
 | [Consumer groups lease one batch for each partition](consumer-groups.md) | Holds |
 | [A matcher names partitions, and a lease is a field of the task](remote-effects.md) | Holds |
 | [Fair admission of timers, effects and signals](task-fairness.md) | Holds |

@@ -1,4 +1,4 @@
-"""Needs the cluster that LanguageClientsTest starts, with its workflow type job."""
+"""Needs the cluster that LanguageClientsTest starts, with its workflow type pyjob."""
 
 import logging
 import os
@@ -67,7 +67,7 @@ class ClientTest(unittest.TestCase):
         self.addCleanup(self.stop.set)
 
     def test_retry_keeps_the_request_id_and_events_resume(self) -> None:
-        stream_id = "job/python é+/../result"
+        stream_id = "pyjob/python é+/../result"
         proxy = self.enterContext(closing(Proxy()))
         client = self.enterContext(Client(proxy.address))
         changes = self.enterContext(closing(client.follow_stream(stream_id, "latest")))
@@ -88,7 +88,7 @@ class ClientTest(unittest.TestCase):
 
     def test_errors_say_whether_they_are_final(self) -> None:
         with self.assertRaises(PinlogError) as refusal:
-            self.client.send_signal("job/absent", Event("Done", {"amount": 1}), request_id="py")
+            self.client.send_signal("pyjob/absent", Event("Done", {"amount": 1}), request_id="py")
         error = refusal.exception
         self.assertEqual((error.code, error.final, error.request_id), ("NOT_FOUND", True, "py"))
 
@@ -96,25 +96,25 @@ class ClientTest(unittest.TestCase):
             unused.bind(("127.0.0.1", 0))
             dead_address = f"127.0.0.1:{unused.getsockname()[1]}"
             with self.assertRaises(PinlogError) as outage:
-                Client(dead_address, timeout_seconds=0.2).cancel_workflow("job/absent")
+                Client(dead_address, timeout_seconds=0.2).cancel_workflow("pyjob/absent")
             error = outage.exception
             self.assertEqual((error.code, error.final), ("UNAVAILABLE", False))
             self.assertIsNotNone(error.request_id)
             addresses = ",".join([dead_address] * 3 + [os.environ["PINLOG_ADDRESS"]])
             with Client(addresses) as client, self.assertRaisesRegex(PinlogError, "NOT_FOUND"):
-                client.get_workflow("job/absent")
+                client.get_workflow("pyjob/absent")
 
     def test_search_and_subscriptions_find_every_workflow(self) -> None:
-        self.client.put_consumer_group("python", ["job"], start="latest")
+        self.client.put_consumer_group("python", ["pyjob"], start="latest")
         self.addCleanup(self.client.delete_consumer_group, "python")
-        cursor = self.client.read_changes(["job"], start="latest")["cursor"]
-        expected = [f"job/python-{index}" for index in range(120)]
+        cursor = self.client.read_changes(["pyjob"], start="latest")["cursor"]
+        expected = [f"pyjob/python-{index}" for index in range(120)]
         for stream_id in expected:
             self.client.send_signal(stream_id, Event("Open", {"amount": -1}))
 
-        matches = self.client.search_workflows("job", "amount = -1", consistent=True)
+        matches = self.client.search_workflows("pyjob", "amount = -1", consistent=True)
         self.assertCountEqual([head["streamId"] for head in matches], expected)
-        page = self.client.read_changes(["job"], cursor=cursor, wait_seconds=TIMEOUT_SECONDS)
+        page = self.client.read_changes(["pyjob"], cursor=cursor, wait_seconds=TIMEOUT_SECONDS)
         self.assertIn(page["changes"][0]["streamId"], expected)
         received: set[str] = set()
 
@@ -153,14 +153,14 @@ class ClientTest(unittest.TestCase):
         loop = self.threads.submit(
             run_effects,
             self.client,
-            "job",
+            "pyjob",
             "render",
             render,
             concurrency=2,
             stop=self.stop,
             poll_seconds=0.5,
         )
-        stream_ids = [f"job/python-effect-{amount}" for amount in range(1, 5)]
+        stream_ids = [f"pyjob/python-effect-{amount}" for amount in range(1, 5)]
         for amount, stream_id in enumerate(stream_ids, 1):
             self.client.send_signal(stream_id, Event("Render", {"amount": amount}))
         self.assertTrue(is_running.wait(TIMEOUT_SECONDS))
@@ -170,7 +170,7 @@ class ClientTest(unittest.TestCase):
         self.stop.set()
         loop.result()
         with self.assertRaisesRegex(PinlogError, "NOT_FOUND"):
-            run_effects(self.client, "job", "misspelled", render)
+            run_effects(self.client, "pyjob", "misspelled", render)
 
     def await_amount(self, stream_id: str) -> object:
         result = self.client.await_result(stream_id, TIMEOUT_SECONDS)

@@ -60,6 +60,9 @@ export interface Change extends Payload {
   kind: string;
   timeMs: number;
   decisions: ({ kind: string; name?: string } & Partial<Payload>)[];
+  caller?: string;
+  traceparent?: string;
+  tracestate?: string;
   events?: Payload[];
 }
 

@@ -1,4 +1,4 @@
-// Needs the cluster that LanguageClientsTest starts, with its workflow type job.
+// Needs the cluster that LanguageClientsTest starts, with its workflow type tsjob.
 import assert from "node:assert/strict";
 import { once } from "node:events";
 import { type AddressInfo, connect, createServer, type Socket } from "node:net";
@@ -28,7 +28,7 @@ async function awaitAmount(client: Client, streamId: string): Promise<unknown> {
 }
 
 test("a retry keeps the request ID, and events resume", async (context) => {
-  const streamId = 'job/node é+"12345678901234567890/../result';
+  const streamId = 'tsjob/node é+"12345678901234567890/../result';
   const sockets: Socket[] = [];
   const proxy = await listen(context, (socket) => {
     const upstream = connect(Number(NODE.port), NODE.hostname);
@@ -59,41 +59,41 @@ test("a retry keeps the request ID, and events resume", async (context) => {
 
 test("errors say whether they are final", async (context) => {
   const done = { type: "Done", data: { amount: 1 } };
-  await assert.rejects(openClient(context).sendSignal("job/absent", done, { requestId: "ts" }), {
+  await assert.rejects(openClient(context).sendSignal("tsjob/absent", done, { requestId: "ts" }), {
     code: "NOT_FOUND",
     final: true,
     requestId: "ts",
   });
   await assert.rejects(
-    openClient(context).sendSignal("job/absent", { type: "Open", data: { amount: Number.NaN } }),
+    openClient(context).sendSignal("tsjob/absent", { type: "Open", data: { amount: Number.NaN } }),
     TypeError,
   );
 
   const dead = await listen(context, (socket) => socket.destroy());
-  await assert.rejects(new Client({ addresses: dead, timeoutMs: 200 }).cancelWorkflow("job/a"), {
+  await assert.rejects(new Client({ addresses: dead, timeoutMs: 200 }).cancelWorkflow("tsjob/a"), {
     code: "UNAVAILABLE",
     final: false,
     requestId: /./,
   });
   const client = openClient(context, [dead, dead, dead, NODE.host].join(","));
-  await assert.rejects(client.getWorkflow("job/absent"), { code: "NOT_FOUND" });
+  await assert.rejects(client.getWorkflow("tsjob/absent"), { code: "NOT_FOUND" });
 });
 
 test("a search and subscriptions find every workflow", async (context) => {
   const client = openClient(context);
-  await client.putConsumerGroup("node", { types: ["job"], from: "latest" });
-  const { cursor } = await client.readChanges(["job"], { from: "latest" });
-  const expected = new Set(Array.from({ length: 120 }, (_, index) => `job/node-${index}`));
+  await client.putConsumerGroup("node", { types: ["tsjob"], from: "latest" });
+  const { cursor } = await client.readChanges(["tsjob"], { from: "latest" });
+  const expected = new Set(Array.from({ length: 120 }, (_, index) => `tsjob/node-${index}`));
   for (const streamId of expected) {
     await client.sendSignal(streamId, { type: "Open", data: { amount: -2 } });
   }
 
   const matches = new Set<string>();
-  for await (const head of client.searchWorkflows("job", "amount = -2", { consistent: true })) {
+  for await (const head of client.searchWorkflows("tsjob", "amount = -2", { consistent: true })) {
     matches.add(head.streamId);
   }
   assert.deepEqual(matches, expected);
-  const page = await client.readChanges(["job"], { cursor, waitMs: TIMEOUT_MS });
+  const page = await client.readChanges(["tsjob"], { cursor, waitMs: TIMEOUT_MS });
   assert.ok(expected.has(page.changes[0]?.streamId ?? ""));
 
   await assert.rejects(
@@ -127,7 +127,7 @@ test("the effect loop retries, fails and sends heartbeats", async (context) => {
   context.after(() => stop.abort());
   const loop = runEffects<{ amount: number }>(
     client,
-    "job",
+    "tsjob",
     "render",
     async ({ data: { amount }, attempt, streamId }, { cancelRequested }) => {
       if (amount === 1 && attempt === 1) {
@@ -146,15 +146,15 @@ test("the effect loop retries, fails and sends heartbeats", async (context) => {
 
   const amounts = await Promise.all(
     [1, 2, 3, 4].map(async (amount) => {
-      await client.sendSignal(`job/node-effect-${amount}`, { type: "Render", data: { amount } });
-      return await awaitAmount(client, `job/node-effect-${amount}`);
+      await client.sendSignal(`tsjob/node-effect-${amount}`, { type: "Render", data: { amount } });
+      return await awaitAmount(client, `tsjob/node-effect-${amount}`);
     }),
   );
   assert.deepEqual(amounts, [10, 20, -100, 40]);
   stop.abort();
   await loop;
   await assert.rejects(
-    runEffects(client, "job", "misspelled", () => null),
+    runEffects(client, "tsjob", "misspelled", () => null),
     { code: "NOT_FOUND" },
   );
 });

@@ -63,6 +63,9 @@ class Change(Payload):
     kind: str
     timeMs: int
     decisions: list[dict[str, Any]]
+    caller: NotRequired[str]
+    traceparent: NotRequired[str]
+    tracestate: NotRequired[str]
     events: NotRequired[list[Payload]]
 
 

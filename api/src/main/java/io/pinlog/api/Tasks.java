@@ -68,7 +68,7 @@ public final class Tasks {
     for (int index = 0; index < record.getDecisionsCount(); index++) {
       Decision decision = record.getDecisions(index);
       if (TaskKind.findKind(decision.getKind()) != null) {
-        listener.putTask(createTask(streamId, position, index, decision), index);
+        listener.putTask(createTask(streamId, position, index, record), index);
       } else if (decision.getKind() == DecisionKind.CANCEL_TIMER) {
         listener.deleteTask(TIMER_ID_PREFIX + decision.getName());
       } else if (isReset && decision.getKind() == DecisionKind.CANCEL_TASK) {
@@ -220,7 +220,14 @@ public final class Tasks {
     return Integer.parseInt(taskId, taskId.lastIndexOf(':') + 1, taskId.length(), 10);
   }
 
-  /** Returns the task of the decision at {@code index} in the record at {@code position}. */
+  /** Returns the task of the decision at {@code index} in {@code record}. */
+  public static Task createTask(
+      String streamId, long position, int index, StreamRecordOrBuilder record) {
+    Task task = createTask(streamId, position, index, record.getDecisions(index));
+    return record.hasTrace() ? task.toBuilder().setTrace(record.getTrace()).build() : task;
+  }
+
+  /** Returns the task of {@code decision}, without its record's trace. */
   public static Task createTask(String streamId, long position, int index, Decision decision) {
     String taskId =
         TaskKind.getKind(decision.getKind()).createTaskId(position, index, decision.getName());

@@ -160,7 +160,11 @@ public final class WorkflowClient {
             .setStreamId(streamId)
             .setRequestId(requestId)
             .setReason(reason);
-    return execute(streamId, WorkflowRequest.newBuilder().setRequestCancel(request))
+    return requestCancellation(request.build());
+  }
+
+  public CompletableFuture<SignalResponse> requestCancellation(CancelWorkflowRequest request) {
+    return execute(request.getStreamId(), WorkflowRequest.newBuilder().setRequestCancel(request))
         .thenApply(WorkflowResponse::getSignal);
   }
 
@@ -193,7 +197,11 @@ public final class WorkflowClient {
             .setStreamId(streamId)
             .setRequestId(requestId)
             .setReason(reason);
-    return execute(streamId, WorkflowRequest.newBuilder().setCancel(request))
+    return cancelWorkflow(request.build());
+  }
+
+  public CompletableFuture<SignalResponse> cancelWorkflow(CancelWorkflowRequest request) {
+    return execute(request.getStreamId(), WorkflowRequest.newBuilder().setCancel(request))
         .thenApply(WorkflowResponse::getSignal);
   }
 

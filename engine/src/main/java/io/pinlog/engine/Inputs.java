@@ -1,7 +1,9 @@
 package io.pinlog.engine;
 
 import io.pinlog.api.Tasks;
+import io.pinlog.api.Traces;
 import io.pinlog.api.v1.CancelTaskRequest;
+import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.SignalRequest;
@@ -24,11 +26,15 @@ public final class Inputs {
   }
 
   public static StreamRecord createSignal(SignalRequest signal, long timeMs) {
-    StreamRecord input = createSignal(signal.getRequestId(), signal.getPayload(), timeMs);
+    StreamRecord.Builder input =
+        createInput(RecordKind.SIGNAL, signal.getRequestId(), timeMs)
+            .setPayload(signal.getPayload())
+            .setCaller(signal.getCaller());
+    Traces.addSpan(input, signal.getStreamId(), Traces.findParent(signal));
     if (!signal.hasDeliveryId()) {
-      return input;
+      return input.build();
     }
-    StreamRecord.Builder delivery = input.toBuilder().setDeliveryId(signal.getDeliveryId());
+    StreamRecord.Builder delivery = input.setDeliveryId(signal.getDeliveryId());
     switch (signal.getDecisionKind()) {
       case START_CHILD -> delivery.addDecisions(Links.createParentLink(signal.getDeliveryId()));
       case NOTIFY_PARENT ->
@@ -52,6 +58,15 @@ public final class Inputs {
       String requestId, String reason, long timeMs) {
     return createInput(RecordKind.CANCEL_REQUESTED, requestId, timeMs)
         .setNotice(Links.createCancellationRequest(reason))
+        .build();
+  }
+
+  /** Adds the caller and the trace of {@code request} to the {@code input} that it causes. */
+  public static StreamRecord addOrigin(StreamRecord input, CancelWorkflowRequest request) {
+    return Traces.addSpan(
+            input.toBuilder().setCaller(request.getCaller()),
+            request.getStreamId(),
+            Traces.parseContext(request.getTraceparent(), request.getTracestate()))
         .build();
   }
 

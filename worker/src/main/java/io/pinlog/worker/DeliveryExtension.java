@@ -204,7 +204,7 @@ final class DeliveryExtension implements WorkerExtension {
     } else if (record.getDecisions(index).getKind() == DecisionKind.NOTIFY_PARENT) {
       throw Deliveries.createOutcomeRequiredException(id.getSenderId());
     }
-    return Tasks.createTask(id.getSenderId(), id.getPosition(), index, record.getDecisions(index));
+    return Tasks.createTask(id.getSenderId(), id.getPosition(), index, record);
   }
 
   private void recordRefusal(

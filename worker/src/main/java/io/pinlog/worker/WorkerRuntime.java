@@ -50,6 +50,7 @@ import io.pinlog.worker.task.LargeTaskBudget;
 import io.pinlog.worker.task.StreamSweeper;
 import io.pinlog.worker.task.TaskRepair;
 import io.pinlog.worker.task.TaskScanner;
+import io.pinlog.worker.trace.Spans;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -87,6 +88,7 @@ public final class WorkerRuntime implements AutoCloseable {
   private final Semaphore extensionPermits = new Semaphore(MAX_EXTENSION_REQUESTS);
   private final StoreLink link;
   private final Waiters waiters;
+  private final Spans spans;
   private final ReplayThrottle throttle;
   private Consumer<LedGroup> routeUpdater = _ -> {};
   private boolean closed;
@@ -111,7 +113,9 @@ public final class WorkerRuntime implements AutoCloseable {
         config.startsHandlerProcesses()
             ? new HandlerProcesses(releases::downloadJar, config.stepTimeout())
             : _ -> localExecutor;
-    effects = new EffectRunner(releases, handlers, environment, watchdog, cluster.executor());
+    spans = Spans.open(config.nodeAddress());
+    effects =
+        new EffectRunner(releases, handlers, environment, spans, watchdog, cluster.executor());
     largeTaskBudget = new LargeTaskBudget(config.memoryBytes() / 16);
     link =
         new StoreLink(
@@ -266,6 +270,7 @@ public final class WorkerRuntime implements AutoCloseable {
     extensions.forEach(WorkerExtension::close);
     extensions.clear();
     handlers.close();
+    spans.close();
     releases.close();
     watchdog.close();
   }
@@ -365,7 +370,7 @@ public final class WorkerRuntime implements AutoCloseable {
     @Override
     public void onWorkflowRequest(long callId, int slot, WorkflowRequest request) {
       try {
-        workflowHandler.handleRequest(callId, slot, request, this::sendResult);
+        workflowHandler.handleRequest(callId, slot, spans.startTrace(request), this::sendResult);
       } catch (RuntimeException | OutOfMemoryError e) {
         sendResult(callId, null, e);
       }
@@ -399,6 +404,7 @@ public final class WorkerRuntime implements AutoCloseable {
     @Override
     public void onAppend(String streamId, List<StreamRecord> records) {
       waiters.wakeWaiters(streamId, records);
+      spans.reportCommit(streamId, records, environment::getTimeMs);
     }
 
     @Override

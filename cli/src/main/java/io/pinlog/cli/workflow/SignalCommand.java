@@ -1,9 +1,12 @@
 package io.pinlog.cli.workflow;
 
+import com.google.common.primitives.Ints;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Traces;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.ReplyStatus;
+import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.cli.ClientCommand;
 import io.pinlog.client.PinlogClient;
@@ -52,8 +55,20 @@ final class SignalCommand extends ClientCommand {
       description = "Wait this long for a deferred reply, and fail unless there is a reply.")
   private int waitSeconds;
 
+  @Option(
+      names = "--traceparent",
+      paramLabel = "HEADER",
+      description = "The W3C trace context that the signal continues.")
+  private String traceparent = "";
+
   @Override
   protected void runCommand(PinlogClient client) throws IOException {
+    if (!traceparent.isEmpty() && Traces.parseContext(traceparent, "") == null) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "--traceparent: expected 00-TRACE_ID-SPAN_ID-FLAGS in lowercase hexadecimal, found "
+              + traceparent);
+    }
     Payload payload =
         Payload.newBuilder()
             .setType(signalType)
@@ -63,7 +78,15 @@ final class SignalCommand extends ClientCommand {
     SignalResponse response =
         WorkflowOutput.awaitStep(
             new WorkflowClient(client)
-                .sendSignal(streamId, requestId, payload, WorkflowOutput.parseWait(waitSeconds)),
+                .sendSignal(
+                    SignalRequest.newBuilder()
+                        .setStreamId(streamId)
+                        .setRequestId(requestId)
+                        .setPayload(payload)
+                        .setWaitMs(
+                            Ints.saturatedCast(WorkflowOutput.parseWait(waitSeconds).toMillis()))
+                        .setTraceparent(traceparent)
+                        .build()),
             requestId);
     printResult(
         ApiJson.formatSignal(response),

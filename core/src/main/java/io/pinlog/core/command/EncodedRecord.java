@@ -13,13 +13,14 @@ import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamRecordOrBuilder;
+import io.pinlog.api.v1.TraceContext;
 import java.io.IOException;
 
 /**
  * A {@link StreamRecord} that stays serialized from the log entry to the store.
  *
- * @param header only the kind, release, digest, pin, task ID, delivery ID and decisions; of an
- *     emitted event, only its kind
+ * @param header only the kind, release, digest, pin, task ID, delivery ID, trace and decisions; of
+ *     an emitted event, only its kind
  * @param requestId in UTF-8
  * @param body the record without the fields that the store assigns: position, epoch, log index and
  *     pin
@@ -84,6 +85,9 @@ public record EncodedRecord(StreamRecordOrBuilder header, ByteString requestId, 
       case StreamRecord.DELIVERY_ID_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
           header.setDeliveryId(
               input.readMessage(DeliveryId.parser(), ExtensionRegistryLite.getEmptyRegistry()));
+      case StreamRecord.TRACE_FIELD_NUMBER << TYPE_BITS | DELIMITED ->
+          header.setTrace(
+              input.readMessage(TraceContext.parser(), ExtensionRegistryLite.getEmptyRegistry()));
       default -> input.skipField(tag);
     }
   }

@@ -4,6 +4,7 @@ import io.pinlog.api.Backoff;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.Tasks;
+import io.pinlog.api.Traces;
 import io.pinlog.api.v1.EffectManifest;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.HandlerResponse;
@@ -26,6 +27,7 @@ import java.lang.reflect.Constructor;
 import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -332,6 +334,18 @@ public final class EffectDefinition {
     @Override
     public int getAttempt() {
       return number;
+    }
+
+    @Override
+    public Map<String, String> getTraceHeaders() {
+      if (!task.hasTrace()) {
+        return Map.of();
+      }
+      String parent = Traces.formatParent(Traces.createAttemptSpan(task, number));
+      String state = task.getTrace().getState();
+      return state.isEmpty()
+          ? Map.of(Traces.PARENT_HEADER, parent)
+          : Map.of(Traces.PARENT_HEADER, parent, Traces.STATE_HEADER, state);
     }
 
     @Override

@@ -6,6 +6,7 @@ import io.pinlog.api.EffectRequests;
 import io.pinlog.api.Failures;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.Tasks;
+import io.pinlog.api.Traces;
 import io.pinlog.api.v1.CompleteEffectRequest;
 import io.pinlog.api.v1.EffectLease;
 import io.pinlog.api.v1.EffectLeaseOrBuilder;
@@ -115,6 +116,8 @@ public final class Leases {
   /** Describes the lease of {@code task}, whose request the handler's upcasters have converted. */
   public static LeasedEffect describeLease(Task task, Payload request, long timeMs) {
     return LeasedEffect.newBuilder()
+        .setTraceparent(task.hasTrace() ? Traces.formatParent(task.getTrace()) : "")
+        .setTracestate(task.getTrace().getState())
         .setLeaseToken(EffectRequests.formatToken(task))
         .setStreamId(task.getStreamId())
         .setTaskId(task.getTaskId())

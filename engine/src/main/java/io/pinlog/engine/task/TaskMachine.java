@@ -201,19 +201,18 @@ public final class TaskMachine {
 
   private AttemptResult deliverSignal() throws InterruptedException {
     DecisionKind kind = task.getDecision().getKind();
-    Failure failure =
-        host.sendSignal(
-                SignalRequest.newBuilder()
-                    .setStreamId(task.getDecision().getName())
-                    .setRequestId(Tasks.createIdempotencyKey(task))
-                    .setPayload(task.getDecision().getPayload())
-                    .setDeliveryId(Deliveries.fromTask(task).getId())
-                    .setDecisionKind(
-                        kind == DecisionKind.SEND_SIGNAL
-                            ? DecisionKind.DECISION_KIND_UNSPECIFIED
-                            : kind)
-                    .build())
-            .orElse(null);
+    SignalRequest.Builder signal =
+        SignalRequest.newBuilder()
+            .setStreamId(task.getDecision().getName())
+            .setRequestId(Tasks.createIdempotencyKey(task))
+            .setPayload(task.getDecision().getPayload())
+            .setDeliveryId(Deliveries.fromTask(task).getId())
+            .setDecisionKind(
+                kind == DecisionKind.SEND_SIGNAL ? DecisionKind.DECISION_KIND_UNSPECIFIED : kind);
+    if (task.hasTrace()) {
+      signal.setParentTrace(task.getTrace());
+    }
+    Failure failure = host.sendSignal(signal.build()).orElse(null);
     if (failure != null && Deliveries.isOperatorRefusal(failure) && !host.confirmRefusal()) {
       return failAttempt(
           Failures.createFailure(

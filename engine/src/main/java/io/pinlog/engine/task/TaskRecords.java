@@ -3,6 +3,7 @@ package io.pinlog.engine.task;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.TaskKind;
 import io.pinlog.api.Tasks;
+import io.pinlog.api.Traces;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Failure;
@@ -77,6 +78,7 @@ public final class TaskRecords {
             .setRequestId(Tasks.createRequestId(task))
             .setTimeMs(timeMs)
             .setTaskId(task.getTaskId());
+    Traces.addSpan(input, task.getStreamId(), task.hasTrace() ? task.getTrace() : null);
     return (payload == null ? input : input.setPayload(payload)).build();
   }
 }

@@ -134,9 +134,7 @@ public final class Forwarder {
   }
 
   public SignalResponse requestCancellation(CancelWorkflowRequest request) {
-    return awaitResponse(
-        workflows.requestCancellation(
-            request.getStreamId(), request.getRequestId(), request.getReason()));
+    return awaitResponse(workflows.requestCancellation(request));
   }
 
   /** Does not block. */
@@ -170,9 +168,7 @@ public final class Forwarder {
   }
 
   public SignalResponse cancelWorkflow(CancelWorkflowRequest request) {
-    return awaitResponse(
-        workflows.cancelWorkflow(
-            request.getStreamId(), request.getRequestId(), request.getReason()));
+    return awaitResponse(workflows.cancelWorkflow(request));
   }
 
   public GetWorkflowResponse unparkWorkflow(String streamId) {

@@ -109,7 +109,7 @@ public final class PublicServices {
                 WorkflowServiceGrpc.getFailDeliveryMethod(), createHandler(Forwarder::failDelivery))
             .addMethod(
                 WorkflowServiceGrpc.getSignalMethod(),
-                ServerCalls.asyncUnaryCall(this::startSignal))
+                TraceMetadata.wrapHandler(ServerCalls.asyncUnaryCall(this::startSignal)))
             .addMethod(
                 WorkflowServiceGrpc.getGetWorkflowMethod(), createHandler(Forwarder::getWorkflow))
             .addMethod(
@@ -126,10 +126,10 @@ public final class PublicServices {
                         client.deleteWorkflow(request)))
             .addMethod(
                 WorkflowServiceGrpc.getCancelWorkflowMethod(),
-                createHandler(Forwarder::cancelWorkflow))
+                TraceMetadata.wrapHandler(createHandler(Forwarder::cancelWorkflow)))
             .addMethod(
                 WorkflowServiceGrpc.getRequestCancellationMethod(),
-                createHandler(Forwarder::requestCancellation))
+                TraceMetadata.wrapHandler(createHandler(Forwarder::requestCancellation)))
             .addMethod(
                 WorkflowServiceGrpc.getGetResultMethod(), createHandler(Forwarder::getResult))
             .addMethod(

@@ -12,6 +12,7 @@ import io.pinlog.api.ClusterMaps;
 import io.pinlog.api.Failures;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Traces;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.GetWorkflowResponse;
@@ -129,6 +130,13 @@ public final class ApiJson {
     }
     if (record.hasDeliveryId()) {
       json.setAll(DeliveryJson.formatId(record.getDeliveryId()));
+    }
+    if (!record.getCaller().isEmpty()) {
+      json.put("caller", record.getCaller());
+    }
+    if (record.hasTrace()) {
+      json.put("traceparent", Traces.formatParent(record.getTrace()))
+          .put("tracestate", record.getTrace().getState());
     }
     if (record.getKind() == RecordKind.DELETED) {
       json.put("expired", record.getTombstone().getExpired())

@@ -37,6 +37,9 @@ public final class EffectJson {
             .put("leaseMs", lease.getLeaseMs())
             .put("timeoutMs", lease.getTimeoutMs());
     json.setAll(ApiJson.formatPayload(lease.getRequest()));
+    if (!lease.getTraceparent().isEmpty()) {
+      json.put("traceparent", lease.getTraceparent()).put("tracestate", lease.getTracestate());
+    }
     return putProgress(json, lease.getProgress());
   }
 

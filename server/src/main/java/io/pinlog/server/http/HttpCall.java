@@ -77,6 +77,11 @@ record HttpCall(
         body.isEmpty() ? ByteString.copyFromUtf8("{}") : body, List.of(names));
   }
 
+  /** Joins repeated headers, as HTTP defines. Returns an empty string if there is none. */
+  String getHeader(String name) {
+    return headers.contains(name) ? String.join(",", headers.getAll(name)) : "";
+  }
+
   /** Accepts what JSON libraries write for an absent body. */
   static void requireNoFields(ByteString body) {
     if (!List.of("", "null", "\"\"", "[]").contains(body.toStringUtf8().strip())) {

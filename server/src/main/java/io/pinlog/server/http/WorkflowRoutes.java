@@ -13,6 +13,7 @@ import io.pinlog.api.Deliveries;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.StreamIds;
+import io.pinlog.api.Traces;
 import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FailDeliveryRequest;
@@ -94,7 +95,7 @@ final class WorkflowRoutes {
 
   private static CompletableFuture<JsonNode> sendSignal(HttpCall call) {
     InputFields body = call.parseBody("requestId", "type", "schemaVersion", "data");
-    SignalRequest signal = parseSignal(call.getPathValue(1), body);
+    SignalRequest signal = parseSignal(call, call.getPathValue(1), body);
     return call.forwarder()
         .startSignal(signal.toBuilder().setWaitMs(getWaitMs(call)).build())
         .thenCompose(
@@ -116,7 +117,7 @@ final class WorkflowRoutes {
                 "signals",
                 BATCH_SIGNAL_FIELDS,
                 MAX_BATCH_SIGNAL_COUNT,
-                fields -> parseSignal(streamType + "/" + fields.getString("key"), fields));
+                fields -> parseSignal(call, streamType + "/" + fields.getString("key"), fields));
     AtomicLong responseBytes = new AtomicLong();
     List<CompletableFuture<SignalResponse>> results =
         signals.stream()
@@ -153,11 +154,13 @@ final class WorkflowRoutes {
     return step;
   }
 
-  private static SignalRequest parseSignal(String streamId, InputFields fields) {
+  private static SignalRequest parseSignal(HttpCall call, String streamId, InputFields fields) {
     return SignalRequest.newBuilder()
         .setStreamId(streamId)
         .setRequestId(fields.getString("requestId"))
         .setPayload(fields.getPayload())
+        .setTraceparent(call.getHeader(Traces.PARENT_HEADER))
+        .setTracestate(call.getHeader(Traces.STATE_HEADER))
         .build();
   }
 
@@ -201,6 +204,8 @@ final class WorkflowRoutes {
     return CancelWorkflowRequest.newBuilder()
         .setStreamId(call.getPathValue(1))
         .setRequestId(body.getString("requestId"))
+        .setTraceparent(call.getHeader(Traces.PARENT_HEADER))
+        .setTracestate(call.getHeader(Traces.STATE_HEADER))
         .setReason(body.getString("reason", ""))
         .build();
   }

@@ -309,10 +309,12 @@ final class AccessPolicy {
     };
   }
 
-  /** The store acts on a delivery ID and on snapshots, which only workers may set. */
+  /** The store acts on a delivery ID and on snapshots. Only workers may set those, or a caller. */
   private static boolean hasOnlyEvents(AppendRequest append) {
     for (StreamRecord record : append.getRecordsList()) {
-      if (record.getKind() != RecordKind.EVENT || record.hasDeliveryId()) {
+      if (record.getKind() != RecordKind.EVENT
+          || record.hasDeliveryId()
+          || !record.getCaller().isEmpty()) {
         return false;
       }
     }

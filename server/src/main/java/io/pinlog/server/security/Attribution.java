@@ -8,6 +8,7 @@ import io.pinlog.api.v1.Identity;
 import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.api.v1.MetadataEntry;
 import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.WorkflowRequest;
 
 /** Writes the caller into the requests whose outcome records who asked. */
 final class Attribution {
@@ -15,12 +16,37 @@ final class Attribution {
 
   static Request attributeRequest(Identity caller, Request request) {
     return switch (request.getOperationCase()) {
+      case WORKFLOW -> attributeStep(caller, request);
       case DEPLOY -> attributeRollout(caller, request);
       case METADATA_COMMAND -> attributeImportActions(caller, request);
       case TOKEN ->
           request.toBuilder().setToken(request.getToken().toBuilder().setCaller(caller)).build();
       default -> request;
     };
+  }
+
+  /** Without security, nothing is known about a caller, so its records name none. */
+  private static Request attributeStep(Identity caller, Request request) {
+    WorkflowRequest step = request.getWorkflow();
+    String current =
+        switch (step.getOperationCase()) {
+          case SIGNAL -> step.getSignal().getCaller();
+          case CANCEL -> step.getCancel().getCaller();
+          case REQUEST_CANCEL -> step.getRequestCancel().getCaller();
+          default -> null;
+        };
+    String name = caller.equals(Identities.ANONYMOUS) ? "" : caller.getName();
+    // A node that forwards a request has already named the original caller.
+    if (current == null || current.equals(name) || caller.equals(Identities.NODE)) {
+      return request;
+    }
+    Request.Builder attributed = request.toBuilder();
+    switch (step.getOperationCase()) {
+      case SIGNAL -> attributed.getWorkflowBuilder().getSignalBuilder().setCaller(name);
+      case CANCEL -> attributed.getWorkflowBuilder().getCancelBuilder().setCaller(name);
+      default -> attributed.getWorkflowBuilder().getRequestCancelBuilder().setCaller(name);
+    }
+    return attributed.build();
   }
 
   private static Request attributeRollout(Identity caller, Request request) {

@@ -1150,6 +1150,8 @@ components:
               attempt: {type: integer, format: int32}
               leaseMs: {type: integer, format: int64}
               timeoutMs: {type: integer, format: int64}
+              traceparent: {type: string, description: The span of the step that scheduled the effect.}
+              tracestate: {type: string}
               type: {type: string}
               schemaVersion: {type: integer, format: int32}
               data: {}
@@ -1267,6 +1269,9 @@ components:
         archived: {type: boolean, description: "With kind DELETED: the archive has the stream."}
         reset: {$ref: "#/components/schemas/ResetSummary"}
         taskId: {type: string}
+        caller: {type: string, description: The token that sent the signal or the cancellation.}
+        traceparent: {type: string, description: The record's span.}
+        tracestate: {type: string}
         sender: {type: string}
         deliveryId: {type: string}
         delivered: {$ref: "#/components/schemas/Payload"}

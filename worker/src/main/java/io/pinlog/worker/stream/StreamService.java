@@ -153,8 +153,10 @@ public final class StreamService {
                 partition,
                 session,
                 timeMs ->
-                    Inputs.createCancellation(
-                        request.getRequestId(), request.getReason(), timeMs)));
+                    Inputs.addOrigin(
+                        Inputs.createCancellation(
+                            request.getRequestId(), request.getReason(), timeMs),
+                        request)));
   }
 
   /** Applies the {@code TERMINATE_CHILD} of a parent. */
@@ -176,7 +178,10 @@ public final class StreamService {
             0,
             requestId,
             null,
-            timeMs -> Inputs.createCancellationRequest(requestId, request.getReason(), timeMs),
+            timeMs ->
+                Inputs.addOrigin(
+                    Inputs.createCancellationRequest(requestId, request.getReason(), timeMs),
+                    request),
             new CompletableFuture<>());
     scheduler.submitOperation(partition, request.getStreamId(), step);
     return step.result();

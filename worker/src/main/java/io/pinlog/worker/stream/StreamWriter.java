@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Tasks;
+import io.pinlog.api.Traces;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Parking;
@@ -53,10 +54,14 @@ final class StreamWriter {
 
   /** Sends an append without waiting. The operation's next action must be {@link #finishAppend}. */
   void startAppend(
-      List<StreamRecord> records,
+      List<StreamRecord> steps,
       ByteString headSnapshots,
       List<StoreLink.Answer> answers,
       @Nullable WorkflowInstance nextInstance) {
+    List<StreamRecord> records =
+        session.hasFourthLevel()
+            ? steps
+            : steps.stream().map(Traces::removeFourthLevelFields).toList();
     StreamHead nextHead = session.stream.computeNextHead(records);
     List<StoreLink.GuardedResponse> responses =
         session.queries == null

@@ -32,6 +32,7 @@ import io.pinlog.worker.handler.ProcessExitException;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ReleaseCache;
 import io.pinlog.worker.stream.TaskContext;
+import io.pinlog.worker.trace.Spans;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -64,6 +65,7 @@ public final class EffectRunner {
   private final ReleaseCache releases;
   private final HandlerExecutors executors;
   private final WorkerEnvironment environment;
+  private final Spans spans;
   private final RequestExecutor cluster;
   private final LogicWatchdog watchdog;
   private final HandlerPolicies policies;
@@ -92,8 +94,10 @@ public final class EffectRunner {
       ReleaseCache releases,
       HandlerExecutors executors,
       WorkerEnvironment environment,
+      Spans spans,
       LogicWatchdog watchdog,
       RequestExecutor cluster) {
+    this.spans = spans;
     this.watchdog = watchdog;
     this.releases = releases;
     this.cluster = cluster;
@@ -174,6 +178,7 @@ public final class EffectRunner {
               .setRelease(release)
               .setRunEffect(HandlerRequest.Attempt.newBuilder().setTask(task).setNumber(attempt))
               .build();
+      long startTimeMs = 0;
       HandlerResponse response;
       try (Invocation invocation = new Invocation(release, task, queue)) {
         invocation.acquirePermit(permits.get(definition));
@@ -184,10 +189,15 @@ public final class EffectRunner {
         if (invocation.hasWaited && !isRunnable.getAsBoolean()) {
           return Optional.empty();
         }
+        startTimeMs = task.hasTrace() ? environment.getTimeMs() : 0;
         response = invocation.runCall(request, definition.getTimeout());
       } catch (ProcessExitException | TimeoutException e) {
         response =
             HandlerResponse.newBuilder().setThrown(LocalHandlerExecutor.describeError(e)).build();
+      }
+      if (task.hasTrace()) {
+        String failure = response.hasThrown() ? response.getThrown().getDescription() : null;
+        spans.reportAttempt(task, attempt, startTimeMs, environment.getTimeMs(), failure);
       }
       if (response.hasThrown()) {
         LOG.warn(

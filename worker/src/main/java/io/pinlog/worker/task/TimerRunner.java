@@ -201,7 +201,7 @@ final class TimerRunner {
           record = Futures.await(store.readRecord(streamId, timer.getPosition()));
         }
         int index = timer.getDecisionIndex();
-        task = Tasks.createTask(streamId, timer.getPosition(), index, record.getDecisions(index));
+        task = Tasks.createTask(streamId, timer.getPosition(), index, record);
       }
       byteCount += task.getSerializedSize();
       steps.add(startStep(task));

@@ -101,7 +101,10 @@ class FeedTest {
       assertThat(earlyLines.next()).isEqualTo("id: -1");
       await(addAmount("counter/events-1", "r0"));
       assertThat(earlyLines.next()).isEqualTo("id: 0");
-      assertThat(earlyLines.next()).startsWith("data: {").contains("\"requestId\":\"r0\"");
+      assertThat(earlyLines.next())
+          .startsWith("data: {")
+          .contains("\"requestId\":\"r0\"")
+          .doesNotContain("caller");
       await(addAmount("counter/events-1", "r1"));
 
       try (Stream<String> resumed = openEvents(client, "?from=latest&upcast", "0");

@@ -2,21 +2,22 @@ package io.pinlog.systemtests.gateway;
 
 import static io.pinlog.client.Futures.await;
 
-import org.junit.jupiter.api.Test;
-import org.awaitility.Awaitility;
-import io.pinlog.systemtests.ClusterExtension;
-import io.pinlog.client.DeployClient;
-import java.time.Duration;
-import java.nio.file.Files;
-import io.pinlog.systemtests.docs.MarkdownScript;
-import java.nio.file.Path;
-import org.junit.jupiter.api.extension.RegisterExtension;
-import io.pinlog.testkit.ReleaseCompiler;
-import io.pinlog.client.SearchClient;
 import io.pinlog.api.v1.SearchIndex;
-import io.pinlog.systemtests.security.SecuredCluster;
-import org.junit.jupiter.api.io.TempDir;
 import io.pinlog.api.v1.TokenRole;
+import io.pinlog.client.DeployClient;
+import io.pinlog.client.SearchClient;
+import io.pinlog.systemtests.ClusterExtension;
+import io.pinlog.systemtests.docs.MarkdownScript;
+import io.pinlog.systemtests.security.SecuredCluster;
+import io.pinlog.testkit.ReleaseCompiler;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the tests of the Python and TypeScript clients, against a secured cluster. */
 class LanguageClientsTest {
@@ -32,7 +33,7 @@ class LanguageClientsTest {
       record Document(long amount) {}
       record Total(long amount) {}
       record State(long amount, Optional<ReplyId> reply) {}
-      @Workflow(type = "job", version = 1, startsOn = {Open.class, Render.class})
+      @Workflow(type = "$TYPE", version = 1, startsOn = {Open.class, Render.class})
       class Job implements Logic<State, Input>, CancellationHandler<Input> {
         public Input createCancellationEvent(String reason) { return new Stop(); }
         public Total createView(State state) { return new Total(state.amount()); }
@@ -49,7 +50,7 @@ class LanguageClientsTest {
           return state;
         }
       }
-      @Effect(type = "job", name = "render", timeoutMs = 120_000, heartbeatTimeoutMs = 9_000, initialBackoffMs = 10)
+      @Effect(type = "$TYPE", name = "render", timeoutMs = 120_000, heartbeatTimeoutMs = 9_000, initialBackoffMs = 10)
       class Renderer implements RemoteEffectHandler<Document, Input> {
         public Input createFailureEvent(Document request, String message) { return new Done(-100); }
       }
@@ -60,16 +61,25 @@ class LanguageClientsTest {
 
   @Test
   void clientsInstallFromTheirPackagesAndPassTheirTests(@TempDir Path directory) throws Exception {
-    Path jar = Files.write(directory.resolve("job.jar"), ReleaseCompiler.compileRelease(RELEASE));
-    await(new DeployClient(EXTENSION.getClient()).deployRelease(jar));
-    SearchClient search = new SearchClient(EXTENSION.getClient());
-    SearchIndex index =
-        SearchIndex.newBuilder().setStreamType("job").setName("main").addFields("amount").build();
-    Awaitility.await().atMost(Duration.ofMinutes(1)).until(() -> search.createIndex(index).getBuilt());
+    // Each client has a type of its own, so that both can run at once.
+    for (String type : List.of("pyjob", "tsjob")) {
+      Path jar =
+          Files.write(
+              directory.resolve(type + ".jar"),
+              ReleaseCompiler.compileRelease(RELEASE.replace("$TYPE", type)));
+      await(new DeployClient(EXTENSION.getClient()).deployRelease(jar));
+      SearchClient search = new SearchClient(EXTENSION.getClient());
+      SearchIndex index =
+          SearchIndex.newBuilder().setStreamType(type).setName("main").addFields("amount").build();
+      Awaitility.await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> search.createIndex(index).getBuilt());
+    }
 
     MarkdownScript.runScript(
         "clients/test",
         Path.of(System.getProperty("pinlog.root")),
-        CLUSTER.createEnvironment(CLUSTER.createToken("clients", TokenRole.ROLE_DEPLOY, "job")));
+        CLUSTER.createEnvironment(
+            CLUSTER.createToken("clients", TokenRole.ROLE_DEPLOY, "pyjob", "tsjob")));
   }
 }

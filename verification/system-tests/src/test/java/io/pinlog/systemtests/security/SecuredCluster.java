@@ -113,7 +113,8 @@ public final class SecuredCluster {
   }
 
   public String scrapeMetrics(LocalNode node) throws IOException, InterruptedException {
-    return sendToNode(node.getAddress(), adminToken, "GET", "/metrics", BodyPublishers.noBody())
+    return sendToNode(
+            node.getAddress(), adminToken, "GET", "/metrics", BodyPublishers.noBody(), Map.of())
         .body();
   }
 
@@ -151,16 +152,28 @@ public final class SecuredCluster {
   /** An empty {@code token} sends no Authorization header, and one with a space is the header. */
   HttpResponse<String> sendRequest(String token, String method, String path, BodyPublisher body)
       throws IOException, InterruptedException {
-    return sendToNode(getAddress(), token, method, path, body);
+    return sendRequest(token, method, path, body, Map.of());
+  }
+
+  HttpResponse<String> sendRequest(
+      String token, String method, String path, BodyPublisher body, Map<String, String> headers)
+      throws IOException, InterruptedException {
+    return sendToNode(getAddress(), token, method, path, body, headers);
   }
 
   private HttpResponse<String> sendToNode(
-      String address, String token, String method, String path, BodyPublisher body)
+      String address,
+      String token,
+      String method,
+      String path,
+      BodyPublisher body,
+      Map<String, String> headers)
       throws IOException, InterruptedException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder(URI.create("https://" + address + path))
             .method(method, body)
             .timeout(TIMEOUT);
+    headers.forEach(request::header);
     if (!token.isEmpty()) {
       request.header("Authorization", token.contains(" ") ? token : "Bearer " + token);
     }
