@@ -101,6 +101,18 @@
               <finalName>freight</finalName>
               <classifier>v4</classifier>
               <includes><include>**/freight/**/*.class</include></includes>
+              <excludes><exclude>**/*LogicV1*</exclude><exclude>**/Expiring*</exclude></excludes>
+            </configuration>
+          </execution>
+          <execution>
+            <id>freight-v5</id>
+            <goals><goal>jar</goal></goals>
+            <configuration>
+              <outputDirectory>${project.build.directory}/releases</outputDirectory>
+              <attach>false</attach>
+              <finalName>freight</finalName>
+              <classifier>v5</classifier>
+              <includes><include>**/freight/**/*.class</include></includes>
               <excludes><exclude>**/*LogicV1*</exclude></excludes>
             </configuration>
           </execution>

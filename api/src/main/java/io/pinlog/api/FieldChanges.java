@@ -68,9 +68,20 @@ public final class FieldChanges {
         return;
       }
     }
-    if (progress.getFieldChangesCount() < MAX_REPORTED_COUNT) {
+    // Timers may have any number of names, which must not displace the fields.
+    if (progress.getFieldChangesList().stream()
+            .filter(known -> isTimer(known) == isTimer(change))
+            .count()
+        < MAX_REPORTED_COUNT) {
       progress.addFieldChanges(change);
     }
+  }
+
+  public static boolean isTimer(FieldChange change) {
+    return switch (change.getKind()) {
+      case TIMER_STARTED, TIMER_REPLACED, TIMER_CANCELLED, TIMER_OVERDUE -> true;
+      case FIELD_ADDED, FIELD_REMOVED, FIELD_DROPPED, FIELD_CHANGED, UNRECOGNIZED -> false;
+    };
   }
 
   /** Describes the changes of one stream. */

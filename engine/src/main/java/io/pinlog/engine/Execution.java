@@ -141,7 +141,6 @@ final class Execution implements Tasks.Listener {
       throws ReflectiveOperationException {
     checkAdmissible(RecordKind.MIGRATED);
     WorkflowDefinition source = requireDefinition(definition, pin);
-    tasks.listTasks().forEach(task -> target.checkTaskSupported(source, task));
     ByteString oldState = encodeState();
     StreamRecord.Builder record =
         StreamRecord.newBuilder()
@@ -149,11 +148,18 @@ final class Execution implements Tasks.Listener {
             .setRequestId(requestId)
             .setTimeMs(timeMs)
             .setPin(targetPin)
-            .setPreviousState(StateChanges.limitSize(oldState))
-            .setPayload(target.migrateState(pin.getLogicVersion(), oldState));
+            .setPreviousState(StateChanges.limitSize(oldState));
+    StepContext step = new StepContext(target, streamId, position, record.build());
+    record
+        .setPayload(
+            target.migrateState(pin.getLogicVersion(), oldState, new MigrationStep(step, tasks)))
+        .addAllDecisions(step.finishDecisions());
     startSegment(record, target);
     Snapshots.checkRoundTrip(target.getStateCodec(), record.getPayload().getData());
-    return finishRecord(record);
+    StreamRecord finished = finishRecord(record);
+    // The target need not read the event of a timer that the migration has ended.
+    tasks.listTasks().forEach(task -> target.checkTaskSupported(source, task));
+    return finished;
   }
 
   StreamRecord reapplyInput(StreamRecord record) throws ReflectiveOperationException {
@@ -301,8 +307,8 @@ final class Execution implements Tasks.Listener {
               ? applyEvents(record, false)
               : List.of();
       case IMPORTED, IMPORT_COMPLETED -> applyImport(record);
-      case SIGNAL_SENT, MIGRATED, CANCELLED, TASK_CANCELLED -> List.of();
-      case RESET, LINK_CLOSED -> record.getDecisionsList();
+      case SIGNAL_SENT, CANCELLED, TASK_CANCELLED -> List.of();
+      case MIGRATED, RESET, LINK_CLOSED -> record.getDecisionsList();
       case EVENT, DELETED, UNRECOGNIZED ->
           throw new PinlogException(
               ErrorCode.UNKNOWN_VERSION,

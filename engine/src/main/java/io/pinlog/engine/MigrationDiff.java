@@ -3,17 +3,24 @@ package io.pinlog.engine;
 import static io.pinlog.engine.json.JsonValueCodec.parseJson;
 
 import io.pinlog.api.FieldChanges;
+import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.FieldChangeKind;
+import io.pinlog.api.v1.PendingTask;
 import io.pinlog.engine.json.Codec;
 import io.pinlog.engine.json.JsonField;
 import io.pinlog.engine.loading.UserCode;
+import io.pinlog.engine.task.TaskSet;
 import io.pinlog.sdk.JsonValue;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The states of one stream before and after a migration. No execution can tell a dropped field from
@@ -32,11 +39,52 @@ public final class MigrationDiff {
   private final String streamId;
   private final State oldState;
   private final State newState;
+  private final TaskSet oldTasks;
+  private final TaskSet newTasks;
 
   public MigrationDiff(WorkflowInstance source, WorkflowInstance migrated) {
     streamId = source.getStreamId();
     oldState = State.encodeState(source);
     newState = State.encodeState(migrated);
+    oldTasks = source.getTasks();
+    newTasks = migrated.getTasks();
+  }
+
+  /** Describes the timers that the migration starts or ends. They need no flag. */
+  public List<FieldChange> listTimerChanges(long timeMs) {
+    Set<String> taskIds = new TreeSet<>();
+    oldTasks.listTasks().forEach(task -> taskIds.add(task.getTaskId()));
+    newTasks.listTasks().forEach(task -> taskIds.add(task.getTaskId()));
+    List<FieldChange> changes = new ArrayList<>();
+    for (String taskId : taskIds) {
+      PendingTask oldTimer = oldTasks.findTask(taskId);
+      PendingTask newTimer = newTasks.findTask(taskId);
+      if (Objects.equals(oldTimer, newTimer)) {
+        continue;
+      }
+      FieldChange.Builder change =
+          FieldChange.newBuilder()
+              .setPath(taskId.substring(Tasks.TIMER_ID_PREFIX.length()))
+              .setStreamId(streamId)
+              .setStreamCount(1)
+              .setOldValue(formatDueTime(oldTimer))
+              .setNewValue(formatDueTime(newTimer));
+      if (newTimer == null) {
+        changes.add(change.setKind(FieldChangeKind.TIMER_CANCELLED).build());
+        continue;
+      }
+      change.setKind(
+          oldTimer == null ? FieldChangeKind.TIMER_STARTED : FieldChangeKind.TIMER_REPLACED);
+      changes.add(change.build());
+      if (newTimer.getDueTimeMs() <= timeMs) {
+        changes.add(change.setKind(FieldChangeKind.TIMER_OVERDUE).build());
+      }
+    }
+    return changes;
+  }
+
+  private static String formatDueTime(@Nullable PendingTask timer) {
+    return timer == null ? "" : Instant.ofEpochMilli(timer.getDueTimeMs()).toString();
   }
 
   /**

@@ -28,6 +28,7 @@ import io.pinlog.sdk.ChildHandler;
 import io.pinlog.sdk.Internal;
 import io.pinlog.sdk.Logic;
 import io.pinlog.sdk.Migration;
+import io.pinlog.sdk.MigrationContext;
 import io.pinlog.sdk.Upcaster;
 import io.pinlog.sdk.Workflow;
 import java.lang.reflect.Constructor;
@@ -328,10 +329,11 @@ public final class WorkflowDefinition {
   }
 
   /** Returns the payload of a {@code MIGRATED} record. */
-  Payload migrateState(int fromVersion, ByteString stateJson) throws ReflectiveOperationException {
+  Payload migrateState(int fromVersion, ByteString stateJson, MigrationContext context)
+      throws ReflectiveOperationException {
     MigrationRange migration = getMigration(fromVersion);
     Object oldState = requireNonNull(migration.source().decodeJson(stateJson));
-    return stateCodec.encodePayload(migration.converter().convertValue(oldState));
+    return stateCodec.encodePayload(migration.converter().migrateState(oldState, context));
   }
 
   private MigrationRange getMigration(int fromVersion) {

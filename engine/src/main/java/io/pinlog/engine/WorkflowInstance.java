@@ -92,6 +92,10 @@ public final class WorkflowInstance {
     return UserCode.callLogic(() -> RefusalEvents.resolveInput(input, getDefinition()));
   }
 
+  TaskSet getTasks() {
+    return progress.tasks();
+  }
+
   /** Returns the whole state, as a migration or a reset stores it. */
   public Payload encodeState() {
     return UserCode.callLogic(() -> getDefinition().encodeState(state));

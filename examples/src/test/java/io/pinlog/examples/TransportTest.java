@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pinlog.api.v1.ReplyStatus;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.engine.Release;
+import io.pinlog.examples.freight.transport.ExpiringTransportLogic;
 import io.pinlog.examples.freight.transport.LegEvent;
 import io.pinlog.examples.freight.transport.LegHandlers;
 import io.pinlog.examples.freight.transport.LegLogic;
@@ -13,6 +15,7 @@ import io.pinlog.examples.freight.transport.TransportEvent.QuoteAccepted;
 import io.pinlog.examples.freight.transport.TransportEvent.QuoteRequested;
 import io.pinlog.examples.freight.transport.TransportLogic;
 import io.pinlog.testkit.WorkflowTester;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -95,6 +98,22 @@ class TransportTest {
     assertThat(releasedReferences).containsExactly("R1");
     assertThat(getBooking().isConfirmed()).isFalse();
     assertThat(tester.getState(ID, Transport.class).phase).isEqualTo(Transport.Phase.CANCELLED);
+  }
+
+  @Test
+  void migrationGivesOpenQuotesAnExpiry() {
+    tester.sendSignal("transport/43", new QuoteRequested("Acme", List.of("Oslo", "Kiel")));
+    tester.advanceTime(Duration.ofDays(100));
+    tester.deployRelease(Release.fromClasses(ExpiringTransportLogic.class));
+    tester.migrateWorkflow(ID, 2);
+    tester.migrateWorkflow("transport/43", 2);
+
+    tester.advanceTime(Duration.ofDays(14).minusMillis(1));
+    assertThat(tester.getStatus("transport/43")).isEqualTo(StreamStatus.STREAM_OPEN);
+    tester.advanceTime(Duration.ofMillis(1));
+    assertThat(tester.getState("transport/43", Transport.class).phase)
+        .isEqualTo(Transport.Phase.CANCELLED);
+    assertThat(tester.getState(ID, Transport.class).phase).isEqualTo(Transport.Phase.BOOKED);
   }
 
   private Transport.Booking getBooking() {

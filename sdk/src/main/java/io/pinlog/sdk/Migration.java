@@ -8,7 +8,8 @@ import java.lang.annotation.Target;
 
 /**
  * Marks a pure static method that converts the state of another logic version to this one's. Its
- * parameter is a {@link JsonValue}, or a record with the shape of the old state.
+ * parameter is a {@link JsonValue}, or a record with the shape of the old state. With a {@link
+ * MigrationContext} as its second parameter, it can start and cancel timers.
  */
 @Documented
 @Retention(RetentionPolicy.RUNTIME)

@@ -97,10 +97,14 @@ public final class RolloutText {
           case FIELD_REMOVED -> "removed";
           case FIELD_DROPPED -> "dropped";
           case FIELD_CHANGED, UNRECOGNIZED -> "changed";
+          case TIMER_STARTED -> "started";
+          case TIMER_REPLACED -> "replaced";
+          case TIMER_CANCELLED -> "cancelled";
+          case TIMER_OVERDUE -> "fires at once";
         };
-    return "%s field %s: %s in %s, such as %s (%s)"
+    return "%s %s: %s in %s, such as %s (%s)"
         .formatted(
-            subject,
+            FieldChanges.isTimer(change) ? "Timer" : subject + " field",
             change.getPath(),
             verb,
             formatCount(change.getStreamCount(), "stream"),

@@ -113,6 +113,22 @@ class RetryTest extends PartitionFixture {
             .setFailedCount(1);
         yield createRequest(command);
       }
+      case UPDATE_EFFECT -> {
+        Decision effect = createDecision(DecisionKind.SCHEDULE_EFFECT, "call", 0);
+        applySuccessfully(createAppend(CLAIM, epoch, 1, createStep("b", effect)));
+        StoreCommand.Builder command = StoreCommand.newBuilder();
+        command
+            .getUpdateEffectBuilder()
+            .setApplication("freight")
+            .setOwner("worker")
+            .getTaskBuilder()
+            .setStreamId(CLAIM)
+            .setTaskId("effect:1:0")
+            .setPosition(1)
+            .getRemoteBuilder()
+            .setQueueIndex(1);
+        yield createRequest(command);
+      }
       case RETENTION -> {
         applySuccessfully(
             createAppend(

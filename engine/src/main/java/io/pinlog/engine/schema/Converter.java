@@ -6,14 +6,16 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.engine.json.Codecs;
 import io.pinlog.engine.loading.UserCode;
 import io.pinlog.sdk.Migration;
+import io.pinlog.sdk.MigrationContext;
 import java.lang.annotation.Annotation;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
-/** An upcaster, downcaster or migration: a static method with one parameter. */
+/** An upcaster, downcaster or migration: a static method of the value to convert. */
 public record Converter(Method method) {
   /** Returns the annotated methods of {@code classes}, in an order that every JVM agrees on. */
   public static List<Converter> findConverters(
@@ -25,10 +27,16 @@ public record Converter(Method method) {
           Converter converter = new Converter(method);
           UserCode.checkDeclaration(
               Modifier.isStatic(method.getModifiers())
-                  && method.getParameterCount() == 1
+                  && (method.getParameterCount() == 1
+                      || (annotation == Migration.class && converter.takesContext()))
                   && method.getReturnType() != void.class,
-              "@%s %s must be static, take one parameter and return a value"
-                  .formatted(annotation.getSimpleName(), converter));
+              "@%s %s must be static, take one parameter%s and return a value"
+                  .formatted(
+                      annotation.getSimpleName(),
+                      converter,
+                      annotation == Migration.class
+                          ? ", then optionally a MigrationContext,"
+                          : ""));
           UserCode.checkDeclaration(
               annotation == Migration.class
                   || !Modifier.isAbstract(converter.getSourceClass().getModifiers()),
@@ -53,7 +61,22 @@ public record Converter(Method method) {
   }
 
   public Object convertValue(Object source) throws ReflectiveOperationException {
-    Object result = method.invoke(null, source);
+    return requireResult(method.invoke(null, source));
+  }
+
+  public Object migrateState(Object state, MigrationContext context)
+      throws ReflectiveOperationException {
+    return takesContext()
+        ? requireResult(method.invoke(null, state, context))
+        : convertValue(state);
+  }
+
+  private boolean takesContext() {
+    return method.getParameterCount() == 2
+        && method.getParameterTypes()[1] == MigrationContext.class;
+  }
+
+  private Object requireResult(@Nullable Object result) {
     if (result == null) {
       throw new PinlogException(ErrorCode.LOGIC_FAILED, this + " returned null");
     }

@@ -2,13 +2,17 @@ package io.pinlog.worker.stream;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.client.Futures;
 import io.pinlog.engine.MigrationDiff;
+import io.pinlog.engine.Mismatches;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
@@ -64,8 +68,11 @@ final class StreamMigration {
     if (!dryRun && StreamActions.replayInstance(session).needsImportCompleted()) {
       importIncomplete = !StreamActions.resumeStream(session);
     }
-    WorkflowInstance source = StreamActions.replayInstance(session);
+    WorkflowInstance source = restoreDueTimes(session, StreamActions.replayInstance(session));
     StreamRecord record = createRecord(session, source, target);
+    if (record.getDecisionsCount() > 0) {
+      FeatureLevels.requireFourthLevel(partition.getFeatureLevel(), "A migration of timers");
+    }
     if (dryRun) {
       return true;
     }
@@ -75,6 +82,12 @@ final class StreamMigration {
       checkCommitted(session, record);
     }
     return true;
+  }
+
+  private static WorkflowInstance restoreDueTimes(
+      StreamSession session, WorkflowInstance instance) {
+    return instance.restoreTimerOrder(
+        position -> Futures.await(session.services.store().readRecord(session.streamId, position)));
   }
 
   /** Returns whether the source version could not complete the stream's import. */
@@ -126,6 +139,16 @@ final class StreamMigration {
       if (watchdog.runLogic(() -> source.migrateTo(shadow, pin, requestId, record.getTimeMs()))
           instanceof StepResult.Accepted expected) {
         requireSameState(watchdog, shadow, expected.instance(), restored);
+        requireSameDecisions(shadow, expected, record);
+      } else if (!record.getDecisionsList().stream()
+          .allMatch(timer -> !timer.hasPayload() || shadow.canReadPayload(timer.getPayload()))) {
+        throw new PinlogException(
+            ErrorCode.UNKNOWN_VERSION,
+            "Stream %s: expected timers whose events shadow release %s can read, found %s; run `pinlog finalize` first"
+                .formatted(
+                    session.streamId,
+                    shadow.getRelease(),
+                    Mismatches.formatDecisions(record.getDecisionsList(), 0)));
       }
     }
     return record;
@@ -142,15 +165,17 @@ final class StreamMigration {
       return;
     }
     LogicWatchdog watchdog = session.services.watchdog();
-    WorkflowInstance shadow = state.getInstance();
+    WorkflowInstance shadow = restoreDueTimes(session, state.getInstance());
     WorkflowInstance found = migration.instance();
     StreamRecord record = migration.record();
     switch (watchdog.runLogic(
         () ->
             shadow.migrateTo(
                 found.getDefinition(), record.getPin(), requestId, record.getTimeMs()))) {
-      case StepResult.Accepted expected ->
-          requireSameState(watchdog, shadow.getDefinition(), expected.instance(), found);
+      case StepResult.Accepted expected -> {
+        requireSameState(watchdog, shadow.getDefinition(), expected.instance(), found);
+        requireSameDecisions(shadow.getDefinition(), expected, record);
+      }
       case StepResult.Refused refused ->
           throw new PinlogException(
               ErrorCode.CONFLICT,
@@ -179,6 +204,21 @@ final class StreamMigration {
                   expectedJson.toStringUtf8(),
                   shadow.getRelease(),
                   foundJson.toStringUtf8()));
+    }
+  }
+
+  private static void requireSameDecisions(
+      WorkflowDefinition shadow, StepResult.Accepted expected, StreamRecord found) {
+    List<Decision> decisions = expected.record().getDecisionsList();
+    if (!decisions.equals(found.getDecisionsList())) {
+      throw new PinlogException(
+          ErrorCode.DIGEST_MISMATCH,
+          "Stream %s: expected the migration to decide %s as in shadow release %s, found %s. If the takeover is meant to change those timers, run `pinlog finalize` first"
+              .formatted(
+                  expected.instance().getStreamId(),
+                  Mismatches.formatDecisions(decisions, 0),
+                  shadow.getRelease(),
+                  Mismatches.formatDecisions(found.getDecisionsList(), 0)));
     }
   }
 }

@@ -25,7 +25,9 @@ enum ReleaseVariant {
   static final int LATE_AMOUNT = 13;
 
   private static final String MIGRATION =
-      "@Migration(from = 1) static State migrateState(JsonValue old) {"
+      "@Migration(from = 1) static State migrateState(JsonValue old, MigrationContext context) {"
+          + " if (context.getTimers().containsKey(\"interest\")) context.cancelTimer(\"interest\");"
+          + " else context.startTimer(\"interest\", Duration.ofMillis(500), new Deposit(2, \"\"));"
           + " return new State(old.getField(\"units\").asLong() % 50 * $SCALE); }";
 
   final int logicVersion;

@@ -122,7 +122,9 @@ final class MigrationTask implements StreamTask {
               diff -> {
                 List<FieldChange> changes =
                     diff.listChanges(acceptedPaths, job.getMovedFieldsMap());
-                fieldChanges.set(changes);
+                List<FieldChange> timers =
+                    diff.listTimerChanges(context.getEnvironment().getTimeMs());
+                fieldChanges.set(Stream.concat(changes.stream(), timers.stream()).toList());
                 refuseUnnamedChanges(streamId, changes);
               })) {
         return StreamResult.createSuccess(1).withFieldChanges(requireNonNull(fieldChanges.get()));
