@@ -1,5 +1,8 @@
 package io.pinlog.benchmarks.backup;
 
+import java.util.stream.Collectors;
+import io.pinlog.benchmarks.system.Profiler;
+import picocli.CommandLine.Mixin;
 import static io.pinlog.client.Futures.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -55,6 +58,8 @@ public final class BackupScenario extends Scenario {
       description = "Steps per second during a second full backup. 0 omits it.")
   private int rate = 1_000;
 
+  @Mixin private Profiler profiler = new Profiler();
+
   private record Outcome(JsonNode json, double seconds) {}
 
   @Override
@@ -70,7 +75,10 @@ public final class BackupScenario extends Scenario {
       if (rate > 0) {
         measureSteps(run, load, baseUrl + "loaded");
       }
+      Map<String, ProcessHandle> profiled = run.listStoreProcesses().stream().limit(1).collect(Collectors.toMap(_ -> "backup", store -> store));
+      profiler.startProfiles(profiled);
       Outcome full = runCommand(run, "fullBackup", "create", baseUrl + "chain", run.addresses());
+      profiler.stopProfiles(profiled);
       load.preloadStreams(_ -> RECORDS_PER_STREAM / 10);
       Outcome increment =
           runCommand(run, "incrementalBackup", "create", baseUrl + "chain", run.addresses());
@@ -87,8 +95,11 @@ public final class BackupScenario extends Scenario {
           "backupBandwidthRatio", fullBytes / 1e6 / full.seconds() / location.writeMbPerSecond());
       try (LocalCluster target = startCluster(run.directory().resolve("restored"));
           PinlogClient client = target.connectClient()) {
+        profiled = Map.of("restore", target.getNode(0).findStoreProcess().orElseThrow());
+        profiler.startProfiles(profiled);
         Outcome restore =
             runCommand(run, "restore", "restore", baseUrl + "chain", target.getAddresses());
+        profiler.stopProfiles(profiled);
         // Every replica reads the backup, and writes it to the one disk.
         long restoredBytes = sizeBytes * Math.min(MAX_REPLICA_COUNT, getNodeCount());
         double limit =

@@ -1,5 +1,7 @@
 package io.pinlog.benchmarks.history;
 
+import io.pinlog.benchmarks.system.Profiler;
+import java.util.Map;
 import static io.pinlog.client.Futures.await;
 
 import io.pinlog.api.v1.ClusterStatus;
@@ -38,11 +40,14 @@ final class CatchUpTrial {
    *
    * @param minInterruptionBytes the leader is killed once the node has received this much
    */
-  long measureReturn(long minInterruptionBytes) {
+  long measureReturn(long minInterruptionBytes, Profiler profiler) {
     long initialDiskBytes = DataFiles.sumFileSizes(node.getDataDirectory());
     long startNanos = System.nanoTime();
     node.start();
     ReceivedBytes sockets = new ReceivedBytes(node.findStoreProcess().orElseThrow());
+    Map<String, ProcessHandle> profiled = Map.of("returning", node.findStoreProcess().orElseThrow());
+    Polling.waitUntil(node::isLive, TIMEOUT, POLL_INTERVAL);
+    profiler.startProfiles(profiled);
     BooleanSupplier caughtUp =
         () -> {
           boolean healthy = isHealthy();
@@ -60,6 +65,7 @@ final class CatchUpTrial {
           "Node %s did not catch up within %s".formatted(node.getAddress(), TIMEOUT));
     }
     run.putResult("catchUpSeconds", (System.nanoTime() - startNanos) / 1e9);
+    profiler.stopProfiles(profiled);
     run.putResult("catchUpBytes", receivedBytes);
     run.putResult("catchUpBytesAtLeaderChange", interruptionBytes);
     run.putResult("catchUpDiskGrowthBytes", peakDiskBytes - initialDiskBytes);

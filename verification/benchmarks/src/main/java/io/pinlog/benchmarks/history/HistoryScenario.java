@@ -1,5 +1,7 @@
 package io.pinlog.benchmarks.history;
 
+import io.pinlog.benchmarks.system.Profiler;
+import picocli.CommandLine.Mixin;
 import static com.google.common.base.Preconditions.checkState;
 import static io.pinlog.client.Futures.await;
 import static io.pinlog.local.cluster.Examples.getReleaseJar;
@@ -83,6 +85,8 @@ public final class HistoryScenario extends Scenario {
       names = "--install-dir",
       description = "Run the nodes and the backups from this unpacked release of Pinlog.")
   private @Nullable Path installDirectory;
+
+  @Mixin private Profiler profiler = new Profiler();
 
   /** The writes from one request number to another, and their stored size once it is audited. */
   private static final class WriteRange {
@@ -181,7 +185,7 @@ public final class HistoryScenario extends Scenario {
     int missedCount = Math.toIntExact((long) recordCount * missedPercent / 100);
     addRecords(load, missedCount, missedWrites);
     LOG.info("Starting the node");
-    return trial.measureReturn((long) missedCount * payloadBytes);
+    return trial.measureReturn((long) missedCount * payloadBytes, profiler);
   }
 
   /** Returns the larger of the bytes that an incremental backup reads from disks and adds. */
