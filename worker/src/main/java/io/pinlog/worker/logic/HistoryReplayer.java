@@ -278,13 +278,24 @@ public final class HistoryReplayer {
       while (state.getInstance().getNextPosition() < endPosition) {
         pagePermits.acquireUninterruptibly();
         try {
-          List<ByteString> page = readPage();
-          runCalls(runner -> applyRecords(FirstPage.parseRecords(page), runner));
+          replayPages();
         } finally {
           pagePermits.release();
         }
       }
       return state;
+    }
+
+    /** Reads each page while the one before it replays, until another history needs the permit. */
+    private void replayPages() {
+      long position = state.getInstance().getNextPosition();
+      for (var next = startPage(position); next != null; ) {
+        List<ByteString> page = Futures.await(next);
+        position += page.size();
+        next =
+            position < endPosition && !pagePermits.hasQueuedThreads() ? startPage(position) : null;
+        runCalls(runner -> applyRecords(FirstPage.parseRecords(page), runner));
+      }
     }
 
     private HydratedState applyRecords(List<StreamRecord> records, LogicRunner runner) {
@@ -318,15 +329,18 @@ public final class HistoryReplayer {
       return state;
     }
 
-    private List<ByteString> readPage() {
-      long position = state.getInstance().getNextPosition();
+    private CompletableFuture<List<ByteString>> startPage(long position) {
       HistoryStart start =
           HistoryStart.newBuilder()
               .setStreamId(head.getStreamId())
               .setFromPosition(position)
               .build();
-      List<ByteString> records =
-          Futures.await(store.readHistories(List.of(start))).getFirst().getRecordsList();
+      return store
+          .readHistories(List.of(start))
+          .thenApply(pages -> limitPage(pages.getFirst().getRecordsList(), position));
+    }
+
+    private List<ByteString> limitPage(List<ByteString> records, long position) {
       if (records.isEmpty()) {
         throw new PinlogException(
             ErrorCode.UNAVAILABLE,

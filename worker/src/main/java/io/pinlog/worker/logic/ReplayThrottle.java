@@ -25,6 +25,15 @@ public final class ReplayThrottle implements Executor {
   /** Leaves replay a tenth of the time, so jobs advance on a saturated machine too. */
   static final long MAX_INTERVAL_NANOS = 10 * NOMINAL_PAGE_NANOS;
 
+  /**
+   * Leaves replay a third of the time. A standby raises the latency until its takeover ends, so
+   * slower pages would only prolong that (journal/replay-speed.md).
+   */
+  static final long MODERATE_INTERVAL_NANOS = 3 * NOMINAL_PAGE_NANOS;
+
+  /** Below this mean latency of appends, the interval is at most the moderate one. */
+  private static final long MAX_MODERATE_LATENCY_NANOS = 100_000_000;
+
   /** Requests wait this long in the store only if the worker has a full window. */
   private static final long MAX_QUEUE_DELAY_NANOS = 20_000_000;
 
@@ -114,11 +123,13 @@ public final class ReplayThrottle implements Executor {
   }
 
   private long computeInterval(double meanNanos) {
+    long maxIntervalNanos =
+        meanNanos < MAX_MODERATE_LATENCY_NANOS ? MODERATE_INTERVAL_NANOS : MAX_INTERVAL_NANOS;
     if (baselineNanos == 0) {
       baselineNanos = meanNanos;
     } else if (meanNanos < baselineNanos || windowStartNanos - nextPageNanos > IDLE_NANOS) {
       baselineNanos += BASELINE_WEIGHT * (meanNanos - baselineNanos);
-    } else if (pageCount == 0 || intervalNanos == MAX_INTERVAL_NANOS) {
+    } else if (pageCount == 0 || intervalNanos >= maxIntervalNanos) {
       baselineNanos += CONGESTED_BASELINE_WEIGHT * (meanNanos - baselineNanos);
     }
     if (queueDelaySumNanos / appendCount > MAX_QUEUE_DELAY_NANOS) {
@@ -131,7 +142,7 @@ public final class ReplayThrottle implements Executor {
         Math.max(
             intervalNanos, (long) (WINDOW_NANOS / computePageFactor() / Math.max(1, pageCount)));
     return meanNanos > baselineNanos + Math.max(MIN_TOLERANCE_NANOS, baselineNanos / 2)
-        ? Math.min(2 * effectiveIntervalNanos, MAX_INTERVAL_NANOS)
+        ? Math.min(2 * effectiveIntervalNanos, maxIntervalNanos)
         : (long) (INTERVAL_DECAY * intervalNanos);
   }
 }

@@ -59,7 +59,7 @@ class ReplayThrottleTest {
     runWindows(10, 5);
     runWindows(40, 200);
     runWindows(100, 5);
-    assertThat(runWindows(10, 20)).isEqualTo(ReplayThrottle.MAX_INTERVAL_NANOS);
+    assertThat(runWindows(10, 20)).isEqualTo(ReplayThrottle.MODERATE_INTERVAL_NANOS);
   }
 
   /** Returns the last interval between two pages. */

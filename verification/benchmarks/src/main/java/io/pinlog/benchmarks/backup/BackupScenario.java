@@ -1,8 +1,5 @@
 package io.pinlog.benchmarks.backup;
 
-import java.util.stream.Collectors;
-import io.pinlog.benchmarks.system.Profiler;
-import picocli.CommandLine.Mixin;
 import static io.pinlog.client.Futures.await;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,6 +7,7 @@ import com.google.common.io.MoreFiles;
 import io.pinlog.benchmarks.scenario.Scenario;
 import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.benchmarks.system.DataFiles;
+import io.pinlog.benchmarks.system.Profiler;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.local.cluster.CliProcess;
@@ -26,8 +24,10 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Times the backup commands, including their JVM's start, and audits the restored cluster. */
@@ -75,7 +75,10 @@ public final class BackupScenario extends Scenario {
       if (rate > 0) {
         measureSteps(run, load, baseUrl + "loaded");
       }
-      Map<String, ProcessHandle> profiled = run.listStoreProcesses().stream().limit(1).collect(Collectors.toMap(_ -> "backup", store -> store));
+      Map<String, ProcessHandle> profiled =
+          run.listStoreProcesses().stream()
+              .limit(1)
+              .collect(Collectors.toMap(_ -> "backup", store -> store));
       profiler.startProfiles(profiled);
       Outcome full = runCommand(run, "fullBackup", "create", baseUrl + "chain", run.addresses());
       profiler.stopProfiles(profiled);

@@ -1,16 +1,16 @@
 package io.pinlog.benchmarks.history;
 
-import io.pinlog.benchmarks.system.Profiler;
-import java.util.Map;
 import static io.pinlog.client.Futures.await;
 
 import io.pinlog.api.v1.ClusterStatus;
 import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.benchmarks.system.DataFiles;
+import io.pinlog.benchmarks.system.Profiler;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.local.cluster.LocalNode;
 import io.pinlog.local.cluster.Polling;
 import java.time.Duration;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 
 /**
@@ -45,7 +45,8 @@ final class CatchUpTrial {
     long startNanos = System.nanoTime();
     node.start();
     ReceivedBytes sockets = new ReceivedBytes(node.findStoreProcess().orElseThrow());
-    Map<String, ProcessHandle> profiled = Map.of("returning", node.findStoreProcess().orElseThrow());
+    Map<String, ProcessHandle> profiled =
+        Map.of("returning", node.findStoreProcess().orElseThrow());
     Polling.waitUntil(node::isLive, TIMEOUT, POLL_INTERVAL);
     profiler.startProfiles(profiled);
     BooleanSupplier caughtUp =

@@ -1,7 +1,5 @@
 package io.pinlog.benchmarks.history;
 
-import io.pinlog.benchmarks.system.Profiler;
-import picocli.CommandLine.Mixin;
 import static com.google.common.base.Preconditions.checkState;
 import static io.pinlog.client.Futures.await;
 import static io.pinlog.local.cluster.Examples.getReleaseJar;
@@ -18,6 +16,7 @@ import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.benchmarks.system.Commands;
 import io.pinlog.benchmarks.system.DataFiles;
 import io.pinlog.benchmarks.system.ProcessUsage;
+import io.pinlog.benchmarks.system.Profiler;
 import io.pinlog.client.DeployClient;
 import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.local.cluster.LocalCluster;
@@ -35,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** {@code scripts/bench history}. docs/internals/benchmarks.md defines its fields. */
