@@ -111,7 +111,8 @@ final class StreamQueries {
       return response.build();
     }
     response.setHead(head);
-    if (request.getHeadOnly()) {
+    // The serving release executes no step of a stream that is still importing.
+    if (request.getHeadOnly() || (access.isImporting() && request.getUseServingRelease())) {
       return response.build();
     }
     VersionAssignment assignment =

@@ -8,6 +8,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ImportCommand;
 import io.pinlog.api.v1.ImportQuery;
 import io.pinlog.api.v1.ListStreamsRequest;
+import io.pinlog.api.v1.LoadStreamRequest;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
@@ -66,6 +67,9 @@ class ImportContextTest extends PartitionFixture {
             }));
     epoch = handOff(createApplicationHandoff("second", epoch, 1));
     assertThat(loadStream(streamId).getImporting()).isTrue();
+    LoadStreamRequest.Builder load = LoadStreamRequest.newBuilder().setStreamId(streamId);
+    assertThat(loadStream(load).getRecordsCount()).isOne();
+    assertThat(loadStream(load.setUseServingRelease(true)).getRecordsCount()).isZero();
     assertRefused(ErrorCode.NOT_CUT_OVER, createAppend(streamId, epoch, 1, createStep("a")));
     assertRefused(ErrorCode.NOT_CUT_OVER, createParking(streamId, epoch, 1, true));
     applySuccessfully(createAppend(CLAIM, epoch, 0, createStep("a")));

@@ -218,7 +218,7 @@ public final class CutoverVerifier {
     List<BucketState> changed = enabled ? mapping.selectChangedBuckets(states) : List.of();
     return changed.isEmpty()
         || ParallelTasks.runWithTimeout(
-            environment, timeout, () -> mapping.checkBuckets(changed, () -> {}));
+            environment, timeout, () -> mapping.checkFencedBuckets(changed));
   }
 
   private void checkMapping(List<BucketState> importing) throws InterruptedException {

@@ -76,6 +76,15 @@ public final class MappingCheck {
    * the number of streams folded, or throws {@link MappingException}.
    */
   public long checkBuckets(List<BucketState> states, Runnable bucketListener) {
+    return checkBuckets(states, bucketListener, /* isFenced= */ false);
+  }
+
+  /** Like {@link #checkBuckets}, but writes wait for it, so the workers do not throttle it. */
+  public void checkFencedBuckets(List<BucketState> states) {
+    checkBuckets(states, () -> {}, /* isFenced= */ true);
+  }
+
+  private long checkBuckets(List<BucketState> states, Runnable bucketListener, boolean isFenced) {
     Map<Integer, BucketState> statesByBucket = Maps.uniqueIndex(states, BucketState::getBucket);
     LongAdder streamCount = new LongAdder();
     Set<Integer> checked =
@@ -85,7 +94,7 @@ public final class MappingCheck {
         placement.groupIntoRuns(checked),
         threadCount,
         run -> {
-          streamCount.add(foldChangedStreams(run));
+          streamCount.add(foldChangedStreams(run, isFenced));
           bucketListener.run();
         });
     ParallelTasks.processItems(
@@ -156,7 +165,7 @@ public final class MappingCheck {
 
   private long foldAllStreams(BucketState state) throws InterruptedException {
     while (true) {
-      RunFold fold = new RunFold(List.of(state.getBucket()));
+      RunFold fold = new RunFold(List.of(state.getBucket()), /* isFenced= */ false);
       if (hasWorkflow()) {
         if (!markerExpected) {
           rateLimiter.acquireUnits(state.getCopiedRowCount() + state.getAppendedChangeCount());
@@ -174,8 +183,8 @@ public final class MappingCheck {
   }
 
   /** Clears the checkpoints of {@code run} if its releases have changed. */
-  private long foldChangedStreams(List<Integer> run) throws InterruptedException {
-    RunFold fold = new RunFold(run);
+  private long foldChangedStreams(List<Integer> run, boolean isFenced) throws InterruptedException {
+    RunFold fold = new RunFold(run, isFenced);
     try {
       if (hasWorkflow()) {
         fold.foldSinceCheckpoints();
@@ -184,8 +193,8 @@ public final class MappingCheck {
       if (e.getCode() != ErrorCode.WRONG_PARTITION || run.size() == 1) {
         throw e;
       }
-      return foldChangedStreams(run.subList(0, run.size() / 2))
-          + foldChangedStreams(run.subList(run.size() / 2, run.size()));
+      return foldChangedStreams(run.subList(0, run.size() / 2), isFenced)
+          + foldChangedStreams(run.subList(run.size() / 2, run.size()), isFenced);
     }
     fold.updateCheckpoints();
     return fold.streamCount;
@@ -219,12 +228,14 @@ public final class MappingCheck {
   /** One pass over adjacent buckets of a partition. A change of a release invalidates it. */
   private final class RunFold {
     private final List<Integer> run;
+    private final boolean isFenced;
     private final Map<Integer, Long> sequencesByBucket;
     private final MappingCheckpoint.Builder checkpoint = MappingCheckpoint.newBuilder();
     private boolean invalidated;
     private long streamCount;
 
-    RunFold(List<Integer> run) {
+    RunFold(List<Integer> run, boolean isFenced) {
+      this.isFenced = isFenced;
       this.run = run;
       this.sequencesByBucket = Maps.toMap(run, MappingCheck.this::getSequence);
     }
@@ -286,7 +297,7 @@ public final class MappingCheck {
               createRequest()
                   .addAllLogicVersions(checkpoint.getReleaseChecksumsMap().keySet())
                   .addAllStreamIds(streamIds)
-                  .setUrgent(markerExpected));
+                  .setUrgent(isFenced || markerExpected));
       if (response.hasFailure()) {
         run.forEach(store::clearMappingCheckpoint);
         throw new MappingException(run.getFirst(), response);

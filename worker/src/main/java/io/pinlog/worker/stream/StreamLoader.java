@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** Loads one stream for its session, and keeps the pages until their releases are rehydrated. */
@@ -50,6 +51,13 @@ final class StreamLoader {
 
   @Nullable CompletableFuture<LoadStreamResponse> findPrefetch() {
     return prefetch;
+  }
+
+  /** Returns whether the completed prefetch has found the stream in a bucket that is importing. */
+  boolean isImporting() {
+    return prefetch != null
+        && prefetch.state() == Future.State.SUCCESS
+        && prefetch.resultNow().getImporting();
   }
 
   void dropSpeculativePrefetch() {

@@ -217,6 +217,10 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
 
   private void executeBatch(StreamSession opened, StepBatch batch) {
     state = State.EXECUTING;
+    if (opened.isImporting()) {
+      // Refusals are no samples of its cost, so they would share the initial window for good.
+      leaveWindow();
+    }
     if (!opened.prepareSteps(batch.hasPendingTask()) || opened.runner.isThrottled()) {
       startBlocking();
       return;

@@ -194,6 +194,10 @@ final class StreamSession {
         && loader.canComputeState(assignment.getShadowRelease());
   }
 
+  boolean isImporting() {
+    return loader.isImporting();
+  }
+
   OwnedPartition getPartition() {
     return partition;
   }
