@@ -230,10 +230,14 @@ final class JsonReader {
     }
   }
 
-  /** Stops at a quote, a backslash, a control character or a byte above 0x7f. */
   private void skipPlainAscii() {
-    int endIndex = index;
-    for (; endIndex + Long.BYTES <= bytes.length; endIndex += Long.BYTES) {
+    index = skipPlainAscii(bytes, index, bytes.length);
+  }
+
+  /** Stops at {@code limit}, a quote, a backslash, a control character or a byte above 0x7f. */
+  static int skipPlainAscii(byte[] bytes, int startIndex, int limit) {
+    int endIndex = startIndex;
+    for (; endIndex + Long.BYTES <= limit; endIndex += Long.BYTES) {
       long word = (long) LONGS.get(bytes, endIndex);
       // A subtraction sets the top bit of a matching byte. Its borrow affects only later bytes.
       long matches =
@@ -243,17 +247,16 @@ final class JsonReader {
                   | ((word ^ ('\\' * ONES)) - ONES))
               & (ONES << 7);
       if (matches != 0) {
-        index = endIndex + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
-        return;
+        return endIndex + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
       }
     }
-    while (endIndex < bytes.length
+    while (endIndex < limit
         && bytes[endIndex] >= ' '
         && bytes[endIndex] != '"'
         && bytes[endIndex] != '\\') {
       endIndex++;
     }
-    index = endIndex;
+    return endIndex;
   }
 
   private char readEscape() {

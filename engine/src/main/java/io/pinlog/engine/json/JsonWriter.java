@@ -161,23 +161,47 @@ final class JsonWriter {
     }
     writeSeparator();
     ensureCapacity(value.length() + 2L);
-    byte[] output = bytes;
-    output[length++] = '"';
-    int index = 0;
-    for (int offset = length; index < value.length(); index++) {
-      char unit = value.charAt(index);
-      if (unit < ' ' || unit >= 0x80 || unit == '"' || unit == '\\') {
-        break;
-      }
-      output[offset + index] = (byte) unit;
-    }
-    length += index;
+    bytes[length++] = '"';
+    int index = copyPlainPrefix(value);
     while (index < value.length()) {
       int codePoint = value.codePointAt(index);
       writeCodePoint(codePoint);
       index += Character.charCount(codePoint);
     }
     writeByte('"');
+  }
+
+  /**
+   * Writes the characters before the first that needs an escape or UTF-8, and returns their count.
+   */
+  @SuppressWarnings("deprecation") // It copies the low bytes, which is twice as fast as a loop.
+  private int copyPlainPrefix(String value) {
+    int count = 0;
+    while (count < value.length() && value.charAt(count) <= 0xff) {
+      count++;
+    }
+    value.getBytes(0, count, bytes, length);
+    int startIndex = length;
+    length = JsonReader.skipPlainAscii(bytes, startIndex, startIndex + count);
+    return length - startIndex;
+  }
+
+  void writeInteger(long value) {
+    if (value < 0) {
+      writeLiteral(Long.toString(value));
+      return;
+    }
+    writeSeparator();
+    int digitCount = 1;
+    for (long rest = value / 10; rest > 0; rest /= 10) {
+      digitCount++;
+    }
+    ensureCapacity(digitCount);
+    long rest = value;
+    for (int index = length + digitCount - 1; index >= length; index--, rest /= 10) {
+      bytes[index] = (byte) ('0' + rest % 10);
+    }
+    length += digitCount;
   }
 
   private void writeCodePoint(int codePoint) {

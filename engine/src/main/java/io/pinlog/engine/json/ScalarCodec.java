@@ -51,6 +51,7 @@ final class ScalarCodec extends Codec {
   private final Function<Object, String> formatter;
   // Not 0 for the types that are read without an intermediate string.
   private final int integerBitCount;
+  private final boolean isString;
 
   private ScalarCodec(String shape, Syntax syntax, Function<String, Object> textParser) {
     this(shape, syntax, textParser, Object::toString);
@@ -65,6 +66,7 @@ final class ScalarCodec extends Codec {
     this.syntax = syntax;
     this.textParser = textParser;
     this.formatter = formatter;
+    this.isString = shape.equals("string");
     this.integerBitCount =
         switch (shape) {
           case "int64" -> Long.SIZE;
@@ -217,6 +219,9 @@ final class ScalarCodec extends Codec {
       }
     }
     JsonToken token = reader.getToken();
+    if (isString && token == JsonToken.VALUE_STRING) {
+      return reader.getText();
+    }
     boolean matches =
         token != null
             && switch (syntax) {
@@ -246,6 +251,19 @@ final class ScalarCodec extends Codec {
 
   @Override
   void writeValue(@Nullable Object value, JsonWriter writer) {
+    // The most frequent types need no formatter.
+    if (isString && value instanceof String text) {
+      writer.writeString(text);
+    } else if (integerBitCount > 0
+        && (value instanceof Long || value instanceof Integer)
+        && !writer.isDiscarding()) {
+      writer.writeInteger(((Number) value).longValue());
+    } else {
+      writeFormatted(value, writer);
+    }
+  }
+
+  private void writeFormatted(@Nullable Object value, JsonWriter writer) {
     // Only these formatters can fail.
     boolean hasRange =
         syntax == Syntax.NUMBER || value instanceof BigInteger || value instanceof ZonedDateTime;
