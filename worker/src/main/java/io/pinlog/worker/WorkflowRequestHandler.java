@@ -62,7 +62,7 @@ final class WorkflowRequestHandler {
     if (workflow.hasSignal() && !workflow.getSignal().hasDeliveryId()) {
       var _ =
           streams
-              .sendSignal(partition, workflow.getSignal(), callId)
+              .sendSignal(partition, workflow.getSignal(), slot, callId)
               .whenComplete(
                   (response, error) -> {
                     if (error != null) {
@@ -77,7 +77,7 @@ final class WorkflowRequestHandler {
       String streamId = workflow.getGet().getStreamId();
       var _ =
           importedStreams
-              .recoverQuery(streamId, streams.getWorkflow(partition, streamId, callId))
+              .recoverQuery(streamId, streams.getWorkflow(partition, streamId, slot, callId))
               .whenComplete(
                   (response, error) -> {
                     if (error != null || !StreamService.isAnsweredByStore(response)) {

@@ -28,6 +28,8 @@ public enum LinkMessage {
   APPEND,
   /** To the store: a call ID, and its {@code Response} if the next append or check succeeds. */
   GUARDED_RESPONSE,
+  /** To the store: a call ID that gets the same response as the preceding message's. */
+  REPEATED_RESPONSE,
   /**
    * To the store: an ID, the slot and an {@code AppendRequest} without records, whose epoch and
    * position a read barrier must confirm. {@link #COMMITTED} says that it has.

@@ -280,6 +280,8 @@ public final class StepDriver {
                 new Answer(reader.getId(), wrapSignal(reader.parseBody(SignalResponse.parser()))));
         case GUARDED_RESPONSE ->
             answers.add(new Answer(reader.getId(), reader.parseBody(Response.parser())));
+        case REPEATED_RESPONSE ->
+            answers.add(new Answer(reader.getId(), answers.getLast().response()));
         case HEAD_CHECK -> {
           isAwaited |= !answers.isEmpty();
           addCheck(new Append(reader.getId(), List.copyOf(answers)), reader, workByGroupId);

@@ -269,8 +269,12 @@ public final class RecordConverter {
   private boolean mayHaveDroppedEvents(StreamRecord record) {
     if (record.hasCompletion()) {
       return record.getCompletion().getDroppedEventCount() > 0;
-    } else if (record.getDecisionsList().stream()
-        .noneMatch(decision -> decision.getKind() == DecisionKind.COMPLETE_WORKFLOW)) {
+    }
+    boolean completes = false;
+    for (int index = 0; index < record.getDecisionsCount(); index++) {
+      completes |= record.getDecisions(index).getKind() == DecisionKind.COMPLETE_WORKFLOW;
+    }
+    if (!completes) {
       return false;
     }
     List<WorkflowDefinition> writers =

@@ -67,8 +67,13 @@ public final class StoreLink {
   /** A signal's response, which the store sends if the signal's append is a new commit. */
   public record Answer(long callId, SignalResponse response) {}
 
-  /** A query's response, which the store sends if an append or a check confirms its head. */
-  public record GuardedResponse(long callId, Response response) {}
+  /**
+   * The response of some queries, which the store sends if an append or a check confirms its head.
+   */
+  public record GuardedResponse(List<Long> callIds, Response response) {
+    public static final GuardedResponse NONE =
+        new GuardedResponse(List.of(), Response.getDefaultInstance());
+  }
 
   /** {@code answered} means that the store has sent the append's answers. */
   public record AppendOutcome(long logIndex, boolean duplicate, boolean answered) {}
@@ -189,7 +194,7 @@ public final class StoreLink {
 
   /** Appends the records of one stream. The store proposes their bytes as they are. */
   public CompletableFuture<AppendOutcome> appendRecords(
-      int slot, AppendRequest append, List<Answer> answers, List<GuardedResponse> responses) {
+      int slot, AppendRequest append, List<Answer> answers, GuardedResponse responses) {
     RequestValidator.validateAppend(append);
     Request request =
         Request.newBuilder()
@@ -204,8 +209,7 @@ public final class StoreLink {
    * Confirms the epoch and the position of {@code head}, which has no records, with a read barrier.
    * The result fails if they are outdated.
    */
-  public CompletableFuture<?> checkHead(
-      int slot, AppendRequest head, List<GuardedResponse> responses) {
+  public CompletableFuture<?> checkHead(int slot, AppendRequest head, GuardedResponse responses) {
     return sendGuarded(LinkMessage.HEAD_CHECK, slot, head, null, List.of(), responses);
   }
 
@@ -215,7 +219,7 @@ public final class StoreLink {
       MessageLite body,
       @Nullable Request request,
       List<Answer> answers,
-      List<GuardedResponse> responses) {
+      GuardedResponse responses) {
     long id = lastRequestId.incrementAndGet();
     PendingAppend pending = new PendingAppend(request, new CompletableFuture<>());
     pendingAppends.put(id, pending);
@@ -225,8 +229,13 @@ public final class StoreLink {
         for (Answer answer : answers) {
           output.addMessage(LinkMessage.ANSWER, answer.callId(), 0, answer.response());
         }
-        for (GuardedResponse guarded : responses) {
-          output.addMessage(LinkMessage.GUARDED_RESPONSE, guarded.callId(), 0, guarded.response());
+        for (int index = 0; index < responses.callIds().size(); index++) {
+          long callId = responses.callIds().get(index);
+          if (index == 0) {
+            output.addMessage(LinkMessage.GUARDED_RESPONSE, callId, 0, responses.response());
+          } else {
+            output.addMessage(LinkMessage.REPEATED_RESPONSE, callId, 0, Empty.getDefaultInstance());
+          }
         }
         output.addMessage(kind, id, slot, body);
       } catch (OutOfMemoryError e) {

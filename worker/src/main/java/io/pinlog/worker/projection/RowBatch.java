@@ -202,7 +202,7 @@ final class RowBatch {
   }
 
   private static int getSize(Optional<ByteString> row) {
-    return row.map(ByteString::size).orElse(0);
+    return row.isPresent() ? row.get().size() : 0;
   }
 
   private void checkSize() {

@@ -28,6 +28,8 @@ final class GuardedQueries {
   private @Nullable GetWorkflowResponse response;
   private @Nullable PinlogException failure;
 
+  private boolean isSent;
+
   GuardedQueries(List<Operation.Query> queries) {
     this.queries = queries;
   }
@@ -38,50 +40,58 @@ final class GuardedQueries {
    *
    * @param instance the serving release's state at {@code head}; null if it is unknown
    */
-  List<StoreLink.GuardedResponse> computeResponses(
+  StoreLink.GuardedResponse computeResponses(
       StreamSession session, StreamHead head, @Nullable WorkflowInstance instance) {
     response = null;
     failure = null;
+    isSent = false;
     VersionAssignment assignment = session.findAssignment();
     if (instance == null
         || queries.getFirst().result().isDone()
         || head.getStatus() != StreamStatus.STREAM_OPEN
         || assignment == null
         || !assignment.getShadowRelease().isEmpty()) {
-      return List.of();
+      return StoreLink.GuardedResponse.NONE;
     }
+    GetWorkflowResponse computed;
     try {
-      response =
+      computed =
           GetWorkflowResponse.newBuilder()
               .setHead(head)
               .setState(StreamActions.encodeState(session, instance))
               .build();
     } catch (PinlogException e) {
       failure = e;
-      return List.of();
+      return StoreLink.GuardedResponse.NONE;
     }
     Response wrapped =
         Response.newBuilder()
-            .setWorkflow(WorkflowResponse.newBuilder().setWorkflow(response))
+            .setWorkflow(WorkflowResponse.newBuilder().setWorkflow(computed))
             .build();
-    List<StoreLink.GuardedResponse> guarded = new ArrayList<>(queries.size());
+    List<Long> callIds = new ArrayList<>(queries.size());
     for (Operation.Query query : queries) {
       if (query.callId() != 0) {
-        guarded.add(new StoreLink.GuardedResponse(query.callId(), wrapped));
+        callIds.add(query.callId());
       }
     }
-    return guarded;
+    // A response that waits for its commit would be copied by the collector.
+    response = callIds.size() < queries.size() ? computed : null;
+    isSent = true;
+    return new StoreLink.GuardedResponse(callIds, wrapped);
   }
 
-  /** The head of the last {@link #computeResponses} has been confirmed. */
+  /**
+   * The head of the last {@link #computeResponses} has been confirmed. Queries without a response
+   * stay pending.
+   */
   void answerQueries(boolean hasStoreAnswered) {
     for (Operation.Query query : queries) {
       if (failure != null) {
         query.result().completeExceptionally(failure);
+      } else if (isSent && hasStoreAnswered && query.callId() != 0) {
+        query.result().complete(ANSWERED_BY_STORE);
       } else if (response != null) {
-        query
-            .result()
-            .complete(hasStoreAnswered && query.callId() != 0 ? ANSWERED_BY_STORE : response);
+        query.result().complete(response);
       }
     }
   }

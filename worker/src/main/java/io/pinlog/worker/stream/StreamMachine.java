@@ -3,7 +3,6 @@ package io.pinlog.worker.stream;
 import static java.util.Objects.requireNonNull;
 
 import io.pinlog.api.PinlogException;
-import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GetWorkflowResponse;
@@ -74,11 +73,11 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
   private long appendStartNanos;
   private BatchWindows.@Nullable Entry windowEntry;
 
-  StreamMachine(StreamScheduler scheduler, String streamId, OwnedPartition partition) {
+  StreamMachine(StreamScheduler scheduler, String streamId, int slot, OwnedPartition partition) {
     this.scheduler = scheduler;
     this.services = scheduler.services;
     this.streamId = streamId;
-    this.slot = Slots.computeSlot(streamId);
+    this.slot = slot;
     this.queuedPartition = partition;
     this.partition = partition;
   }

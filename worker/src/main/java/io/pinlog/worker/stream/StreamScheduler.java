@@ -1,5 +1,6 @@
 package io.pinlog.worker.stream;
 
+import io.pinlog.api.Slots;
 import io.pinlog.worker.ownership.OwnedPartition;
 import java.time.Duration;
 import java.util.concurrent.ConcurrentHashMap;
@@ -31,7 +32,11 @@ final class StreamScheduler {
   }
 
   void submitOperation(OwnedPartition partition, String streamId, Operation operation) {
-    StreamMachine created = new StreamMachine(this, streamId, partition);
+    submitOperation(partition, streamId, Slots.computeSlot(streamId), operation);
+  }
+
+  void submitOperation(OwnedPartition partition, String streamId, int slot, Operation operation) {
+    StreamMachine created = new StreamMachine(this, streamId, slot, partition);
     StreamMachine machine =
         machines.compute(
             streamId,

@@ -1,6 +1,7 @@
 package io.pinlog.worker.stream;
 
 import io.pinlog.api.Deployments;
+import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.CancelTaskRequest;
@@ -98,12 +99,12 @@ public final class StreamService {
 
   public CompletableFuture<SignalResponse> sendSignal(
       OwnedPartition partition, SignalRequest signal) {
-    return sendSignal(partition, signal, 0);
+    return sendSignal(partition, signal, Slots.computeSlot(signal.getStreamId()), 0);
   }
 
   /** The store may answer {@code callId} itself; see {@link #isAnsweredByStore}. */
   public CompletableFuture<SignalResponse> sendSignal(
-      OwnedPartition partition, SignalRequest signal, long callId) {
+      OwnedPartition partition, SignalRequest signal, int slot, long callId) {
     var step =
         new Operation.Step(
             callId,
@@ -111,7 +112,7 @@ public final class StreamService {
             null,
             timeMs -> Inputs.createSignal(signal, timeMs),
             new CompletableFuture<>());
-    scheduler.submitOperation(partition, signal.getStreamId(), step);
+    scheduler.submitOperation(partition, signal.getStreamId(), slot, step);
     return step.result();
   }
 
@@ -132,14 +133,14 @@ public final class StreamService {
 
   public CompletableFuture<GetWorkflowResponse> getWorkflow(
       OwnedPartition partition, String streamId) {
-    return getWorkflow(partition, streamId, 0);
+    return getWorkflow(partition, streamId, Slots.computeSlot(streamId), 0);
   }
 
   /** The store may answer {@code callId} itself; see {@link #isAnsweredByStore}. */
   public CompletableFuture<GetWorkflowResponse> getWorkflow(
-      OwnedPartition partition, String streamId, long callId) {
+      OwnedPartition partition, String streamId, int slot, long callId) {
     var query = new Operation.Query(callId, new CompletableFuture<>());
-    scheduler.submitOperation(partition, streamId, query);
+    scheduler.submitOperation(partition, streamId, slot, query);
     return query.result();
   }
 

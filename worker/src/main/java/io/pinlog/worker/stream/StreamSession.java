@@ -371,7 +371,7 @@ final class StreamSession {
 
   /** Requires {@link #prepareSteps}. The next action must be {@link #finishHeadCheck}. */
   CompletableFuture<?> startHeadCheck() {
-    List<StoreLink.GuardedResponse> responses = List.of();
+    StoreLink.GuardedResponse responses = StoreLink.GuardedResponse.NONE;
     if (queries != null) {
       HydratedState state = findCachedState(requireNonNull(findAssignment()).getRelease());
       responses =

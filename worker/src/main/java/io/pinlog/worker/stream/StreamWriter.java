@@ -63,9 +63,9 @@ final class StreamWriter {
             ? steps
             : steps.stream().map(Traces::removeFourthLevelFields).toList();
     StreamHead nextHead = session.stream.computeNextHead(records);
-    List<StoreLink.GuardedResponse> responses =
+    StoreLink.GuardedResponse responses =
         session.queries == null
-            ? List.of()
+            ? StoreLink.GuardedResponse.NONE
             : session.queries.computeResponses(session, nextHead, nextInstance);
     AppendRequest request =
         session.describeHead().addAllRecords(records).setHeadSnapshots(headSnapshots).build();
