@@ -147,3 +147,5 @@ Pinned cores on one machine have equal speeds and a network that costs almost no
 | Machines | Question |
 |---|---|
 | 36 | With a dozen clients for each node, as at 400, do paced rounds, advance connections and the cutover by bucket keep the full schedule under 2 s? Does the detection of gray failures stay quiet among machines whose speeds differ twofold? |
+| 24 | Does a real power failure of a zone lose nothing? Do one-core machines carry the realistic schedule, with 1,040 releases? |
+| 400 | Do the control plane, the cutover of 2,048 buckets and the slowest of 400 machines keep the full schedule under 2 s? |

@@ -3,10 +3,10 @@ package io.pinlog.local.legacy;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
-import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.Payload;
-import io.pinlog.api.v1.RecordKind;
-import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.client.ClusterClient;
+import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
 import io.pinlog.local.load.HistoryAudit;
 import io.pinlog.local.postgres.LocalPostgres;
@@ -34,6 +34,14 @@ public final class LegacyDatabase implements AutoCloseable {
   public static final String IMPORT_NAME = "legacy-claims";
   public static final String STREAM_PREFIX = "claim/legacy:";
   public static final int SEEDED_ROWS_PER_CLAIM = 5;
+
+  /**
+   * With this many partitions, several of them fit in memory, and an audit scans them. A request
+   * for each claim is limited by the auditor's packet rate.
+   */
+  private static final int MIN_SCANNED_PARTITION_COUNT = 128;
+
+  private static final int SCANNER_COUNT = 48;
 
   private final Path directory;
   private final LegacyBackend backend;
@@ -160,36 +168,74 @@ public final class LegacyDatabase implements AutoCloseable {
   public LegacyAuditResult auditImport(RequestExecutor executor)
       throws IOException, InterruptedException {
     stopWriters();
-    StoreClient store = new StoreClient(executor);
-    AtomicInteger nextClaimId = new AtomicInteger();
+    ImportedPayloads reader = new ImportedPayloads(new StoreClient(executor), streamPrefix);
+    List<GroupInfo> partitions = Futures.await(new ClusterClient(executor).listPartitions());
+    boolean[] isAudited = new boolean[revisions.length()];
+    LegacyAuditResult total = LegacyAuditResult.EMPTY;
+    if (partitions.size() >= MIN_SCANNED_PARTITION_COUNT) {
+      total =
+          sumAudits(
+              partitions.size(),
+              SCANNER_COUNT,
+              index -> auditClaims(reader.readPartition(partitions.get(index)), isAudited));
+    }
+    total =
+        total.addResult(
+            sumAudits(
+                revisions.length(),
+                HistoryAudit.computeReaderCount(revisions.length()),
+                id ->
+                    isAudited[id]
+                        ? LegacyAuditResult.EMPTY
+                        : ClaimAuditor.auditClaim(
+                            model, id, revisions.get(id), reader.readClaim(id))));
+    for (Map.Entry<Integer, Integer> claim : probedRevisions.entrySet()) {
+      total =
+          total.addResult(
+              ClaimAuditor.auditClaim(
+                  model, claim.getKey(), claim.getValue(), reader.readClaim(claim.getKey())));
+    }
+    return total;
+  }
+
+  /** Leaves out the probes' claims. */
+  private LegacyAuditResult auditClaims(
+      Map<Integer, List<Payload>> payloadsByClaim, boolean[] isAudited) throws IOException {
+    LegacyAuditResult result = LegacyAuditResult.EMPTY;
+    for (Map.Entry<Integer, List<Payload>> claim : payloadsByClaim.entrySet()) {
+      int id = claim.getKey();
+      if (id >= 0 && id < isAudited.length) {
+        isAudited[id] = true;
+        result =
+            result.addResult(
+                ClaimAuditor.auditClaim(model, id, revisions.get(id), claim.getValue()));
+      }
+    }
+    return result;
+  }
+
+  private interface IndexedAudit {
+    LegacyAuditResult runAudit(int index) throws IOException;
+  }
+
+  private static LegacyAuditResult sumAudits(int count, int threadCount, IndexedAudit audit)
+      throws InterruptedException {
+    AtomicInteger nextIndex = new AtomicInteger();
     Callable<LegacyAuditResult> task =
         () -> {
           LegacyAuditResult result = LegacyAuditResult.EMPTY;
-          for (int id = nextClaimId.getAndIncrement();
-              id < revisions.length();
-              id = nextClaimId.getAndIncrement()) {
-            result =
-                result.addResult(
-                    ClaimAuditor.auditClaim(
-                        model, id, revisions.get(id), readImportedPayloads(store, id)));
+          for (int index = nextIndex.getAndIncrement();
+              index < count;
+              index = nextIndex.getAndIncrement()) {
+            result = result.addResult(audit.runAudit(index));
           }
           return result;
         };
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       LegacyAuditResult total = LegacyAuditResult.EMPTY;
       for (Future<LegacyAuditResult> result :
-          threads.invokeAll(
-              Collections.nCopies(HistoryAudit.computeReaderCount(revisions.length()), task))) {
+          threads.invokeAll(Collections.nCopies(threadCount, task))) {
         total = total.addResult(result.get());
-      }
-      for (Map.Entry<Integer, Integer> claim : probedRevisions.entrySet()) {
-        total =
-            total.addResult(
-                ClaimAuditor.auditClaim(
-                    model,
-                    claim.getKey(),
-                    claim.getValue(),
-                    readImportedPayloads(store, claim.getKey())));
       }
       return total;
     } catch (ExecutionException e) {
@@ -201,21 +247,6 @@ public final class LegacyDatabase implements AutoCloseable {
   public void close() throws IOException {
     try (backend) {
       stopWriters();
-    }
-  }
-
-  private List<Payload> readImportedPayloads(StoreClient store, int claimId) {
-    try {
-      return store
-          .scanRecords(streamPrefix + claimId, 0)
-          .filter(record -> record.getKind() == RecordKind.IMPORTED)
-          .map(StreamRecord::getPayload)
-          .toList();
-    } catch (PinlogException e) {
-      if (e.getCode() == ErrorCode.NOT_FOUND) {
-        return List.of();
-      }
-      throw e;
     }
   }
 }
