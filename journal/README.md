@@ -376,6 +376,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A worker of 0.2.0 ran a paused ramp's handler for an older version](bugs/previous-release-ran-limited-handler.md)
 - [A JDBC projection trusted its memory after its database went back in time](bugs/projection-database-goes-back-in-time.md)
 - [`projection wait` trusted a checkpoint that it had read before a failover](bugs/wait-trusts-a-hung-database.md)
+- [Callers that had timed out kept every client from connecting](bugs/abandoned-connections-fill-the-accept-queue.md)
 - [A trailing slash turned a lookup into a listing](bugs/trailing-slash-changes-the-route.md)
 - [Projection pages were bounded by count, not bytes](bugs/projection-pages-unbounded-in-bytes.md)
 - [A change of type mixed two builds, and a move to PostgreSQL went live empty](bugs/projection-type-or-storage-change.md)

@@ -63,22 +63,25 @@ final class PortListener implements AutoCloseable {
   private static final int KEEP_ALIVE_SECONDS = 60;
   private static final int MAX_CALLS_PER_CONNECTION = 4096;
 
-  private final EventLoopGroup loops =
-      EventLoops.createGroup(
-          "pinlog-io", Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8));
+  private final EventLoopGroup loops;
 
   /** The connections that gRPC has accepted but does not serve, and therefore cannot close. */
-  private final ChannelGroup otherChannels = new DefaultChannelGroup(loops.next(), true);
+  private final ChannelGroup otherChannels;
 
   private final @Nullable NodeSecurity security;
   private final ConnectionLimiter limiter;
   private @Nullable Server server;
 
   PortListener(@Nullable NodeSecurity security) {
-    this(security, ConnectionLimiter.getProcessFileLimit());
+    this(
+        security,
+        ConnectionLimiter.getProcessFileLimit(),
+        Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8));
   }
 
-  PortListener(@Nullable NodeSecurity security, LongSupplier fileLimit) {
+  PortListener(@Nullable NodeSecurity security, LongSupplier fileLimit, int threadCount) {
+    this.loops = EventLoops.createGroup("pinlog-io", threadCount);
+    this.otherChannels = new DefaultChannelGroup(loops.next(), true);
     this.security = security;
     this.limiter = new ConnectionLimiter(fileLimit);
   }
@@ -146,7 +149,7 @@ final class PortListener implements AutoCloseable {
   private ServerChannel createServerChannel() {
     ServerChannel channel =
         new ReflectiveChannelFactory<>(EventLoops.getServerChannelType()).newChannel();
-    channel.pipeline().addLast(limiter);
+    channel.pipeline().addLast(new AbandonedConnectionFilter(), limiter);
     return channel;
   }
 

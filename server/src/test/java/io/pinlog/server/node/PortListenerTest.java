@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.google.common.net.HostAndPort;
 import io.grpc.ManagedChannel;
@@ -13,6 +14,7 @@ import io.grpc.health.v1.HealthGrpc;
 import io.grpc.protobuf.services.HealthStatusManager;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelPipeline;
+import io.netty.channel.epoll.Epoll;
 import io.pinlog.client.Addresses;
 import io.pinlog.client.Credentials;
 import io.pinlog.server.security.NodeSecurity;
@@ -24,6 +26,8 @@ import java.net.SocketException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -33,7 +37,8 @@ final class PortListenerTest {
   private static final int CLIENT_LIMIT = 24;
   private static final Duration TIMEOUT = Duration.ofSeconds(50);
 
-  private final PortListener listener = new PortListener(null, () -> FILE_LIMIT);
+  private final PortListener listener =
+      new PortListener(null, () -> FILE_LIMIT, /* threadCount= */ 2);
   private final List<Socket> sockets = new ArrayList<>();
 
   @BeforeEach
@@ -88,6 +93,40 @@ final class PortListenerTest {
     assertThat(isServed(sockets.getFirst())).isFalse();
   }
 
+  @Test
+  void connectionsThatWereClosedDuringAStallAreNotServed() throws Exception {
+    assumeTrue(Epoll.isAvailable());
+    // One stalled event loop accepts all connections.
+    try (PortListener stalled = new PortListener(null, () -> 10_000, /* threadCount= */ 1)) {
+      AtomicInteger servedCount = new AtomicInteger();
+      CompletableFuture<Boolean> stallStart = new CompletableFuture<>();
+      CompletableFuture<Boolean> stallEnd = new CompletableFuture<>();
+      stalled.bindPort(
+          new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+          List.of(),
+          _ -> {
+            stallStart.complete(true);
+            stallEnd.join();
+          },
+          pipeline -> {
+            servedCount.incrementAndGet();
+            sendByte(pipeline);
+          });
+      openSocket(stalled, "PLOG");
+      stallStart.join();
+      for (int index = 0; index < 100; index++) {
+        openSocket(stalled, "POST").close();
+      }
+      Socket waiting = openSocket(stalled, "POST");
+      Thread.sleep(AbandonedConnectionFilter.MIN_WAIT_MS + 100);
+      stallEnd.complete(true);
+
+      assertThat(isServed(waiting)).isTrue();
+      stalled.closePort();
+      assertThat(servedCount).hasValue(1);
+    }
+  }
+
   private void checkHealth(Credentials credentials) {
     String address =
         HostAndPort.fromParts(InetAddress.getLoopbackAddress().getHostAddress(), listener.getPort())
@@ -103,7 +142,11 @@ final class PortListenerTest {
   }
 
   private Socket openSocket(String prefix) throws IOException {
-    Socket socket = new Socket(InetAddress.getLoopbackAddress(), listener.getPort());
+    return openSocket(listener, prefix);
+  }
+
+  private Socket openSocket(PortListener target, String prefix) throws IOException {
+    Socket socket = new Socket(InetAddress.getLoopbackAddress(), target.getPort());
     sockets.add(socket);
     socket.setSoTimeout((int) TIMEOUT.toMillis());
     socket.getOutputStream().write(prefix.getBytes(US_ASCII));
