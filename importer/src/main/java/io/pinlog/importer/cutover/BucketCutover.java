@@ -36,7 +36,9 @@ final class BucketCutover {
   /** For a bucket that keeps missing the former. It leaves time to reopen within a second. */
   private static final Duration MAX_APPROVAL_TIMEOUT = Duration.ofMillis(800);
 
-  /** After this many timeouts of one kind, their cause is presumed to be permanent. */
+  private static final int SHORT_APPROVAL_COUNT = 2;
+
+  /** After this many timeouts of its fence, a bucket's transactions are presumed to overlap. */
   private static final int SHORT_ATTEMPT_COUNT = 3;
 
   private final CutoverRun run;
@@ -62,6 +64,11 @@ final class BucketCutover {
   /** Returns whether the last try had its marker approved within half of the usual timeout. */
   boolean wasFast() {
     return wasFast;
+  }
+
+  /** Returns whether the last try missed only the shorter timeout for its approval. */
+  boolean missedShortTimeout() {
+    return reopenTimeMs.isPresent() && approvalTimeoutCount <= SHORT_APPROVAL_COUNT;
   }
 
   /** Returns what the bucket waits for, unless it is live. It leaves no fence closed otherwise. */
@@ -155,7 +162,7 @@ final class BucketCutover {
     long startNanos = environment.getNanoTime();
     Supplier<Duration> elapsed = () -> Duration.ofNanos(environment.getNanoTime() - startNanos);
     Duration limit =
-        approvalTimeoutCount < SHORT_ATTEMPT_COUNT ? APPROVAL_TIMEOUT : MAX_APPROVAL_TIMEOUT;
+        approvalTimeoutCount < SHORT_APPROVAL_COUNT ? APPROVAL_TIMEOUT : MAX_APPROVAL_TIMEOUT;
     Supplier<Duration> timeout = () -> limit.minus(elapsed.get());
     FenceMarkers.Marker marker = parts.markers().expectMarker(state);
     boolean approved = false;
@@ -173,7 +180,8 @@ final class BucketCutover {
       marker.approval().complete(approved);
     }
     if (approved) {
-      wasFast = elapsed.get().compareTo(APPROVAL_TIMEOUT.dividedBy(2)) < 0;
+      wasFast =
+          approvalTimeoutCount == 0 && elapsed.get().compareTo(APPROVAL_TIMEOUT.dividedBy(2)) < 0;
       awaitResult(marker.result(), MAX_APPROVAL_TIMEOUT.minus(elapsed.get()))
           .ifPresent(result -> state = result);
     } else {

@@ -178,6 +178,11 @@ final class CutoverRun implements AutoCloseable {
     ParallelTasks.runTask(
         () -> {
           Optional<String> blocker = attempt.bucket().tryCutover();
+          // At the end of the queue, the bucket would collect new changes to fold.
+          while (blocker.isPresent() && attempt.bucket().missedShortTimeout() && !stopping) {
+            environment.sleepFor(RETRY_DELAY);
+            blocker = attempt.bucket().tryCutover();
+          }
           if (blocker.isPresent()) {
             // Bounds the rate of attempts while every bucket is blocked.
             environment.sleepFor(CutoverParts.IDLE_INTERVAL);
