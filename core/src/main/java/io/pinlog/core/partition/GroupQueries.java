@@ -59,10 +59,7 @@ record GroupQueries(HistoryView view, Catalog catalog, SlotRange slots, Consumer
     if (probe.getLeaseRemainingMs() == 0) {
       ReadChangesResponse next = readNextChange(stored);
       long skippedCount = next.getCursor().getLowIndex() - stored.getCheckpoint().getLowIndex();
-      probe.setIsReady(
-          next.getChangesCount() > 0
-              || !next.getCaughtUp()
-              || skippedCount > MAX_SKIPPED_ENTRY_COUNT);
+      probe.setIsReady(isPending(stored, next) || skippedCount > MAX_SKIPPED_ENTRY_COUNT);
     }
     return probe.build();
   }
@@ -83,7 +80,7 @@ record GroupQueries(HistoryView view, Catalog catalog, SlotRange slots, Consumer
     }
     try {
       ReadChangesResponse next = readNextChange(stored);
-      status.setPendingPartitionCount(next.getChangesCount() > 0 || !next.getCaughtUp() ? 1 : 0);
+      status.setPendingPartitionCount(isPending(stored, next) ? 1 : 0);
       long recordTimeMs =
           next.getChangesCount() == 0 ? 0 : next.getChanges(0).getRecord().getTimeMs();
       // A writer of a plain stream need not set the time.
@@ -92,6 +89,17 @@ record GroupQueries(HistoryView view, Catalog catalog, SlotRange slots, Consumer
       status.setProblem(e.getFailure().getMessage());
     }
     return status.addAllApplications(applications).build();
+  }
+
+  /**
+   * A checkpoint within a page's window holds deletions and names a stream, even if a split has
+   * left the rest of that window to the other half.
+   */
+  private static boolean isPending(StoredConsumerGroup stored, ReadChangesResponse next) {
+    return next.getChangesCount() > 0
+        || !next.getCaughtUp()
+        || !stored.getCheckpoint().getLastKey().isEmpty()
+        || !stored.getCheckpoint().getDeletedStreamId().isEmpty();
   }
 
   /** A lease from a clock that was far ahead counts as expired. */

@@ -15,6 +15,7 @@ import io.pinlog.api.v1.GroupProbe;
 import io.pinlog.api.v1.ReadChangesRequest;
 import io.pinlog.api.v1.ReadChangesResponse;
 import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StoreCommand;
@@ -91,18 +92,49 @@ class ConsumerGroupTest extends PartitionFixture {
         partitions.add(splitPartition());
       }
     }
+    drainAndDeleteStreams();
+  }
+
+  private void deliverAllMessages() {
+    while (!messages.isEmpty()) {
+      deliverMessage(messages.removeLast(), null);
+    }
+  }
+
+  private void drainAndDeleteStreams() {
     timeMs += 100 * ACK_TIMEOUT_MS;
     for (PartitionStateMachine partition : partitions) {
       machine = partition;
       while (readBatch(100)) {
         messages.subList(0, messages.size() - 1).clear();
-        while (!messages.isEmpty()) {
-          deliverMessage(messages.removeLast(), null);
-        }
+        deliverAllMessages();
       }
     }
     assertThat(acknowledgedCounts).isEqualTo(recordCounts);
     assertThat(noticedIds).isEqualTo(deletedIds);
+    for (String streamId : recordCounts.keySet()) {
+      selectPartition(Slots.computeSlot(streamId));
+      deleteStream(streamId);
+    }
+    assertThat(deletedIds).isEqualTo(recordCounts.keySet());
+  }
+
+  @Test
+  void halfWithoutARecordLeftFinishesItsWindow() {
+    long epoch = acquireEventType();
+    groupId = applyCommand(createCommand().setCreate(Empty.getDefaultInstance())).getId();
+    // The in-memory store's window is one log entry.
+    Request[] appends = new Request[STREAM_COUNT];
+    for (int index = 0; index < STREAM_COUNT; index++) {
+      recordCounts.put("log/" + index, 1L);
+      appends[index] = createAppend("log/" + index, epoch, 0, createEvent("r0"));
+    }
+    applyEntry(appends).forEach(PartitionFixture::getResult);
+    readBatch(STREAM_COUNT - 1);
+    deliverAllMessages();
+    partitions.add(splitPartition());
+
+    drainAndDeleteStreams();
   }
 
   @Test
