@@ -21,7 +21,10 @@ public final class Call implements SendWindow.Item {
   final Request request;
   public final CompletableFuture<Response> future = new CompletableFuture<>();
   final long startNanos;
-  private final long timeoutNanos;
+  final long timeoutNanos;
+
+  /** When the last attempt was sent. */
+  long sendNanos;
 
   /** The route of the current attempt; null for a single attempt on a given node. */
   @Nullable GroupRoute route;

@@ -65,6 +65,7 @@ public final class NodeConnection {
   private final long idleTimeoutMs;
   private final MessageBatcher<Call> batcher;
   private final SendWindow<Call> window = new SendWindow<>();
+  private final DelayLimit delayLimit = new DelayLimit();
   private final Failure overloadFailure;
   private final Map<Long, Call> sentCalls = new HashMap<>();
 
@@ -251,6 +252,7 @@ public final class NodeConnection {
           break;
         }
         sentCalls.put(++nextCallId, call);
+        call.sendNanos = nowNanos;
         batch.addRequests(call.createAttempt(nextCallId, nowNanos));
         if (equals(call.relay)) {
           batch.addRelayCallIds(nextCallId);
@@ -262,14 +264,16 @@ public final class NodeConnection {
 
   private void sendWaitingCalls() {
     long nowNanos = router.environment.getNanoTime();
-    // The oldest calls go first, so an overloaded node would get only those about to time out.
     List<Call> lateCalls = new ArrayList<>();
     List<Call> calls =
-        window.acquireWaitingItems(call -> call.isAboutToExpire(nowNanos) && lateCalls.add(call));
+        window.acquireWaitingItems(call -> (call.isAboutToExpire(nowNanos) || call.future.isDone()) && lateCalls.add(call));
     if (!calls.isEmpty()) {
       writeCalls(calls);
     }
-    lateCalls.forEach(call -> call.failWithRefusal(overloadFailure));
+    if (!lateCalls.isEmpty()) {
+      window.setNewestFirst(true);
+      lateCalls.forEach(call -> call.failWithRefusal(overloadFailure));
+    }
   }
 
   private void receiveBatch(ResponseBatch batch) {
@@ -279,14 +283,16 @@ public final class NodeConnection {
     disconnected = false;
     window.setSlotCreditBytes(batch.getSlotCreditBytes());
     if (batch.getCreditBytes() > 0) {
-      window.setCreditBytes(batch.getCreditBytes());
+      delayLimit.setCreditBytes(batch.getCreditBytes());
     }
+    long nowNanos = router.environment.getNanoTime();
     for (Response response : batch.getResponsesList()) {
       Call call = sentCalls.remove(response.getCallId());
       if (call == null) {
         continue;
       }
       window.releaseItem(call);
+      recordRoundTrip(call, nowNanos);
       if (reroutedCalls.isEmpty() || !reroutedCalls.remove(call)) {
         router.handleResponse(call, this, response);
       } else if (!response.hasFailure()) {
@@ -296,9 +302,17 @@ public final class NodeConnection {
         call.addAbandonedAttempts(-1);
       }
     }
+    window.setCreditBytes(delayLimit.getLimitBytes());
     // After the responses, whose refusals may predate the election.
     batch.getNewlyLedGroupIdsList().forEach(groupId -> router.handleNewLeader(groupId, this));
     sendWaitingCalls();
+  }
+
+  private void recordRoundTrip(Call call, long nowNanos) {
+    int costBytes = call.getCostBytes();
+    if (costBytes > 0) {
+      delayLimit.recordRoundTrip(nowNanos - call.sendNanos, call.timeoutNanos, costBytes);
+    }
   }
 
   private void scheduleIdleCheck(Stream opened) {
@@ -366,8 +380,16 @@ public final class NodeConnection {
 
   private void expireCalls() {
     long nowNanos = router.environment.getNanoTime();
+    if (responsive) {
+      window
+          .removeWaitingItems(call -> call.isExpired(nowNanos) || call.future.isDone())
+          .forEach(call -> call.failWithRefusal(overloadFailure));
+    }
     List<Call> calls = removeUnsentCalls(call -> call.isExpired(nowNanos));
-    calls.addAll(removeSentCalls(call -> call.isExpired(nowNanos) || call.future.isDone()));
+    List<Call> unanswered = removeSentCalls(call -> call.isExpired(nowNanos) || call.future.isDone());
+    unanswered.forEach(call -> recordRoundTrip(call, nowNanos));
+    window.setCreditBytes(delayLimit.getLimitBytes());
+    calls.addAll(unanswered);
     if (stream != null) {
       sendWaitingCalls();
     }

@@ -12,7 +12,9 @@ import java.util.function.Predicate;
 /**
  * Limits the workflow requests and appends that are outstanding on one connection to the credit
  * that its node grants. The others wait here, oldest first, instead of being refused and retried.
- * One slot uses at most half of the credit, and at most the slot credit. Not thread-safe.
+ * One slot uses at most half of the credit, and at most the slot credit. Once an item has waited too
+ * long, the newest go first until none is waiting: the oldest have the least time left for their
+ * round trip. Not thread-safe.
  */
 public final class SendWindow<T extends SendWindow.Item> {
   /** Applies until a node grants a credit, which releases before 0.2.0 never do. */
@@ -34,7 +36,8 @@ public final class SendWindow<T extends SendWindow.Item> {
     long getStartNanos();
   }
 
-  private final Queue<T> waitingItems = createQueue();
+  private boolean newestFirst;
+  private Queue<T> waitingItems = createQueue();
   private final Map<Integer, Queue<T>> blockedItemsByCounter = new HashMap<>();
   private final int[] slotBytes = new int[COUNTER_COUNT];
   private long creditBytes = INITIAL_CREDIT_BYTES;
@@ -86,6 +89,7 @@ public final class SendWindow<T extends SendWindow.Item> {
   /** Forgets each item whose turn has come, but for which {@code shedder} returns true. */
   public List<T> acquireWaitingItems(Predicate<T> shedder) {
     if (waitingBytes == 0) {
+      setNewestFirst(false);
       return List.of();
     }
     blockedItemsByCounter
@@ -105,6 +109,14 @@ public final class SendWindow<T extends SendWindow.Item> {
       }
     }
     return acquired;
+  }
+
+  void setNewestFirst(boolean newValue) {
+    if (newestFirst != newValue) {
+      newestFirst = newValue;
+      waitingItems = reorderItems(waitingItems);
+      blockedItemsByCounter.replaceAll((counter, items) -> reorderItems(items));
+    }
   }
 
   public List<T> removeWaitingItems(Predicate<T> filter) {
@@ -154,7 +166,14 @@ public final class SendWindow<T extends SendWindow.Item> {
     return item.getSlot() % COUNTER_COUNT;
   }
 
-  private static <T extends Item> Queue<T> createQueue() {
-    return new PriorityQueue<>(Comparator.comparingLong(Item::getStartNanos));
+  private Queue<T> reorderItems(Queue<T> items) {
+    Queue<T> reordered = createQueue();
+    reordered.addAll(items);
+    return reordered;
+  }
+
+  private Queue<T> createQueue() {
+    Comparator<Item> byStart = Comparator.comparingLong(Item::getStartNanos);
+    return new PriorityQueue<>(newestFirst ? byStart.reversed() : byStart);
   }
 }

@@ -28,6 +28,23 @@ class SendWindowTest {
   }
 
   @Test
+  void sendsNewestFirstUntilNothingWaits() {
+    window.setCreditBytes(1);
+    for (boolean newestFirst : new boolean[] {true, false}) {
+      window.addWaitingItem(new Item(1, 1, 1));
+      window.addWaitingItem(new Item(2, 1, 2));
+      if (newestFirst) {
+        window.setNewestFirst(true);
+      }
+      for (int slot : newestFirst ? new int[] {2, 1} : new int[] {1, 2}) {
+        assertThat(window.acquireWaitingItems()).containsExactly(new Item(slot, 1, slot));
+        window.releaseItem(new Item(slot, 1, slot));
+      }
+      assertThat(window.acquireWaitingItems()).isEmpty();
+    }
+  }
+
+  @Test
   void slotCreditLimitsEachSlot() {
     window.setSlotCreditBytes(1);
     assertThat(window.tryAcquire(new Item(7, 1, 0))).isTrue();

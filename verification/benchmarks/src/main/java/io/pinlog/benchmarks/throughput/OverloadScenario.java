@@ -12,6 +12,7 @@ import io.pinlog.local.load.Violations;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -42,6 +43,8 @@ public final class OverloadScenario extends PinnedScenario {
       names = "--caller-timeout-ms",
       description = "Callers give up an attempt after this long, and retry until it succeeds.")
   private long callerTimeoutMs;
+
+  private final LongAdder backlogCount = new LongAdder();
 
   public OverloadScenario() {
     // One generator cannot offer three times what six cores commit.
@@ -74,7 +77,7 @@ public final class OverloadScenario extends PinnedScenario {
 
       executor.disableRetries();
       if (callerTimeoutMs > 0) {
-        caller.set(new RetryingExecutor(run.client(), Duration.ofMillis(callerTimeoutMs)));
+        caller.set(new RetryingExecutor(run.client(), Duration.ofMillis(callerTimeoutMs), backlogCount));
       }
       // The nodes must bound the writes in flight, not the generator.
       target.load().setMaxInFlightCount(Math.ceilDiv(streamCount, 2));
@@ -128,8 +131,8 @@ public final class OverloadScenario extends PinnedScenario {
     return accepted;
   }
 
-  /** Returns the seconds until p99 stays at most {@code maxP99Ms}, or those of the timeout. */
-  private static double measureRecovery(LoadGenerator load, double maxP99Ms) {
+  /** Returns the seconds until no retry is left and p99 stays at most {@code maxP99Ms}, or those of the timeout. */
+  private double measureRecovery(LoadGenerator load, double maxP99Ms) {
     long startNanos = System.nanoTime();
     long recoveryNanos = 0;
     int normalIntervalCount = 0;
@@ -139,7 +142,7 @@ public final class OverloadScenario extends PinnedScenario {
       LoadGenerator.Measurement refusals = load.startRefusalMeasurement();
       Polling.sleepFor(SAMPLE_INTERVAL);
       LatencySummary accepted = acceptances.finish();
-      if (refusals.finish().count() == 0 && accepted.count() > 0 && accepted.p99Ms() <= maxP99Ms) {
+      if (refusals.finish().count() == 0 && backlogCount.sum() == 0 && accepted.count() > 0 && accepted.p99Ms() <= maxP99Ms) {
         normalIntervalCount++;
       } else {
         normalIntervalCount = 0;
