@@ -11,6 +11,7 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatchOrBuilder;
 import io.pinlog.api.v1.Response;
 import io.pinlog.core.command.Command;
+import io.pinlog.core.command.EncodedRecord;
 import io.pinlog.core.command.LogEntry;
 import io.pinlog.core.history.HistoryStore;
 import io.pinlog.core.history.HistoryTransaction;
@@ -157,7 +158,9 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
     }
     for (Command command : entry.commands()) {
       if (command instanceof Command.Append append) {
-        current.announceAppend(append.stream(), append.records().getFirst().requestId());
+        for (EncodedRecord record : append.records()) {
+          current.announceAppend(append.stream(), record.requestId());
+        }
       }
       if (!(command instanceof Command.Append append
           && append.records().getFirst().header().getKind() == RecordKind.EVENT)) {

@@ -68,8 +68,8 @@ public interface HistoryTransaction extends HistoryReader {
   }
 
   /**
-   * Announces an append, so that the store can prepare several at once. It helps only if the later
-   * calls pass the same instances, in the order of the announcements.
+   * Announces a record of an append, so that the store can prepare several at once. It helps only
+   * if the later calls pass the same instances, in the order of the announcements.
    */
   default void announceAppend(StreamKey stream, ByteString requestId) {}
 

@@ -4,15 +4,12 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.pinlog.api.ClockLimits;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.ClusterTime;
@@ -92,12 +89,7 @@ public final class WorkerLink implements WorkerMonitor, AutoCloseable {
                   @Override
                   protected void initChannel(Channel channel) {
                     channel.parent().close();
-                    channel
-                        .pipeline()
-                        .addLast(
-                            new LengthFieldBasedFrameDecoder(
-                                Integer.MAX_VALUE, 0, Integer.BYTES, 0, Integer.BYTES),
-                            new Session(channel));
+                    channel.pipeline().addLast(new BatchDecoder(), new Session(channel));
                   }
                 })
             .bind(EventLoops.createUnixAddress(path))
@@ -216,7 +208,7 @@ public final class WorkerLink implements WorkerMonitor, AutoCloseable {
   }
 
   /** The connection of one worker process. */
-  private final class Session extends SimpleChannelInboundHandler<ByteBuf> {
+  private final class Session extends SimpleChannelInboundHandler<byte[]> {
     private final Channel channel;
     // Absent until the first heartbeat, which the worker sends when it may take ownership.
     private @Nullable WorkerProgressProbe probe;
@@ -239,7 +231,7 @@ public final class WorkerLink implements WorkerMonitor, AutoCloseable {
     }
 
     @Override
-    protected void channelRead0(ChannelHandlerContext context, ByteBuf batch) {
+    protected void channelRead0(ChannelHandlerContext context, byte[] batch) {
       if (equals(session)) {
         if (probe == null) {
           probe = new WorkerProgressProbe(() -> workerCpuNanos.getAsLong());
@@ -247,7 +239,7 @@ public final class WorkerLink implements WorkerMonitor, AutoCloseable {
         }
         silentTicks = 0;
         setAvailable(true);
-        driver.receiveBatch(ByteBufUtil.getBytes(batch));
+        driver.receiveBatch(batch);
       }
     }
 

@@ -4,7 +4,6 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.HeadCache;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.storage.runs.file.Bytes;
-import io.pinlog.storage.runs.file.RequestFilter;
 import io.pinlog.storage.runs.file.RunFile;
 import io.pinlog.storage.runs.file.RunKeys;
 import io.pinlog.storage.runs.memtable.MemtableKeys;
@@ -23,7 +22,7 @@ final class AppendPrefetcher {
   /** Each window waits for the disk once, which costs more than overflowing the L1 cache. */
   private static final int DISK_BOUND_WINDOW_SIZE = 512;
 
-  /** An announced append, and what was computed for it. */
+  /** An announced record, and what was computed for it. */
   static final class Append {
     final StreamKey stream;
     final ByteString requestId;
@@ -34,9 +33,13 @@ final class AppendPrefetcher {
     /** False if the filters in memory exclude the request ID from all runs. */
     boolean requestMayBeStored;
 
-    private int keyAddress;
+    private int keyAddress = MemtableKeys.NONE;
 
-    private Append(StreamKey stream, ByteString requestId) {
+    /** The preceding record of the same append, which has loaded the stream's memory. */
+    private final @Nullable Append previous;
+
+    private Append(StreamKey stream, ByteString requestId, @Nullable Append previous) {
+      this.previous = previous;
       this.stream = stream;
       this.requestId = requestId;
     }
@@ -59,6 +62,7 @@ final class AppendPrefetcher {
     this.headCache = headCache;
   }
 
+  @SuppressWarnings("ReferenceEquality")
   void announceAppend(StreamKey stream, ByteString requestId) {
     if (takenCount > 0) {
       appendCount = 0;
@@ -68,16 +72,36 @@ final class AppendPrefetcher {
     if (appendCount == appends.length) {
       appends = Arrays.copyOf(appends, WINDOW_SIZE + 2 * appendCount);
     }
-    appends[appendCount++] = new Append(stream, requestId);
+    Append last = appendCount == 0 ? null : appends[appendCount - 1];
+    appends[appendCount++] =
+        new Append(stream, requestId, last != null && last.stream == stream ? last : null);
   }
 
-  /** Returns the next announced append, if it has this instance of {@code stream}. */
+  /**
+   * Returns the first record of the next announced append, if it has this instance of {@code
+   * stream}.
+   */
   @SuppressWarnings("ReferenceEquality")
   @Nullable Append takeAppend(StreamKey stream) {
-    if (takenCount == appendCount || appends[takenCount].stream != stream) {
-      return null;
+    // A refused append leaves its later records.
+    while (takenCount < appendCount && appends[takenCount].previous != null) {
+      takenCount++;
     }
-    if (takenCount == prefetchedCount) {
+    return takenCount < appendCount && appends[takenCount].stream == stream ? takeNext() : null;
+  }
+
+  /** Returns the next announced record, if it has both of these instances. */
+  @SuppressWarnings("ReferenceEquality")
+  @Nullable Append takeRecord(@Nullable StreamKey stream, ByteString requestId) {
+    return takenCount < appendCount
+            && appends[takenCount].stream == stream
+            && appends[takenCount].requestId == requestId
+        ? takeNext()
+        : null;
+  }
+
+  private Append takeNext() {
+    if (takenCount >= prefetchedCount) {
       int windowSize = files.directory.isDiskBound() ? DISK_BOUND_WINDOW_SIZE : WINDOW_SIZE;
       prefetchedCount = Math.min(appendCount, takenCount + windowSize);
       prefetchWindow(Arrays.copyOfRange(appends, takenCount, prefetchedCount));
@@ -86,24 +110,41 @@ final class AppendPrefetcher {
   }
 
   private void prefetchWindow(Append[] window) {
-    computeHashes(window);
+    long[] requestHashes = computeHashes(window);
     loadedSum += loadSlots(window) + loadEntries(window) + loadLastRows(window);
     boolean prefetching = window.length > 1 && files.directory.isDiskBound();
+    int[] indexes = new int[window.length];
     for (RunFile run : layout.runs.requests) {
-      testFilter(window, run.requestFilter, prefetching);
+      int candidateCount = run.requestFilter.selectCandidates(requestHashes, indexes);
+      for (int candidate = 0; candidate < candidateCount; candidate++) {
+        Append append = window[indexes[candidate]];
+        append.requestMayBeStored = true;
+        if (prefetching && append.requestHash != 0) {
+          run.requestFilter.prefetchLookup(append.requestHash);
+        }
+      }
     }
     if (prefetching) {
       prefetchStoredHeads(window);
     }
   }
 
-  private void computeHashes(Append[] window) {
-    for (Append append : window) {
-      append.streamKey = RunKeys.createKey(RunKeys.STREAM_TABLE, append.stream.toBytes());
-      append.streamHash =
-          RunKeys.hashKey(append.streamKey, 0, append.streamKey.length, layout.hashSeed);
+  /** Returns the hashes of the request IDs. */
+  private long[] computeHashes(Append[] window) {
+    long[] requestHashes = new long[window.length];
+    for (int index = 0; index < window.length; index++) {
+      Append append = window[index];
+      if (append.previous == null) {
+        append.streamKey = RunKeys.createKey(RunKeys.STREAM_TABLE, append.stream.toBytes());
+        append.streamHash =
+            RunKeys.hashKey(append.streamKey, 0, append.streamKey.length, layout.hashSeed);
+      } else {
+        append.streamHash = append.previous.streamHash;
+      }
       append.requestHash = RunKeys.hashRequestId(append.requestId, append.streamHash);
+      requestHashes[index] = append.requestHash;
     }
+    return requestHashes;
   }
 
   private long loadSlots(Append[] window) {
@@ -121,6 +162,9 @@ final class AppendPrefetcher {
     MemtableKeys keys = layout.active.keys;
     long sum = 0;
     for (Append append : window) {
+      if (append.previous != null) {
+        continue;
+      }
       sum += headCache.prefetchEntry(append.streamHash);
       append.keyAddress = keys.index.findAddress(append.streamHash, MemtableKeys.NONE);
       sum +=
@@ -145,22 +189,12 @@ final class AppendPrefetcher {
   private void prefetchStoredHeads(Append[] window) {
     List<Append> misses = new ArrayList<>();
     for (Append append : window) {
-      if (append.keyAddress == MemtableKeys.NONE
+      if (append.previous == null
+          && append.keyAddress == MemtableKeys.NONE
           && headCache.findState(append.streamKey, append.streamHash) == null) {
         misses.add(append);
       }
     }
     LookupPrefetcher.prefetchStates(layout.runs.state, misses);
-  }
-
-  private static void testFilter(Append[] window, RequestFilter filter, boolean prefetching) {
-    for (Append append : window) {
-      if (append.requestHash != 0 && filter.needsRead(append.requestHash)) {
-        append.requestMayBeStored = true;
-        if (prefetching) {
-          filter.prefetchLookup(append.requestHash);
-        }
-      }
-    }
   }
 }

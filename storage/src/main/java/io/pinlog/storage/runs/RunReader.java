@@ -243,13 +243,22 @@ abstract class RunReader implements HistoryReader {
     return null;
   }
 
+  AppendPrefetcher.@Nullable Append takePrefetched(
+      @Nullable StreamKey stream, ByteString requestId) {
+    return null;
+  }
+
   /** Hashes a request ID of the selected stream, once per instance. Returns 0 if it is empty. */
   @SuppressWarnings("ReferenceEquality")
   final long hashRequestId(ByteString requestId) {
     if (requestId != hashedRequestId) {
+      AppendPrefetcher.Append prefetched = takePrefetched(selectedStream, requestId);
       hashedRequestId = requestId;
-      requestMayBeStored = true;
-      requestHash = RunKeys.hashRequestId(requestId, streamHash);
+      requestMayBeStored = prefetched == null || prefetched.requestMayBeStored;
+      requestHash =
+          prefetched == null
+              ? RunKeys.hashRequestId(requestId, streamHash)
+              : prefetched.requestHash;
     }
     return requestHash;
   }

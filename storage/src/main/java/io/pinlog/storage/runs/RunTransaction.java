@@ -218,6 +218,12 @@ final class RunTransaction extends RunReader implements HistoryTransaction {
   }
 
   @Override
+  AppendPrefetcher.@Nullable Append takePrefetched(
+      @Nullable StreamKey stream, ByteString requestId) {
+    return prefetcher.takeRecord(stream, requestId);
+  }
+
+  @Override
   int getValueLimit() {
     return memtable.values.getLimit();
   }

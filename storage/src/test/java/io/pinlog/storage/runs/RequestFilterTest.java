@@ -11,6 +11,9 @@ import io.pinlog.core.history.StreamKey;
 import io.pinlog.storage.runs.file.RequestFilter;
 import io.pinlog.storage.runs.file.RunFile;
 import io.pinlog.storage.wal.PowerLossDirectory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,11 +49,12 @@ class RequestFilterTest {
         assertThat(view.findPosition(STREAM, createRequestId(position))).isEqualTo(-1);
         long hash = ((RunView) view).hashRequestId(createRequestId(position));
         for (RunFile run : ((RunView) view).layout.runs.requests) {
-          readCount += run.requestFilter.needsRead(hash) ? 1 : 0;
+          readCount += run.requestFilter.selectCandidates(new long[] {hash}, new int[1]);
         }
       }
       assertThat(readCount).isLessThan(maxReadCount);
     }
+    checkAnnouncedLookups(store);
     store.close();
     fixture.runTasks();
     assertThat(fixture.environment.getStatistics().filterBytes()).isZero();
@@ -79,6 +83,32 @@ class RequestFilterTest {
       }
       reloads.get();
     }
+  }
+
+  /** Half of the request IDs are stored, and some appends end early, as after a refusal. */
+  private static void checkAnnouncedLookups(HistoryStore store) {
+    record Lookup(StreamKey stream, ByteString requestId, long expectedPosition) {}
+    SplittableRandom random = new SplittableRandom(1);
+    HistoryTransaction transaction = store.beginTransaction();
+    List<Lookup> lookups = new ArrayList<>();
+    for (int appendIndex = 0; appendIndex < 200; appendIndex++) {
+      StreamKey stream = new StreamKey(STREAM.getStreamId());
+      int recordCount = random.nextInt(1, 80);
+      int lookupCount = random.nextInt(2 * recordCount);
+      for (int index = 0; index < recordCount; index++) {
+        int position = random.nextInt(2 * RECORD_COUNT);
+        ByteString requestId = createRequestId(position);
+        transaction.announceAppend(stream, requestId);
+        if (index <= lookupCount) {
+          lookups.add(new Lookup(stream, requestId, position < RECORD_COUNT ? position : -1));
+        }
+      }
+    }
+    for (Lookup lookup : lookups) {
+      assertThat(transaction.findPosition(lookup.stream(), lookup.requestId()))
+          .isEqualTo(lookup.expectedPosition());
+    }
+    transaction.commit(store.getAppliedIndex() + 1, ByteString.EMPTY);
   }
 
   private static void appendRecords(HistoryStore store, int startPosition, int endPosition) {

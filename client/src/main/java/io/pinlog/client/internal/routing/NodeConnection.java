@@ -266,7 +266,9 @@ public final class NodeConnection {
     long nowNanos = router.environment.getNanoTime();
     List<Call> lateCalls = new ArrayList<>();
     List<Call> calls =
-        window.acquireWaitingItems(call -> (call.isAboutToExpire(nowNanos) || call.future.isDone()) && lateCalls.add(call));
+        window.acquireWaitingItems(
+            call ->
+                (call.isAboutToExpire(nowNanos) || call.future.isDone()) && lateCalls.add(call));
     if (!calls.isEmpty()) {
       writeCalls(calls);
     }
@@ -386,7 +388,8 @@ public final class NodeConnection {
           .forEach(call -> call.failWithRefusal(overloadFailure));
     }
     List<Call> calls = removeUnsentCalls(call -> call.isExpired(nowNanos));
-    List<Call> unanswered = removeSentCalls(call -> call.isExpired(nowNanos) || call.future.isDone());
+    List<Call> unanswered =
+        removeSentCalls(call -> call.isExpired(nowNanos) || call.future.isDone());
     unanswered.forEach(call -> recordRoundTrip(call, nowNanos));
     window.setCreditBytes(delayLimit.getLimitBytes());
     calls.addAll(unanswered);

@@ -12,9 +12,9 @@ import java.util.function.Predicate;
 /**
  * Limits the workflow requests and appends that are outstanding on one connection to the credit
  * that its node grants. The others wait here, oldest first, instead of being refused and retried.
- * One slot uses at most half of the credit, and at most the slot credit. Once an item has waited too
- * long, the newest go first until none is waiting: the oldest have the least time left for their
- * round trip. Not thread-safe.
+ * One slot uses at most half of the credit, and at most the slot credit. Once an item has waited
+ * too long, the newest go first until none is waiting: the oldest have the least time left for
+ * their round trip. Not thread-safe.
  */
 public final class SendWindow<T extends SendWindow.Item> {
   /** Applies until a node grants a credit, which releases before 0.2.0 never do. */

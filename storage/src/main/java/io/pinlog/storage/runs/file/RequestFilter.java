@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.pinlog.core.replica.CorruptDataException;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
@@ -64,9 +65,21 @@ public final class RequestFilter {
         && BloomFilters.mayContain(run.readFilter(summary.block, section), hash);
   }
 
-  /** Like {@link #mayContain}, but reads no filter from the file, and so is true more often. */
-  public boolean needsRead(long hash) {
-    return content == null || mayContain(hash);
+  /**
+   * Stores in {@code indexes} those of the {@code hashes} that the run may have, and returns their
+   * count. It reads no filter from the file, and so passes more than {@link #mayContain} does.
+   */
+  public int selectCandidates(long[] hashes, int[] indexes) {
+    Content current = content;
+    if (current != null) {
+      try {
+        return testLayers(current, hashes, indexes);
+      } catch (IllegalStateException e) {
+        // A layer has been freed meanwhile.
+      }
+    }
+    Arrays.setAll(indexes, index -> index);
+    return hashes.length;
   }
 
   /** Starts the first disk read that a lookup of {@code hash} needs. */
@@ -165,15 +178,48 @@ public final class RequestFilter {
     }
   }
 
-  private static boolean testLayers(Content current, long hash) {
-    LongBuffer sections = current.sections.values;
+  /** No branch depends on a word of a layer, so the cache misses of all hashes overlap. */
+  private static int testLayers(Content current, long[] hashes, int[] indexes) {
+    int[] groups = new int[hashes.length];
+    int count = 0;
+    for (int index = 0; index < hashes.length; index++) {
+      groups[index] = findGroup(current.sections.values, hashes[index]);
+      indexes[count] = index;
+      count += groups[index] < 0 ? 0 : 1;
+    }
+    long[] words = new long[count];
+    for (int layerIndex = 0; count > 0 && layerIndex < current.layers.size(); layerIndex++) {
+      LongBuffer layer = current.layers.get(layerIndex).values;
+      for (int candidate = 0; candidate < count; candidate++) {
+        words[candidate] = layer.get(groups[indexes[candidate]]);
+      }
+      int passedCount = 0;
+      for (int candidate = 0; candidate < count; candidate++) {
+        int index = indexes[candidate];
+        indexes[passedCount] = index;
+        passedCount +=
+            BloomFilters.matchesWord(words[candidate], layerIndex, hashes[index]) ? 1 : 0;
+      }
+      count = passedCount;
+    }
+    return count;
+  }
+
+  /** Returns -1 if {@code hash} is above all sections. */
+  private static int findGroup(LongBuffer sections, long hash) {
     int offset = findPair(sections, hash);
     if (offset == sections.capacity()) {
-      return false;
+      return -1;
     }
     int firstGroup = offset == 0 ? 0 : (int) sections.get(offset - 1);
-    int group =
-        firstGroup + BloomFilters.selectGroup((int) sections.get(offset + 1) - firstGroup, hash);
+    return firstGroup + BloomFilters.selectGroup((int) sections.get(offset + 1) - firstGroup, hash);
+  }
+
+  private static boolean testLayers(Content current, long hash) {
+    int group = findGroup(current.sections.values, hash);
+    if (group < 0) {
+      return false;
+    }
     for (int index = 0; index < current.layers.size(); index++) {
       if (!BloomFilters.matchesWord(current.layers.get(index).values.get(group), index, hash)) {
         return false;

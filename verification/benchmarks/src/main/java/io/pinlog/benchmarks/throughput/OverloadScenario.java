@@ -77,7 +77,8 @@ public final class OverloadScenario extends PinnedScenario {
 
       executor.disableRetries();
       if (callerTimeoutMs > 0) {
-        caller.set(new RetryingExecutor(run.client(), Duration.ofMillis(callerTimeoutMs), backlogCount));
+        caller.set(
+            new RetryingExecutor(run.client(), Duration.ofMillis(callerTimeoutMs), backlogCount));
       }
       // The nodes must bound the writes in flight, not the generator.
       target.load().setMaxInFlightCount(Math.ceilDiv(streamCount, 2));
@@ -131,7 +132,10 @@ public final class OverloadScenario extends PinnedScenario {
     return accepted;
   }
 
-  /** Returns the seconds until no retry is left and p99 stays at most {@code maxP99Ms}, or those of the timeout. */
+  /**
+   * Returns the seconds until no retry is left and p99 stays at most {@code maxP99Ms}, or those of
+   * the timeout.
+   */
   private double measureRecovery(LoadGenerator load, double maxP99Ms) {
     long startNanos = System.nanoTime();
     long recoveryNanos = 0;
@@ -142,7 +146,10 @@ public final class OverloadScenario extends PinnedScenario {
       LoadGenerator.Measurement refusals = load.startRefusalMeasurement();
       Polling.sleepFor(SAMPLE_INTERVAL);
       LatencySummary accepted = acceptances.finish();
-      if (refusals.finish().count() == 0 && backlogCount.sum() == 0 && accepted.count() > 0 && accepted.p99Ms() <= maxP99Ms) {
+      if (refusals.finish().count() == 0
+          && backlogCount.sum() == 0
+          && accepted.count() > 0
+          && accepted.p99Ms() <= maxP99Ms) {
         normalIntervalCount++;
       } else {
         normalIntervalCount = 0;

@@ -15,7 +15,8 @@ import java.util.concurrent.atomic.LongAdder;
  *
  * @param backlogCount counts the unfinished requests whose first attempt has failed
  */
-record RetryingExecutor(PinlogClient client, Duration timeout, LongAdder backlogCount) implements RequestExecutor {
+record RetryingExecutor(PinlogClient client, Duration timeout, LongAdder backlogCount)
+    implements RequestExecutor {
   @Override
   public CompletableFuture<Response> execute(Request request) {
     CompletableFuture<Response> result = new CompletableFuture<>();
