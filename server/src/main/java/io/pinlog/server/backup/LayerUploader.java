@@ -82,31 +82,49 @@ final class LayerUploader {
       return response.setIsBoundaryLost(reader == null).build();
     }
     ObjectStore store = openStore(upload, response);
+    int targetBytes = store == null ? Math.min(pieceBytes, MAX_RELAYED_PIECE_BYTES) : pieceBytes;
     long deadlineNanos = System.nanoTime() + REQUEST_DURATION.toNanos();
+    long startIndexSum = sumLogIndexes();
+    CompletableFuture<Encoding> next = startEncoding(reader, targetBytes);
     activeCount.incrementAndGet();
     try {
-      do {
-        uploadPiece(reader, store, request.getGroupId(), response);
-      } while (reader.hasNextPiece()
-          && response.getRelayedContent().isEmpty()
-          && System.nanoTime() - deadlineNanos < 0
-          && !isClosed);
+      while (next != null && response.getRelayedContent().isEmpty()) {
+        Encoding encoding = next.join();
+        response.setNextKey(reader.getNextKey()).setReadBytes(reader.getReadBytes());
+        // The next piece is encoded while this one is written. A relayed piece ends the request.
+        boolean continues =
+            reader.hasNextPiece()
+                && (store != null || encoding.piece().content().length == 0)
+                && System.nanoTime() - deadlineNanos < 0
+                && !isClosed;
+        next = continues ? startEncoding(reader, targetBytes) : null;
+        long startCpuNanos = THREADS.getCurrentThreadCpuTime();
+        uploadPiece(encoding, store, request.getGroupId(), response);
+        long indexSum = sumLogIndexes();
+        if (indexSum != startIndexSum) {
+          yieldToSteps(encoding.cpuNanos() + THREADS.getCurrentThreadCpuTime() - startCpuNanos);
+        }
+        startIndexSum = indexSum;
+      }
     } finally {
       activeCount.decrementAndGet();
+      if (next != null) {
+        // The caller closes the view. The next request reads this piece again.
+        next.handle((_, _) -> true).join();
+      }
     }
-    return response.setNextKey(reader.getNextKey()).setReadBytes(reader.getReadBytes()).build();
+    return response.build();
   }
 
-  private void uploadPiece(
-      LayerReader reader,
+  private CompletableFuture<Encoding> startEncoding(LayerReader reader, int targetBytes) {
+    return CompletableFuture.supplyAsync(() -> encodePiece(reader, targetBytes), encoders);
+  }
+
+  private static void uploadPiece(
+      Encoding encoding,
       @Nullable ObjectStore store,
       int groupId,
       UploadResponse.Builder response) {
-    long startCpuNanos = THREADS.getCurrentThreadCpuTime();
-    long startIndexSum = sumLogIndexes();
-    int targetBytes = store == null ? Math.min(pieceBytes, MAX_RELAYED_PIECE_BYTES) : pieceBytes;
-    Encoding encoding =
-        CompletableFuture.supplyAsync(() -> encodePiece(reader, targetBytes), encoders).join();
     LayerReader.Piece read = encoding.piece();
     byte[] content = read.content();
     if (content.length > 0) {
@@ -127,9 +145,6 @@ final class LayerUploader {
       if (!response.getRelayReason().isEmpty()) {
         response.setRelayedContent(UnsafeByteOperations.unsafeWrap(content));
       }
-    }
-    if (sumLogIndexes() != startIndexSum) {
-      yieldToSteps(encoding.cpuNanos() + THREADS.getCurrentThreadCpuTime() - startCpuNanos);
     }
   }
 

@@ -1,5 +1,7 @@
 package io.pinlog.server.backup;
 
+import java.util.concurrent.Executor;
+import java.util.concurrent.CompletableFuture;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.BackupPieces;
@@ -33,6 +35,10 @@ import org.jspecify.annotations.Nullable;
 final class StagedStore {
   private static final Duration REQUEST_DURATION = Duration.ofSeconds(2);
 
+  /** The content is null, and the command must relay it, if a piece is unreadable or damaged. */
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Download(byte @Nullable [] content, String relayReason) {}
+
   private static final class Session {
     final String backupId;
 
@@ -53,6 +59,7 @@ final class StagedStore {
 
   private final Path path;
   private final RunEnvironment stores;
+  private final Executor readers;
 
   /** Null unless pieces are being loaded. */
   private @Nullable Session session;
@@ -60,9 +67,10 @@ final class StagedStore {
   /** False once the directory is known to be absent. */
   private boolean mayExist = true;
 
-  StagedStore(Path path, RunEnvironment stores) {
+  StagedStore(Path path, RunEnvironment stores, Executor readers) {
     this.path = path;
     this.stores = stores;
+    this.readers = readers;
   }
 
   synchronized boolean useCompleteStore(String backupId, Consumer<HistoryStore> consumer) {
@@ -155,24 +163,23 @@ final class StagedStore {
     }
   }
 
-  /** Returns whether it has loaded all pieces of {@code request}. */
-  private static boolean loadPieces(
-      Session session, StageRequest request, StageResponse.Builder response) throws IOException {
+  /** Returns whether it has loaded all pieces. Each is read while the one before it is written. */
+  private boolean loadPieces(Session session, StageRequest request, StageResponse.Builder response)
+      throws IOException {
     long deadlineNanos = System.nanoTime() + REQUEST_DURATION.toNanos();
-    for (StagedPiece staged : request.getPiecesList()) {
-      boolean isFirst = session.loadedCount == request.getFirstIndex();
-      if (!isFirst && System.nanoTime() - deadlineNanos > 0) {
+    CompletableFuture<Download> next = startDownload(request, 0);
+    for (int index = 0; index < request.getPiecesCount(); index++) {
+      if (next == null) {
         return false;
       }
-      byte[] content =
-          readPiece(
-              request.getUrl(),
-              staged.getPiece(),
-              isFirst ? request.getRelayedContent() : ByteString.EMPTY,
-              response);
+      Download download = next.join();
+      byte[] content = download.content();
       if (content == null) {
+        response.setRelayReason(download.relayReason());
         return false;
       }
+      next = System.nanoTime() - deadlineNanos < 0 ? startDownload(request, index + 1) : null;
+      StagedPiece staged = request.getPieces(index);
       session.loader.loadPiece(staged.getLayer(), content);
       if (staged.getEndsLayer()) {
         session.loader.finishLayer();
@@ -182,10 +189,19 @@ final class StagedStore {
     return true;
   }
 
-  /** Returns null, and sets the relay reason, if the piece is unreadable or damaged. */
-  private static byte @Nullable [] readPiece(
-      String url, BackupPiece piece, ByteString relayed, StageResponse.Builder response) {
+  /** Returns null after the last piece. */
+  private @Nullable CompletableFuture<Download> startDownload(StageRequest request, int index) {
+    if (index == request.getPiecesCount()) {
+      return null;
+    }
+    ByteString relayed = index == 0 ? request.getRelayedContent() : ByteString.EMPTY;
+    return CompletableFuture.supplyAsync(
+        () -> readPiece(request.getUrl(), request.getPieces(index).getPiece(), relayed), readers);
+  }
+
+  private static Download readPiece(String url, BackupPiece piece, ByteString relayed) {
     String name = BackupPieces.formatName(piece);
+    String relayReason;
     try {
       byte[] content =
           relayed.isEmpty()
@@ -194,14 +210,14 @@ final class StagedStore {
                   .orElseThrow(() -> new IOException("it does not see the files in " + url))
               : relayed.toByteArray();
       if (Hashes.computeSha256(content).equals(piece.getSha256())) {
-        return content;
+        return new Download(content, "");
       }
-      response.setRelayReason("it finds " + name + " damaged");
+      relayReason = "it finds " + name + " damaged";
     } catch (IOException e) {
-      response.setRelayReason(ObjectStores.describeError(e));
+      relayReason = ObjectStores.describeError(e);
     } catch (PinlogException e) {
-      response.setRelayReason(e.getFailure().getMessage());
+      relayReason = e.getFailure().getMessage();
     }
-    return null;
+    return new Download(null, relayReason);
   }
 }

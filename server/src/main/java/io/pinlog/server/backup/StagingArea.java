@@ -1,5 +1,7 @@
 package io.pinlog.server.backup;
 
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
@@ -27,6 +29,11 @@ public final class StagingArea implements AutoCloseable {
   private final DataDirectory directory;
   private final RunEnvironment stores;
   private final Map<Integer, StagedStore> storesByGroupId = new ConcurrentHashMap<>();
+
+  /** Each staging request uses one thread, which ends once it is idle. */
+  private final Executor readers =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("backup-read-", 0).factory());
+
   private volatile boolean isStopping;
 
   public StagingArea(DataDirectory directory, RunEnvironment stores) throws IOException {
@@ -104,6 +111,6 @@ public final class StagingArea implements AutoCloseable {
 
   private StagedStore getStore(int groupId) {
     return storesByGroupId.computeIfAbsent(
-        groupId, _ -> new StagedStore(directory.getStagingDirectory(groupId), stores));
+        groupId, _ -> new StagedStore(directory.getStagingDirectory(groupId), stores, readers));
   }
 }
