@@ -1,7 +1,5 @@
 package io.pinlog.server.backup;
 
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
@@ -19,6 +17,8 @@ import io.pinlog.storage.runs.RunEnvironment;
 import java.io.IOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 
 /**

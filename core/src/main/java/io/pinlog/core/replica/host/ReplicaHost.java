@@ -139,20 +139,27 @@ public final class ReplicaHost {
     return future;
   }
 
+  /** Returns the size of the log entries in memory. */
+  public long sumCachedBytes() {
+    long cachedBytes = 0;
+    for (HostedReplica<?> replica : replicas.values()) {
+      cachedBytes += replica.group.isClosed() ? 0 : replica.group.log.getCachedBytes();
+    }
+    return cachedBytes;
+  }
+
   /** Acts on timeouts. Call it every 10 to 20 ms. */
   public void tick() {
     context.runGuarded(
         () -> {
           advanceTime();
-          long cachedBytes = 0;
           for (HostedReplica<?> replica : List.copyOf(replicas.values())) {
             if (!replica.group.isClosed()) {
               replica.group.node.onTick();
               replica.flushEffects();
-              cachedBytes += replica.group.log.getCachedBytes();
             }
           }
-          if (cachedBytes > options.maxCacheBytes()) {
+          if (sumCachedBytes() > options.maxCacheBytes()) {
             replicas
                 .values()
                 .forEach(

@@ -33,8 +33,12 @@ final class Scenario {
   }
 
   Scenario(int voterCount, long seed) {
-    cluster =
-        new Cluster(new Scheduler(seed, null), Settings.createFixed(voterCount, voterCount + 1));
+    this(Settings.createFixed(voterCount, voterCount + 1), seed);
+  }
+
+  Scenario(Settings settings, long seed) {
+    int voterCount = settings.replicaCount();
+    cluster = new Cluster(new Scheduler(seed, null), settings);
     getReplica(A).startElection();
     waitUntil(() -> getStatus(A).caughtUpMembers().size() == voterCount);
     commitWrite(A);

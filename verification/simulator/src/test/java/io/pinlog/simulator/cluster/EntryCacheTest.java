@@ -1,0 +1,56 @@
+package io.pinlog.simulator.cluster;
+
+import static io.pinlog.simulator.cluster.Scenario.A;
+import static io.pinlog.simulator.cluster.Scenario.C;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.Request;
+import io.pinlog.core.replica.ReplicaOptions;
+import io.pinlog.storage.wal.LogOptions;
+import org.junit.jupiter.api.Test;
+
+class EntryCacheTest {
+  private static final int HEAP_BYTES = 4 << 20;
+  private static final int ENTRY_BYTES = 32 << 10;
+
+  @Test
+  void replicaThatReceivesFasterThanItAppliesCachesAnEighthOfItsHeap() {
+    Scenario scenario =
+        new Scenario(
+            new Settings(
+                /* replicaCount= */ 3,
+                /* nodeCount= */ 3,
+                /* groupCount= */ 1,
+                /* maxDiskMs= */ 1,
+                /* maxApplyMs= */ 0,
+                /* maxThinkMs= */ 20,
+                /* hasPacedNodes= */ false,
+                ReplicaOptions.DEFAULT.limitToHeap(HEAP_BYTES),
+                LogOptions.createForRetention(4L * HEAP_BYTES, /* repairable= */ true)),
+            1);
+    scenario.waitUntil(
+        () -> scenario.getStatus(C).appliedIndex() == scenario.getStatus(A).lastIndex());
+    scenario.cluster.getNode(C).stateMachineStalledUntilMs = scenario.getTimeMillis() + 20_000;
+    long appliedIndex = scenario.getStatus(C).appliedIndex();
+
+    for (int index = 0; index < HEAP_BYTES / ENTRY_BYTES; index++) {
+      Request.Builder write = scenario.createWrite().toBuilder();
+      write
+          .getMetadataCommandBuilder()
+          .getEntriesBuilder(0)
+          .setValue(ByteString.copyFrom(new byte[ENTRY_BYTES]));
+      scenario.awaitSuccess(scenario.sendRequest(A, write.build()));
+    }
+    scenario.runFor(200);
+
+    assertThat(scenario.getStatus(C).appliedIndex()).isEqualTo(appliedIndex);
+    assertThat(scenario.getStatus(C).lastIndex()).isEqualTo(scenario.getStatus(A).lastIndex());
+    assertThat(scenario.getProcess(C).host.sumCachedBytes())
+        .isBetween(HEAP_BYTES / 16L, HEAP_BYTES / 8L);
+    // The evicted entries are read from the log.
+    scenario.waitUntil(
+        () -> scenario.getStatus(C).appliedIndex() == scenario.getStatus(A).appliedIndex());
+    scenario.checkRecovery();
+  }
+}
