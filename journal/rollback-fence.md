@@ -44,6 +44,9 @@ B has taken over from A, and C is urgent. C's rollout used to verify B on every 
 A joins the withdrawn releases, which queries, indexes and archives already fall back to. Three things needed more, and `RollbackTest` has each: a history that only A replays is no divergence, `--skip-unreplayable`
 does not skip it, and query results are compared with A's, because B and C may be equally wrong. `RolloutSimulationTest` found at seed 2 that keeping A's snapshots made a rollback take them for recent ones.
 
+The first version verified nothing before C's handoff. A model tester then showed that B, wrong on a closed or parked stream, overruled its own fix: the query got B's result, and reverted C.
+So the oldest shadow alone decides for a closed stream. An open one executes steps, where only B can be the shadow, so C's rollout still verifies B on the open streams. That replays their tails, and the parked ones whole.
+
 Takeovers less than 24 hours apart postpone the automatic finalization, so each adds one release to keep.
 
 ## Not done

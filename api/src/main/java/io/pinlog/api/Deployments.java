@@ -154,6 +154,12 @@ public final class Deployments {
         .toList();
   }
 
+  public static boolean hasDeferredFinalization(Deployment deployment) {
+    return deployment.getStreamTypesList().stream()
+        .flatMap(type -> listAssignments(type).stream())
+        .anyMatch(assignment -> assignment.getDeferredFinalizationsCount() > 0);
+  }
+
   /** Returns the former shadows and then the current one, if any. */
   public static List<ByteString> listShadows(VersionAssignment assignment) {
     return Stream.concat(

@@ -137,6 +137,9 @@ public final class RolloutText {
           case VERSION_REVERTED, VERSION_RESTORED ->
               "handed back to release %s (%s)".formatted(release, openStreams);
           case VERSION_FINALIZED -> "finalized on release " + release;
+          case VERSION_FINALIZATION_DEFERRED ->
+              "release %s loses its shadow; the next finalization verifies the closed streams"
+                  .formatted(release);
           case VERSION_WITHDRAWN ->
               "withdrawn; %s left running on release %s".formatted(openStreams, release);
           case VERSION_SUSPENDED -> "withdrawn; %s parked".formatted(openStreams);

@@ -117,6 +117,11 @@ final class ApplicationOperator {
     if (state.getTakeoverGeneration() != 0 && finalizeTakeover().hasFailure()) {
       rollBack(RollbackOptions.newBuilder().setToGeneration(state.getTakeoverGeneration() - 1));
     }
+    // Undoing a takeover can leave the deferred finalization of a faulty one.
+    while (Deployments.hasDeferredFinalization(readState().getDeployment())
+        && finalizeTakeover().hasFailure()) {
+      rollBack(RollbackOptions.newBuilder().setToGeneration(readState().getParentGeneration()));
+    }
     for (int version = 1; version <= AccountRelease.MAX_VERSION; version++) {
       VersionAssignment assignment =
           Deployments.findReplayAssignment(readState().getDeployment(), application, version);

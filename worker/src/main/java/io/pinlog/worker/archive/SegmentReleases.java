@@ -58,15 +58,18 @@ final class SegmentReleases {
     return references;
   }
 
-  /** That shadow answers the stream's queries, and no finalization will compare the archive. */
+  /**
+   * The oldest shadow that replays a closed stream decides, as it does for the stream's queries.
+   */
   private static Optional<ByteString> findDisagreeingShadow(
       DivergenceCheck check, StreamRecord start, VersionAssignment assignment, ByteString release) {
     return Deployments.listShadows(assignment).stream()
+        .filter(shadow -> check.canReplay(start, shadow))
+        .findFirst()
         .filter(
             shadow ->
                 !check.keepsQueryResult(
-                    start, release, shadow, Deployments.listAcceptedFields(assignment, shadow)))
-        .findFirst();
+                    start, release, shadow, Deployments.listAcceptedFields(assignment, shadow)));
   }
 
   private static PinlogException createMismatch(String streamId, StreamRecord start) {

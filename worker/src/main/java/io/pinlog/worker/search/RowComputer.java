@@ -140,7 +140,7 @@ final class RowComputer {
 
   /** Only a finalization compares these streams with the former shadows. */
   private static boolean isUncompared(StreamHead head) {
-    return head.getStatus() != StreamStatus.STREAM_OPEN || head.hasParking();
+    return head.getStatus() != StreamStatus.STREAM_OPEN;
   }
 
   private List<ByteString> listBaselines(boolean includesFormerShadows) {

@@ -30,16 +30,17 @@ final class ShadowQueries {
    */
   static ByteString computeResult(StreamSession session, Supplier<ByteString> query) {
     HydratedState former = findFormerShadowState(session);
-    // Reverting the last takeover would not undo an earlier one's change, so none is requested.
-    return former != null && !agreesWithFormerShadow(session, former)
-        ? encodeResult(session, former)
-        : compareWithShadow(session, query);
+    if (former == null) {
+      return compareWithShadow(session, query);
+    }
+    // The current shadow may be wrong too, so it neither decides nor gets the version back.
+    return agreesWithFormerShadow(session, former) ? query.get() : encodeResult(session, former);
   }
 
-  /** A deferred finalization has not compared the streams that a preparation omits. */
+  /** A deferred finalization has not verified any later release on the closed streams. */
   private static @Nullable HydratedState findFormerShadowState(StreamSession session) {
     VersionAssignment assignment = session.findAssignment();
-    if (assignment == null || (session.isOpen() && !session.getHead().hasParking())) {
+    if (assignment == null || session.isOpen()) {
       return null;
     }
     return Deployments.listFormerShadows(assignment).stream()
@@ -114,13 +115,6 @@ final class ShadowQueries {
     String mismatch = shadow == null ? null : reportMismatch(session, shadow);
     if (mismatch != null) {
       throw new PinlogException(ErrorCode.CONFLICT, mismatch);
-    }
-    HydratedState former = findFormerShadowState(session);
-    if (former != null && !agreesWithFormerShadow(session, former)) {
-      throw new PinlogException(
-          ErrorCode.CONFLICT,
-          "Stream %s: a takeover changes the query result; run `pinlog finalize` first"
-              .formatted(session.streamId));
     }
   }
 

@@ -163,7 +163,7 @@ class RollbackTest {
 
     Rollout hotfix = await(deploys.deployTakeover(builder.apply(IGNORES_13 + " + 0 * amount")));
 
-    assertThat(hotfix.hasVerification()).isFalse();
+    assertThat(hotfix.getVerification().getStreamCount()).as("the open streams").isEqualTo(2);
     // The second pass follows the hotfix's rollback, which leaves no shadow.
     for (int pass = 0; pass < 2; pass++) {
       await(deploys.collectSnapshots());
@@ -185,11 +185,26 @@ class RollbackTest {
               ? deploys.rollBackApplication(application.name)
               : deploys.deployTakeover(builder.apply(REFACTORED)));
     }
+    // The fix agrees with the first release, so its faulty shadow must not answer or revert it.
+    assertThat(application.readTotal("closed")).isEqualTo(13);
     assertThat(await(deploys.finalizeTakeover(application.name)).getVerification())
         .extracting(JobProgress::getStreamCount, JobProgress::getDivergedCount)
         .containsExactly(3L, 0L);
     await(deploys.retireRelease(application.name, original, false));
     assertThat(application.readTotal("closed")).isEqualTo(13);
+  }
+
+  @Test
+  void releaseThatChangesAnOpenStreamDoesNotBecomeTheShadow() {
+    SampleApplication application = new SampleApplication(CLUSTER, "unverified");
+    await(deploys.deployRelease(application.buildReleaseWithoutDecisions(ORIGINAL)));
+    await(deploys.deployTakeover(application.buildReleaseWithoutDecisions(IGNORES_13)));
+    await(application.sendAdd("0", 13));
+
+    Path equallyWrong = application.buildReleaseWithoutDecisions(IGNORES_13 + " + 0 * amount");
+    assertThatThrownBy(() -> await(deploys.deployTakeover(equallyWrong)))
+        .hasMessageContainingAll("pinlog rollback", "field value (13 -> 0)");
+    assertThat(application.readTotal("0")).isEqualTo(13);
   }
 
   @Test

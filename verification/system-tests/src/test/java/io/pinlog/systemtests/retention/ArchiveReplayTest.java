@@ -3,6 +3,7 @@ package io.pinlog.systemtests.retention;
 import static io.pinlog.client.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Splitter;
 import io.pinlog.client.RetentionClient;
 import io.pinlog.systemtests.ClusterExtension;
 import io.pinlog.testkit.ReleaseCompiler;
@@ -56,18 +57,18 @@ class ArchiveReplayTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"1, false", "2, false", "2, true"})
-  void archiveKeepsTheResultThatNoTakeoverMayChange(int takeoverCount, boolean isAccepted)
+  @CsvSource({"second, false", "second third, false", "second third, true", "second first, false"})
+  void archiveKeepsTheResultThatNoTakeoverMayChange(String results, boolean isAccepted)
       throws IOException {
-    var tickets = new TicketApplication(CLUSTER, "result-" + takeoverCount + "-" + isAccepted);
+    var tickets = new TicketApplication(CLUSTER, results.replace(' ', '-') + "-" + isAccepted);
     runCommand("deploy", buildRelease(tickets, "same", "new Note(\"first\")"));
     tickets.closeTicket("a");
-    for (int index = 0; index < takeoverCount; index++) {
+    for (String result : Splitter.on(' ').split(results)) {
       runCommand(
           "deploy",
           "--takeover",
           "--accept-change=" + (isAccepted ? "text" : "other"),
-          buildRelease(tickets, "same", "new Note(\"second\"" + ".trim()".repeat(index) + ")"));
+          buildRelease(tickets, "same", "new Note(\"" + result + "\".trim())"));
     }
 
     assertArchiveReplays(tickets, "a");
@@ -77,7 +78,7 @@ class ArchiveReplayTest {
                 .runCommand("workflow", "result", tickets.name() + "/a")
                 .requireSuccess()
                 .output())
-        .contains(isAccepted ? "second" : "first");
+        .contains(isAccepted ? "\"third\"" : "\"first\"");
   }
 
   @Test

@@ -85,11 +85,18 @@ final class ReplayTask implements StreamTask {
     if (streamType.isEmpty() && targets.getStreamTypes().size() == 1) {
       filter.setStreamType(job.getTargets(0).getStreamType());
     }
-    if (job.getWriteSnapshots()) {
+    if (replaysLastSegmentOnly()) {
       filter.addAllLogicVersions(targets.createFilter().getLogicVersionsList());
+    }
+    if (job.getOpenOnly()) {
+      filter.addStatuses(StreamStatus.STREAM_OPEN);
     }
     scan.setMinDuration(Duration.ofMillis(job.getMinDurationMs()));
     scan.processStreams(filter.build(), this);
+  }
+
+  private boolean replaysLastSegmentOnly() {
+    return job.getWriteSnapshots() || job.getOpenOnly();
   }
 
   @Override
@@ -104,7 +111,7 @@ final class ReplayTask implements StreamTask {
     }
     boolean hasEarlierSegments =
         head.getMigrated()
-            && !job.getWriteSnapshots()
+            && !replaysLastSegmentOnly()
             && targets.getStreamTypes().contains(streamType);
     return hasEarlierSegments || !targets.getRelease(head).isEmpty();
   }
@@ -140,7 +147,7 @@ final class ReplayTask implements StreamTask {
     DivergenceCheck check = new DivergenceCheck(context, streamId);
     List<StreamRecord> segments = check.listSegments();
     Set<Long> divergedPositions = new HashSet<>();
-    for (StreamRecord start : job.getWriteSnapshots() ? List.of(segments.getLast()) : segments) {
+    for (StreamRecord start : replaysLastSegmentOnly() ? List.of(segments.getLast()) : segments) {
       VersionAssignment assignment = findAssignment(streamId, start.getPin());
       if (assignment != null && check.isDiverged(start, assignment, job.getRetiredRelease())) {
         divergedPositions.add(start.getPosition());
@@ -150,7 +157,7 @@ final class ReplayTask implements StreamTask {
       return Optional.empty();
     }
     StreamResult divergence = StreamResult.createDivergence(head);
-    if (job.getWriteSnapshots()) {
+    if (replaysLastSegmentOnly()) {
       return Optional.of(divergence);
     }
     StreamResult others = verifyStreams(List.of(head), divergedPositions).getFirst();
@@ -160,7 +167,7 @@ final class ReplayTask implements StreamTask {
 
   @Override
   public List<StreamResult> processStreams(List<StreamHead> heads) {
-    if (job.getWriteSnapshots()) {
+    if (replaysLastSegmentOnly()) {
       // The release has verified the records that its own earlier snapshot covers.
       return prepareStreams(heads).stream()
           .map(summary -> checkQueryResult(summary, summary.head().getNextPosition()))
@@ -243,7 +250,7 @@ final class ReplayTask implements StreamTask {
   /** A finalization compares with the oldest release, which covers the deferred ones too. */
   private List<ByteString> listBaselines(StreamHead head) {
     List<ByteString> releases = new ArrayList<>();
-    if (job.getFromSnapshots() && !targets.getRelease(head).isEmpty()) {
+    if (job.getFromSnapshots() && !job.getOpenOnly() && !targets.getRelease(head).isEmpty()) {
       releases.addAll(
           Deployments.listFormerShadows(
               requireNonNull(findAssignment(head.getStreamId(), head.getPin()))));

@@ -126,27 +126,26 @@ final class DeploymentEditor {
         || assignment.getDeferredFinalizationsCount() > 0;
   }
 
-  /** Verifying the closed histories can take hours, so the next finalization does that. */
+  /**
+   * Verifying the closed histories can take hours, so the next finalization does that. The open
+   * streams are verified now, because the serving release will judge their steps as the next
+   * shadow.
+   */
   private void deferFinalization() {
-    List<VersionKey> shadowedKeys =
-        listVersions().stream()
-            .filter(key -> !getAssignment(key).getShadowRelease().isEmpty())
-            .toList();
-    for (VersionKey key : shadowedKeys) {
+    for (VersionKey key : listVersions()) {
       VersionAssignment assignment = getAssignment(key);
       ByteString shadow = assignment.getShadowRelease();
-      assignments.put(
-          key,
-          excludeWithdrawn(endShadow(assignment), List.of(shadow))
-              .addWithdrawnReleases(shadow)
-              .addDeferredFinalizations(
-                  DeferredFinalization.newBuilder()
-                      .setShadowRelease(shadow)
-                      .setQueryCheck(assignment.getQueryCheck()))
-              .build());
-    }
-    if (!shadowedKeys.isEmpty()) {
-      addNote("The previous takeover's shadow ends, and the next finalization verifies both.");
+      if (!shadow.isEmpty()) {
+        applyChange(
+            VersionChangeKind.VERSION_FINALIZATION_DEFERRED,
+            key,
+            excludeWithdrawn(endShadow(assignment), List.of(shadow))
+                .addWithdrawnReleases(shadow)
+                .addDeferredFinalizations(
+                    DeferredFinalization.newBuilder()
+                        .setShadowRelease(shadow)
+                        .setQueryCheck(assignment.getQueryCheck())));
+      }
     }
   }
 

@@ -76,7 +76,12 @@ public final class RolloutJobs {
   static ReplayJob createReplayJob(Rollout rollout) {
     ReplayJob.Builder job = ReplayJob.newBuilder().setStopOnMismatch(true);
     if (rollout.getPhase() == RolloutPhase.ROLLOUT_VERIFYING) {
+      // A rollout never both finalizes and defers.
+      List<VersionRelease> deferred =
+          listTargets(rollout, VersionChangeKind.VERSION_FINALIZATION_DEFERRED);
       return job.addAllTargets(listTargets(rollout, VersionChangeKind.VERSION_FINALIZED))
+          .addAllTargets(deferred)
+          .setOpenOnly(!deferred.isEmpty())
           .setFromSnapshots(true)
           .setRetiredRelease(rollout.getRequest().getRetirement().getRelease())
           .build();

@@ -69,15 +69,10 @@ public final class RolloutTransitions {
   }
 
   public static boolean isFinalizationDue(ApplicationState state, long nowMs) {
-    return (state.getTakeoverGeneration() != 0 || hasDeferredFinalization(state.getDeployment()))
+    return (state.getTakeoverGeneration() != 0
+            || Deployments.hasDeferredFinalization(state.getDeployment()))
         && !state.hasRollout()
         && nowMs - state.getTakeoverTimeMs() >= MAX_SHADOW_DURATION.toMillis();
-  }
-
-  private static boolean hasDeferredFinalization(Deployment deployment) {
-    return deployment.getStreamTypesList().stream()
-        .flatMap(type -> Deployments.listAssignments(type).stream())
-        .anyMatch(assignment -> assignment.getDeferredFinalizationsCount() > 0);
   }
 
   /**
@@ -282,6 +277,9 @@ public final class RolloutTransitions {
         preparing
             ? "\nFix the release, or give new behavior a new logic version. If no release can replay this stream, cancel it."
             : "\nIf no release can replay this stream, cancel it and run `pinlog finalize --skip-unreplayable`.";
+    if (!preparing && !request.hasFinalizeTakeover()) {
+      summary += "Run `pinlog rollback` before the next takeover. ";
+    }
     boolean isAboutHistory = cause.getCode() != ErrorCode.RELEASE_REFUSED;
     return cause.toBuilder()
         .setMessage(summary + cause.getMessage() + (isAboutHistory ? advice : ""))
@@ -346,7 +344,7 @@ public final class RolloutTransitions {
             .anyMatch(assignment -> !assignment.getShadowRelease().isEmpty());
     if (!shadowed) {
       committed.clearTakeoverGeneration();
-      if (!hasDeferredFinalization(next)) {
+      if (!Deployments.hasDeferredFinalization(next)) {
         committed.clearTakeoverTimeMs();
       }
     } else if (!RolloutJobs.listTargets(state.getRollout(), VersionChangeKind.VERSION_TAKEN_OVER)

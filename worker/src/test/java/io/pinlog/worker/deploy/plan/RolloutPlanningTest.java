@@ -88,7 +88,7 @@ class RolloutPlanningTest {
   void nextTakeoverDefersThePreviousFinalization() {
     model.startTakeover(releaseB).completeJobs();
     assertThat(model.startTakeover(createRelease("E", Map.of(2, "patched"))).completeJobs())
-        .containsExactly(ROLLOUT_PREPARING, ROLLOUT_HANDING_OFF);
+        .containsExactly(ROLLOUT_PREPARING, ROLLOUT_VERIFYING, ROLLOUT_HANDING_OFF);
     assertThat(model.formatDeployment()).isEqualTo("1=B 2=E/B start=2 current=E");
 
     model.startRollback(0, false).completeJobs();

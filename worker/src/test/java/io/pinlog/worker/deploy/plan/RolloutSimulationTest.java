@@ -127,7 +127,9 @@ class RolloutSimulationTest {
         return;
       } else {
         assertThat(model.state.getInstalledGeneration()).isEqualTo(deployments.size());
-        (job.getReplay().getWriteSnapshots() ? preparedTargets : verifiedTargets)
+        (job.getReplay().getWriteSnapshots() || job.getReplay().getOpenOnly()
+                ? preparedTargets
+                : verifiedTargets)
             .addAll(job.getReplay().getTargetsList());
       }
       model.completeJob(ApplicationModel.SUCCESS);
@@ -176,6 +178,11 @@ class RolloutSimulationTest {
         checkingReleases.add(before.getShadowRelease());
       }
       if (!verifiedTargets.contains(createTarget(before))) {
+        if (!before.getShadowRelease().isEmpty()) {
+          assertThat(preparedTargets)
+              .as("a shadow ends only after the open streams are verified")
+              .contains(createTarget(before));
+        }
         assertThat(Deployments.listFormerShadows(after))
             .as("a shadow is released only after verification")
             .isEqualTo(checkingReleases);
