@@ -78,6 +78,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [Records store their spans](tracing.md) | Holds |
 | [Consumer groups lease one batch for each partition](consumer-groups.md) | Holds |
 | [A matcher names partitions, and a lease is a field of the task](remote-effects.md) | Holds |
+| [A schedule is one row, and a run is an idempotent signal](schedules.md) | Holds |
 | [Fair admission of timers, effects and signals](task-fairness.md) | Holds |
 | [Deleting streams: commands, policies and archives](retention.md) | Holds |
 | [One owner of a projection's builds](projection-builds.md) | Holds |

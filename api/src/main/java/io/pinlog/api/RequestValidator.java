@@ -69,6 +69,9 @@ public final class RequestValidator {
     } else if (request.hasEffect()) {
       int slot = EffectRequests.validateRequest(request.getEffect());
       new FieldChecker("Request", "target").checkRange("slot", request.getSlot(), slot, slot);
+    } else if (request.hasSchedule()) {
+      int slot = Schedules.validateRequest(request.getSchedule());
+      new FieldChecker("Request", "target").checkRange("slot", request.getSlot(), slot, slot);
     } else if (request.hasFanOut()) {
       FanOuts.validateFanOut(request.getFanOut());
     }
@@ -127,6 +130,7 @@ public final class RequestValidator {
       }
       case CONSUMER_GROUP -> ConsumerGroups.validateCommand(command.getConsumerGroup());
       case UPDATE_EFFECT -> validateStream(command.getUpdateEffect().getTask().getStreamId());
+      case WRITE_SCHEDULE -> Schedules.computeSlot(command.getWriteSchedule().getName());
       case WRITE_ROWS -> RowFragments.validateCommand(command.getWriteRows());
       case WRITE_VALUES -> validateWriteValues(command.getWriteValues());
       case OPERATION_NOT_SET -> throw checker.createException("a known operation", "none");
@@ -207,6 +211,7 @@ public final class RequestValidator {
           EffectRequests.validateName(query.getReadEffectQueue().getEffect());
         }
       }
+      case SCHEDULE -> Schedules.validateQuery(query.getSchedule());
       case FIND_REPLY -> validateAwait(query.getFindReply());
       case LIST_TASKS -> StreamIds.validateStreamId(query.getListTasks().getStreamId());
       case GET_DELIVERY -> validateDelivery(query.getGetDelivery());

@@ -1,8 +1,11 @@
 package io.pinlog.examples;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.pinlog.api.v1.OverlapRule;
 import io.pinlog.api.v1.ReplyStatus;
+import io.pinlog.api.v1.Schedule;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.engine.Release;
@@ -114,6 +117,30 @@ class TransportTest {
     assertThat(tester.getState("transport/43", Transport.class).phase)
         .isEqualTo(Transport.Phase.CANCELLED);
     assertThat(tester.getState(ID, Transport.class).phase).isEqualTo(Transport.Phase.BOOKED);
+  }
+
+  @Test
+  void scheduleRequestsAWeeklyQuoteAndWithdrawsThePreviousOne() {
+    Schedule weekly =
+        Schedule.newBuilder()
+            .setStreamType("transport")
+            .setName("weekly")
+            .setCron("0 6 * * MON")
+            .setTimeZone("Europe/Oslo")
+            .setOverlap(OverlapRule.OVERLAP_REQUEST_CANCEL)
+            .build();
+    assertThatThrownBy(() -> tester.getSchedules().putSchedule(weekly, new QuoteAccepted()))
+        .hasMessageContaining("expected a start signal in [QuoteRequested]");
+    tester
+        .getSchedules()
+        .putSchedule(weekly, new QuoteRequested("Weekly", List.of("Oslo", "Kiel")));
+
+    tester.advanceTime(Duration.ofDays(92));
+
+    assertThat(tester.getSchedules().getSchedule("transport", "weekly").getStartedCount())
+        .isEqualTo(13);
+    assertThat(tester.searchWorkflows("transport", "customer = 'Weekly' AND phase = 'QUOTED'"))
+        .containsExactly("transport/weekly-2030-04-01T04:00:00Z");
   }
 
   private Transport.Booking getBooking() {

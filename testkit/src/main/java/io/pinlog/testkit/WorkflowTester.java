@@ -92,6 +92,7 @@ public final class WorkflowTester implements AutoCloseable {
   private final Map<String, List<LogMessage>> logMessages = new HashMap<>();
   private final MemoryTasks tasks = new MemoryTasks(new TesterStreams(), START_TIME);
 
+  private final MemorySchedules schedules = new MemorySchedules(tasks, new TesterStreams());
   private long requestCount;
 
   private WorkflowTester(Release release) {
@@ -135,6 +136,10 @@ public final class WorkflowTester implements AutoCloseable {
   public RemoteEffects getRemoteEffects(String streamType, String name) {
     return new RemoteEffects(
         EffectRequests.createName(streamType, name), tasks, new TesterStreams(), codecs);
+  }
+
+  public ScheduleTester getSchedules() {
+    return new ScheduleTester(schedules, codecs);
   }
 
   public void setSecret(String name, String value) {
@@ -347,7 +352,7 @@ public final class WorkflowTester implements AutoCloseable {
     if (duration.isNegative()) {
       throw new IllegalArgumentException("Expected a non-negative duration, found " + duration);
     }
-    tasks.advanceTime(duration.toMillis());
+    schedules.advanceTime(duration.toMillis());
   }
 
   /**

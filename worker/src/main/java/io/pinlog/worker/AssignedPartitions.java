@@ -7,6 +7,7 @@ import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LedGroup;
 import io.pinlog.worker.ownership.OwnedPartition;
+import io.pinlog.worker.schedule.ScheduleRunner;
 import io.pinlog.worker.task.StreamSweeper;
 import io.pinlog.worker.task.TaskScanner;
 import java.util.ArrayList;
@@ -16,7 +17,11 @@ import java.util.function.Function;
 
 /** The partitions that the node leads, and the background work of each. Thread-safe. */
 final class AssignedPartitions {
-  record Entry(OwnedPartition partition, TaskScanner scanner, StreamSweeper sweeper) {}
+  record Entry(
+      OwnedPartition partition,
+      TaskScanner scanner,
+      StreamSweeper sweeper,
+      ScheduleRunner schedules) {}
 
   private volatile Assignment assignment = Assignment.getDefaultInstance();
   private volatile List<Entry> entries = List.of();

@@ -38,6 +38,8 @@ import io.pinlog.worker.ownership.OwnedApplication;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.replay.BackgroundReplay;
 import io.pinlog.worker.reply.Waiters;
+import io.pinlog.worker.schedule.ScheduleRunner;
+import io.pinlog.worker.schedule.StartSignalCheck;
 import io.pinlog.worker.standby.FailoverPreparation;
 import io.pinlog.worker.standby.StandbyService;
 import io.pinlog.worker.standby.StandbyStates;
@@ -157,6 +159,7 @@ public final class WorkerRuntime implements AutoCloseable {
     OutcomeCommitter outcomes = new OutcomeCommitter(link::executeRequest);
     DeliveryExtension deliveries = new DeliveryExtension(partitions, streams, store, outcomes);
     extensions.add(deliveries);
+    extensions.add(new ScheduleExtension(partitions));
     context =
         new RuntimeContext(
             environment,
@@ -288,7 +291,12 @@ public final class WorkerRuntime implements AutoCloseable {
         partition,
         new TaskScanner(
             partition, cluster.executor(), link::executeLocally, streams, effects, largeTaskBudget),
-        new StreamSweeper(partition, cluster.executor(), streams));
+        new StreamSweeper(partition, cluster.executor(), streams),
+        new ScheduleRunner(
+            partition,
+            link::executeLocally,
+            cluster.executor(),
+            new StartSignalCheck(releases, watchdog)));
   }
 
   private void handleOwnershipChange(OwnedPartition partition, List<OwnedApplication> acquired) {
@@ -298,6 +306,7 @@ public final class WorkerRuntime implements AutoCloseable {
             entry -> {
               entry.scanner().retryPendingSignals();
               entry.scanner().resumeEffectQueues();
+              entry.schedules().loadSchedules();
               entry.sweeper().requestSweep();
             });
     extensions.forEach(extension -> acquired.forEach(extension::onOwnershipAcquired));

@@ -11,6 +11,7 @@ import io.pinlog.api.v1.RequestOutcome;
 import io.pinlog.api.v1.StoredConsumerGroup;
 import io.pinlog.api.v1.StoredIndex;
 import io.pinlog.api.v1.StoredRetention;
+import io.pinlog.api.v1.StoredSchedule;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Tombstone;
 import java.util.Arrays;
@@ -101,6 +102,7 @@ public enum Table {
   EFFECT_QUEUES(100, Split.SLOT_AFTER_STRING_AND_LONG, Backup.DERIVED, Deletion.CUSTOM),
   /** See {@link BackupMarkerTable}. */
   BACKUP_MARKERS(108, Split.SHARED, Backup.DROPPED, Deletion.NONE),
+  SCHEDULES(116, Split.SLOT_LAST, Backup.COPIED, Deletion.NONE, StoredSchedule.parser()),
   CONSUMER_GROUPS(121, Split.SHARED, Backup.COPIED, Deletion.NONE, StoredConsumerGroup.parser()),
   ;
 

@@ -326,7 +326,8 @@ public final class PartitionStateMachine extends HistoryStateMachine {
           ANONYMIZE_REFUSAL,
           SEARCH,
           CONSUMER_GROUP,
-          UPDATE_EFFECT ->
+          UPDATE_EFFECT,
+          WRITE_SCHEDULE ->
           FeatureLevels.FOURTH_LEVEL;
       default -> 0;
     };
@@ -410,6 +411,8 @@ public final class PartitionStateMachine extends HistoryStateMachine {
         StreamKey stream = resolveStream(slots, request, update.getTask().getStreamId());
         response.setUpdateEffect(EffectQueues.updateEffect(context, stream, update));
       }
+      case WRITE_SCHEDULE ->
+          response.setSchedules(ScheduleTable.writeSchedule(context, command.getWriteSchedule()));
       case WRITE_ROWS -> KeyedRows.writeRows(context, command.getWriteRows());
       case WRITE_VALUES -> Values.writeValues(context, command.getWriteValues());
       case OPERATION_NOT_SET ->
@@ -463,6 +466,9 @@ public final class PartitionStateMachine extends HistoryStateMachine {
           response.setListDueTasks(PendingTasks.listDueTasks(view, query.getListDueTasks()));
       case READ_EFFECT_QUEUE ->
           response.setEffectQueue(EffectQueues.readPage(view, query.getReadEffectQueue()));
+      case SCHEDULE ->
+          response.setSchedules(
+              ScheduleTable.answerQuery(view, loadCatalog(view), slots, query.getSchedule()));
       case LIST_TASKS ->
           response.setListTasks(
               TaskListing.readPage(

@@ -3,6 +3,7 @@ package io.pinlog.core.partition;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Schedules;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.DecisionKind;
@@ -127,6 +128,17 @@ class RetryTest extends PartitionFixture {
             .setPosition(1)
             .getRemoteBuilder()
             .setQueueIndex(1);
+        yield createRequest(command);
+      }
+      case WRITE_SCHEDULE -> {
+        StoreCommand.Builder command = StoreCommand.newBuilder();
+        command
+            .getWriteScheduleBuilder()
+            .setName(Schedules.createName("claim", "daily"))
+            .setOwner("worker")
+            .getScheduleBuilder()
+            .setApplication("freight")
+            .getStatusBuilder();
         yield createRequest(command);
       }
       case RETENTION -> {

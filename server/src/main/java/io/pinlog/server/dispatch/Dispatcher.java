@@ -166,6 +166,7 @@ public final class Dispatcher {
               UPCAST_QUERY,
               CHECK_MAPPING,
               EFFECT,
+              SCHEDULE,
               AWAIT ->
               dispatch.addWorkerCall(request, workerCalls);
           case CLUSTER, BLOB, TOKEN, FAN_OUT, BACKUP_REQUEST -> dispatch.executeOnNode(request);

@@ -54,6 +54,7 @@ import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.RetentionClient;
+import io.pinlog.client.ScheduleClient;
 import io.pinlog.client.SearchClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.StreamFollower;
@@ -83,6 +84,7 @@ public final class Forwarder {
   private final ProjectionClient projections;
   private final ClusterClient cluster;
   private final DeployClient deploys;
+  private final ScheduleClient schedules;
   private final RequestExecutor executor;
   private final MemoryBudget budget;
   private final MemoryBudget subscriptionBudget;
@@ -98,6 +100,7 @@ public final class Forwarder {
     this.executor = executor;
     this.subscriptionBudget = subscriptionBudget;
     deploys = new DeployClient(executor);
+    schedules = new ScheduleClient(executor);
     store = new StoreClient(executor);
     workflows = new WorkflowClient(executor);
     projections = new ProjectionClient(executor);
@@ -188,6 +191,11 @@ public final class Forwarder {
   /** The client has the rights of the caller. */
   public SearchClient getSearchClient() {
     return new SearchClient(executor);
+  }
+
+  /** The client has the rights of the caller. */
+  public ScheduleClient getScheduleClient() {
+    return schedules;
   }
 
   /** Ends, without keeping a lease, once the caller {@code isAbandoned}. */

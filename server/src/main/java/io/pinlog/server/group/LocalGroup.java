@@ -33,6 +33,7 @@ public interface LocalGroup {
           LIST_UNUSED_SNAPSHOTS,
           SEARCH ->
           true;
+      case SCHEDULE -> query.getStoreQuery().getSchedule().hasList();
       case ROWS ->
           query.getStoreQuery().getRows().getReadRows().hasRows()
               || query.getStoreQuery().getRows().hasListArchivedStreams();

@@ -32,6 +32,7 @@ import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.RetentionServiceGrpc;
 import io.pinlog.api.v1.RetentionStatusList;
+import io.pinlog.api.v1.ScheduleServiceGrpc;
 import io.pinlog.api.v1.SearchServiceGrpc;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
@@ -43,6 +44,7 @@ import io.pinlog.client.ConsumerGroupClient;
 import io.pinlog.client.EffectClient;
 import io.pinlog.client.GroupConsumer;
 import io.pinlog.client.RetentionClient;
+import io.pinlog.client.ScheduleClient;
 import io.pinlog.server.forward.Forwarder;
 import io.pinlog.server.forward.ForwarderFactory;
 import io.pinlog.server.forward.SubscriptionReader;
@@ -50,6 +52,7 @@ import io.pinlog.server.limits.MemoryBudget;
 import io.pinlog.server.limits.RequestBudgets;
 import io.pinlog.server.limits.StallTimer;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
@@ -163,6 +166,7 @@ public final class PublicServices {
                 createRetentionHandler(
                     (client, scope) -> client.removePolicy(scope.getStreamType())))
             .build(),
+        createScheduleService(),
         createEffectService(),
         ServerServiceDefinition.builder(SearchServiceGrpc.getServiceDescriptor())
             .addMethod(
@@ -286,6 +290,54 @@ public final class PublicServices {
               (ServerCallStreamObserver<R>) observer,
               () -> executeOnThread(request, () -> operation.apply(forwarder, request)));
         });
+  }
+
+  private ServerServiceDefinition createScheduleService() {
+    return ServerServiceDefinition.builder(ScheduleServiceGrpc.getServiceDescriptor())
+        .addMethod(
+            ScheduleServiceGrpc.getPutScheduleMethod(),
+            createScheduleHandler(ScheduleClient::putSchedule))
+        .addMethod(
+            ScheduleServiceGrpc.getListSchedulesMethod(),
+            createScheduleHandler(ScheduleClient::listSchedules))
+        .addMethod(
+            ScheduleServiceGrpc.getGetScheduleMethod(),
+            createScheduleHandler(
+                (client, key) -> client.getSchedule(key.getStreamType(), key.getName())))
+        .addMethod(
+            ScheduleServiceGrpc.getPauseScheduleMethod(),
+            createScheduleHandler(
+                (client, pause) ->
+                    client.pauseSchedule(
+                        pause.getSchedule().getStreamType(),
+                        pause.getSchedule().getName(),
+                        pause.getReason())))
+        .addMethod(
+            ScheduleServiceGrpc.getResumeScheduleMethod(),
+            createScheduleHandler(
+                (client, key) -> client.resumeSchedule(key.getStreamType(), key.getName())))
+        .addMethod(
+            ScheduleServiceGrpc.getTriggerScheduleMethod(),
+            createScheduleHandler(
+                (client, trigger) ->
+                    client.triggerSchedule(
+                        trigger.getSchedule().getStreamType(),
+                        trigger.getSchedule().getName(),
+                        Instant.ofEpochMilli(trigger.getTimeMs()))))
+        .addMethod(
+            ScheduleServiceGrpc.getDeleteScheduleMethod(),
+            createScheduleHandler(
+                (client, key) -> {
+                  client.deleteSchedule(key.getStreamType(), key.getName());
+                  return Empty.getDefaultInstance();
+                }))
+        .build();
+  }
+
+  private <Q extends Message, R extends Message> ServerCallHandler<Q, R> createScheduleHandler(
+      BiFunction<ScheduleClient, Q, R> operation) {
+    return createHandler(
+        (forwarder, request) -> operation.apply(forwarder.getScheduleClient(), request));
   }
 
   private ServerServiceDefinition createEffectService() {

@@ -66,6 +66,7 @@ public final class RouteTable {
     IndexRoutes.addRoutes(routes);
     ConsumerGroupRoutes.addRoutes(routes);
     EffectRoutes.addRoutes(routes);
+    ScheduleRoutes.addRoutes(routes);
     AdminRoutes.addRoutes(routes, imports);
     ConsoleRoutes.addRoutes(routes);
     NodeRoutes.addRoutes(routes, readinessProblem, registry);

@@ -17,6 +17,7 @@ import static io.pinlog.server.security.Permission.forStreamTypes;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.FanOuts;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.Schedules;
 import io.pinlog.api.WorkflowRequests;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.BlobRequest;
@@ -34,6 +35,7 @@ import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.ReplayJob;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RetentionRequest;
+import io.pinlog.api.v1.ScheduleRequest;
 import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StreamRecord;
@@ -66,6 +68,7 @@ final class AccessPolicy {
       case DELIVERY -> getPermission(request.getDelivery());
       case AWAIT -> forStream(ROLE_READ, request.getAwait().getStreamId());
       case EFFECT -> getPermission(request.getEffect());
+      case SCHEDULE -> getPermission(request.getSchedule());
       case DEPLOY -> getPermission(request.getDeploy());
       case RETENTION -> getPermission(request.getRetention());
       case PROJECTION -> getPermission(request.getProjection());
@@ -137,6 +140,12 @@ final class AccessPolicy {
       case LOAD_STREAM -> forStream(ROLE_READ, query.getLoadStream().getStreamId());
       case FIND_RECORD -> forStream(ROLE_READ, query.getFindRecord().getStreamId());
       case FIND_REQUESTS -> forStream(ROLE_READ, query.getFindRequests().getStreamId());
+      case SCHEDULE ->
+          forStreamType(
+              ROLE_READ,
+              query.getSchedule().hasGet()
+                  ? query.getSchedule().getGet().getStreamType()
+                  : query.getSchedule().getList().getStreamType());
       case LIST_STREAMS -> forStreamType(ROLE_READ, query.getListStreams().getStreamType());
       case SEARCH ->
           switch (query.getSearch().getOperationCase()) {
@@ -203,6 +212,16 @@ final class AccessPolicy {
       case AWAIT_GRANTS, LEASE, HEARTBEAT, COMPLETE, FAIL, RETURN_LEASE ->
           forStreamType(ROLE_WRITE, streamType);
       case GET_STATUS -> forStreamType(ROLE_READ, streamType);
+      default -> NODE_ONLY;
+    };
+  }
+
+  /** A schedule outlives the token that has defined it, as an index or a release does. */
+  private static Permission getPermission(ScheduleRequest request) {
+    String streamType = Schedules.getName(request).getStreamType();
+    return switch (request.getOperationCase()) {
+      case PUT, DELETE -> forStreamType(ROLE_DEPLOY, streamType);
+      case PAUSE, RESUME, TRIGGER -> forStreamType(ROLE_WRITE, streamType);
       default -> NODE_ONLY;
     };
   }

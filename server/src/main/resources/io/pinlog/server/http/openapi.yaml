@@ -549,6 +549,105 @@ paths:
           description: Success.
           content: {application/json: {schema: {$ref: "#/components/schemas/EffectFailureResult"}}}
         default: {$ref: "#/components/responses/Error"}
+  /v1/schedules:
+    get:
+      operationId: listSchedules
+      summary: List the schedules, without their data and with only their last run.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/typeFilter"
+        - $ref: "#/components/parameters/limit"
+        - $ref: "#/components/parameters/cursor"
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/SchedulePage"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/schedules/{type}/{name}:
+    put:
+      operationId: putSchedule
+      summary: Create or replace a schedule.
+      x-role: deploy
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/name"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ScheduleDefinition"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Schedule"}}}
+        default: {$ref: "#/components/responses/Error"}
+    get:
+      operationId: getSchedule
+      summary: Get a schedule, its next times and its recent runs.
+      x-role: read
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/name"
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Schedule"}}}
+        default: {$ref: "#/components/responses/Error"}
+    delete:
+      operationId: deleteSchedule
+      summary: Delete a schedule. Safe to repeat.
+      x-role: deploy
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/name"
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {type: object}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/schedules/{type}/{name}/pause:
+    post:
+      operationId: pauseSchedule
+      summary: Start no more runs.
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/name"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/SchedulePause"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Schedule"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/schedules/{type}/{name}/resume:
+    post:
+      operationId: resumeSchedule
+      summary: End a pause.
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/name"
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Schedule"}}}
+        default: {$ref: "#/components/responses/Error"}
+  /v1/schedules/{type}/{name}/trigger:
+    post:
+      operationId: triggerSchedule
+      summary: Add the run of a time that has passed. Safe to repeat.
+      x-role: write
+      parameters:
+        - $ref: "#/components/parameters/type"
+        - $ref: "#/components/parameters/name"
+      requestBody:
+        required: true
+        content: {application/json: {schema: {$ref: "#/components/schemas/ScheduleTrigger"}}}
+      responses:
+        "200":
+          description: Success.
+          content: {application/json: {schema: {$ref: "#/components/schemas/Schedule"}}}
+        default: {$ref: "#/components/responses/Error"}
   /v1/indexes:
     get:
       operationId: listIndexes
@@ -878,7 +977,7 @@ components:
     requestId: {name: requestId, in: query, description: Makes a refusal final., schema: {type: string}}
     type: {name: type, in: path, required: true, description: The stream type., schema: {type: string}}
     key: {name: key, in: path, required: true, description: Percent-encoded UTF-8., schema: {type: string}}
-    name: {name: name, in: path, required: true, description: "The projection, index, effect or consumer group.", schema: {type: string}}
+    name: {name: name, in: path, required: true, description: "The projection, index, effect, schedule or consumer group.", schema: {type: string}}
     application: {name: application, in: path, required: true, schema: {type: string}}
     typeFilter: {name: type, in: query, description: Required with a token that is limited to applications., schema: {type: string}}
     types: {name: types, in: query, description: Comma-separated stream types., schema: {type: string}}
@@ -1120,6 +1219,69 @@ components:
         lagMs: {type: integer, format: int64}
         refreshing: {type: boolean, description: Some rows are still those of a replaced release.}
         incomplete: {type: boolean, description: "With allowIncomplete: a workflow that may match could not be indexed."}
+    ScheduleFields:
+      type: object
+      required: [type, schemaVersion]
+      properties:
+        cron: {type: string, description: Five fields. Exactly one of cron and intervalMs is required.}
+        intervalMs: {type: integer, format: int64}
+        timeZone: {type: string, description: Only with cron. The default is UTC.}
+        type: {type: string, description: The start signal.}
+        schemaVersion: {type: integer, format: int32}
+        data: {}
+        timeField: {type: string, description: The field of data that gets the run's time.}
+        overlap: {enum: [SKIP, BUFFER_ONE, BUFFER_ALL, ALLOW, REQUEST_CANCEL, TERMINATE], default: SKIP}
+        missedRuns: {enum: [LATEST, SKIP, ALL], default: LATEST}
+        toleranceMs: {type: integer, format: int64, default: 60000}
+        startTimeMs: {type: integer, format: int64}
+        endTimeMs: {type: integer, format: int64}
+        paused: {type: boolean, description: In a request it applies only to a new schedule.}
+    ScheduleDefinition:
+      type: object
+      allOf: [{$ref: "#/components/schemas/ScheduleFields"}]
+      required: [data]
+      properties:
+        replace: {type: boolean}
+    Schedule:
+      type: object
+      allOf: [{$ref: "#/components/schemas/ScheduleFields"}]
+      required: [streamType, name, paused, nextTimesMs, waitingTimesMs, recentRuns, startedCount, refusedCount, skippedCount, missedCount, problem]
+      properties:
+        streamType: {type: string}
+        name: {type: string}
+        pauseReason: {type: string}
+        nextTimesMs: {type: array, items: {type: integer, format: int64}}
+        waitingTimesMs: {type: array, items: {type: integer, format: int64}}
+        recentRuns:
+          type: array
+          items:
+            type: object
+            required: [timeMs, streamId, startTimeMs]
+            properties:
+              timeMs: {type: integer, format: int64}
+              streamId: {type: string}
+              startTimeMs: {type: integer, format: int64}
+              failure: {type: object}
+        startedCount: {type: integer, format: int64}
+        refusedCount: {type: integer, format: int64}
+        skippedCount: {type: integer, format: int64}
+        missedCount: {type: integer, format: int64}
+        problem: {type: string}
+    SchedulePage:
+      type: object
+      required: [schedules, cursor]
+      properties:
+        schedules: {type: array, items: {$ref: "#/components/schemas/Schedule"}}
+        cursor: {type: [string, "null"]}
+    SchedulePause:
+      type: object
+      properties:
+        reason: {type: string}
+    ScheduleTrigger:
+      type: object
+      required: [timeMs]
+      properties:
+        timeMs: {type: integer, format: int64}
     EffectStatus:
       type: object
       required: [readyCount, waitingPollCount, maxAttemptsPerSecond]

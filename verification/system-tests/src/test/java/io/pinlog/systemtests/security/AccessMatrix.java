@@ -122,6 +122,8 @@ final class AccessMatrix {
         message.setField(field, createLeaseToken("claim/a"));
       } else if (field.getName().equals("effect") && field.getRealContainingOneof() == null) {
         message.setField(field, EffectRequests.createName("claim", "pay"));
+      } else if (field.getName().equals("schedule") && field.getRealContainingOneof() == null) {
+        message.setField(field, fillFields(message.newBuilderForField(field)).build());
       }
     }
     message.getDescriptorForType().getFields().stream()

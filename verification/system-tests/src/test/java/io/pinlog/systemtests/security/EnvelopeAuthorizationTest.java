@@ -51,6 +51,9 @@ class EnvelopeAuthorizationTest {
       WRITE APPLICATION workflow.retry_task workflow.cancel_task workflow.request_cancel
       READ APPLICATION await retention.query_archive
       READ APPLICATION effect.get_status
+      READ APPLICATION store_query.schedule
+      WRITE APPLICATION schedule.pause schedule.resume schedule.trigger
+      DEPLOY APPLICATION schedule.put schedule.delete
       WRITE APPLICATION effect.await_grants effect.lease effect.heartbeat effect.complete
       WRITE APPLICATION effect.fail effect.return_lease
       READ APPLICATION store_query.search.search store_query.search.list_indexes

@@ -22,6 +22,7 @@ import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.FailEffectRequest;
 import io.pinlog.api.v1.HandoffRequest;
+import io.pinlog.api.v1.PutScheduleRequest;
 import io.pinlog.api.v1.ReleaseChunk;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.RetentionPolicy;
@@ -31,6 +32,7 @@ import io.pinlog.api.v1.RolloutPhase;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.SearchIndex;
 import io.pinlog.api.v1.SearchRequest;
+import io.pinlog.api.v1.TriggerScheduleRequest;
 import io.pinlog.client.DeployClient;
 import io.pinlog.local.cluster.Examples;
 import io.pinlog.systemtests.ClusterExtension;
@@ -165,6 +167,10 @@ class GrpcAuthorizationTest {
       case "GetEffectStatus" -> new Access(ROLE_READ, Scope.APPLICATION);
       case "PollEffects", "HeartbeatEffect", "CompleteEffect", "FailEffect" ->
           new Access(ROLE_WRITE, Scope.APPLICATION);
+      case "GetSchedule", "ListSchedules" -> new Access(ROLE_READ, Scope.APPLICATION);
+      case "PauseSchedule", "ResumeSchedule", "TriggerSchedule" ->
+          new Access(ROLE_WRITE, Scope.APPLICATION);
+      case "PutSchedule", "DeleteSchedule" -> new Access(ROLE_DEPLOY, Scope.APPLICATION);
       case "PurgeCluster" -> new Access(ROLE_ADMIN, Scope.CLUSTER);
       case "GetRetentionPolicy", "ListRetentionPolicies", "PreviewRetentionPolicy" ->
           new Access(ROLE_READ, Scope.APPLICATION);
@@ -196,6 +202,12 @@ class GrpcAuthorizationTest {
       completion.setNoEvent(true);
     } else if (request instanceof FailEffectRequest.Builder failure) {
       failure.setMessage("down");
+    } else if (request instanceof PutScheduleRequest.Builder put) {
+      AccessMatrix.fillFields(put);
+      put.getScheduleBuilder().setCron("@yearly").getSignalBuilder().setType("Filed");
+      return put.build();
+    } else if (request instanceof TriggerScheduleRequest.Builder trigger) {
+      trigger.setTimeMs(1_700_000_000_000L);
     } else if (request instanceof SearchRequest.Builder search) {
       search.setWhere("amount > 1");
     } else if (request instanceof SearchIndex.Builder index) {

@@ -83,6 +83,10 @@ class OpenApiTest {
           Map.entry("heartbeatEffect", "{leaseToken: LEASE, progress: 1}"),
           Map.entry("completeEffect", "{leaseToken: LEASE, noEvent: true}"),
           Map.entry("failEffect", "{leaseToken: LEASE, message: down, retryAfterMs: 0}"),
+          Map.entry(
+              "putSchedule",
+              "{cron: '@yearly', type: Filed, schemaVersion: 1, data: {shipmentId: s, claimant: c, amountCents: 5}}"),
+          Map.entry("triggerSchedule", "{timeMs: 1700000000000}"),
           Map.entry("createIndex", "{fields: [claimant]}"),
           Map.entry("failDelivery", "{deliveryId: '0:0'}"),
           Map.entry("handOffStream", "{owner: test}"),
@@ -187,6 +191,7 @@ class OpenApiTest {
     callOperation("deleteConsumerGroup", "claim");
     callOperation("deleteWorkflow", "claim");
     callOperation("deleteIndex", "claim");
+    callOperation("deleteSchedule", "claim");
     callOperation("deleteStream", "ledger");
   }
 

@@ -1,0 +1,299 @@
+package io.pinlog.engine.schedule;
+
+import io.pinlog.api.Failures;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.Schedules;
+import io.pinlog.api.v1.CancelWorkflowRequest;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.MissedRunRule;
+import io.pinlog.api.v1.OverlapRule;
+import io.pinlog.api.v1.Schedule;
+import io.pinlog.api.v1.ScheduleRun;
+import io.pinlog.api.v1.ScheduleStatus;
+import io.pinlog.api.v1.ScheduleStatusOrBuilder;
+import io.pinlog.api.v1.SignalRequest;
+import io.pinlog.api.v1.StoredSchedule;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Takes a schedule one step further, for the worker and the test kit alike. The caller stores the
+ * result only if the schedule has not changed since.
+ *
+ * <pre>
+ * due      --the missed-run rule, then the overlap rule--> waiting, or counted as missed or skipped
+ * waiting  --the previous workflow has closed------------> starting
+ * starting --the signal is accepted or finally refused---> a recent run
+ * </pre>
+ *
+ * <p>A signal is sent only for a run that is stored as starting, and its request ID makes it count
+ * once. So a former owner starts nothing that the current one would not.
+ */
+public final class ScheduleMachine {
+  /** The wakeup time of a schedule that has nothing left to do. */
+  public static final long NEVER = ScheduleTimes.NEVER;
+
+  static final int MAX_WAITING_COUNT = 1_000;
+
+  private static final int MAX_RECENT_COUNT = 20;
+  private static final int MAX_COUNTED_MISSES = 10_000;
+
+  /**
+   * So the recent runs cover two seconds, which a backup's cut of the partitions must not exceed.
+   */
+  private static final long MIN_DELAY_MS = 100;
+
+  private static final long MAX_DELAY_MS = 10_000;
+
+  /** The workflows of a schedule. Any method may block. */
+  public interface Host {
+    long getTimeMs();
+
+    boolean isOpen(String streamId);
+
+    /**
+     * Returns nothing if the workflow has this request ID. A lasting refusal is marked as final.
+     */
+    Optional<Failure> sendSignal(SignalRequest signal);
+
+    /** Cancels a workflow without its logic if {@code terminates}, and otherwise asks the logic. */
+    Optional<Failure> cancelWorkflow(CancelWorkflowRequest request, boolean terminates);
+  }
+
+  /** The successor of a schedule, and the time of its next step. */
+  public record Step(StoredSchedule next, long wakeupTimeMs) {}
+
+  private final StoredSchedule.Builder stored;
+  private final ScheduleStatus.Builder status;
+  private final Schedule schedule;
+  private final ScheduleTimes times;
+  private final Host host;
+  private final long nowMs;
+  private boolean isPreviousChecked;
+
+  private ScheduleMachine(StoredSchedule current, Host host) {
+    stored = current.toBuilder();
+    status = stored.getStatusBuilder();
+    schedule = status.getSchedule();
+    times = new ScheduleTimes(schedule);
+    this.host = host;
+    nowMs = host.getTimeMs();
+  }
+
+  public static Step runStep(StoredSchedule current, Host host) {
+    ScheduleMachine machine = new ScheduleMachine(current, host);
+    if (current.getStarting()) {
+      machine.startRun();
+    } else {
+      machine.admitRuns();
+      machine.selectRun();
+    }
+    StoredSchedule next = machine.times.buildSchedule(machine.stored);
+    boolean isDecided = next.getStarting() && !current.getStarting();
+    return new Step(next, isDecided ? machine.nowMs : machine.computeWakeupTime(next));
+  }
+
+  /** Returns the time of the first step after an edit, or on a new owner. */
+  public static long getFirstStepTime(StoredSchedule schedule) {
+    ScheduleStatus status = schedule.getStatus();
+    if (status.getWaitingTimesMsCount() > 0) {
+      return 0;
+    }
+    return status.getNextTimesMsCount() > 0 ? status.getNextTimesMs(0) : NEVER;
+  }
+
+  /**
+   * A backup may have a run as started, and yet lack its workflow, whose partition was cut earlier.
+   * So a restored schedule repeats its recent signals. Throws if one should be repeated again.
+   */
+  public static void confirmRecentRuns(StoredSchedule schedule, Host host) {
+    for (ScheduleRun run : schedule.getStatus().getRecentRunsList()) {
+      Optional<Failure> failure =
+          run.hasFailure()
+              ? Optional.empty()
+              : host.sendSignal(
+                  ScheduleEdits.createSignal(schedule.getStatus().getSchedule(), run.getTimeMs()));
+      if (failure.isPresent() && Failures.isRetryable(failure.get().getCode())) {
+        throw new PinlogException(failure.get());
+      }
+    }
+  }
+
+  static boolean hasRecentRun(ScheduleStatusOrBuilder status, long timeMs) {
+    return status.getRecentRunsList().stream().anyMatch(run -> run.getTimeMs() == timeMs);
+  }
+
+  private void admitRuns() {
+    long timeMs = status.getPaused() ? NEVER : times.findNextTime(stored.getCursorMs());
+    if (timeMs < nowMs - schedule.getToleranceMs()
+        && schedule.getMissedRuns() != MissedRunRule.MISSED_ALL) {
+      timeMs = dropMissedRuns(timeMs);
+    }
+    // Beyond either limit the cursor stays behind, and a later step continues.
+    for (int count = 0;
+        timeMs <= nowMs
+            && count < MAX_WAITING_COUNT
+            && status.getWaitingTimesMsCount() < MAX_WAITING_COUNT;
+        count++) {
+      admitRun(timeMs);
+      stored.setCursorMs(timeMs);
+      timeMs = times.findNextTime(timeMs);
+    }
+  }
+
+  /** Returns the first time that is left. */
+  private long dropMissedRuns(long firstMs) {
+    long endMs = nowMs - schedule.getToleranceMs();
+    if (schedule.getMissedRuns() == MissedRunRule.MISSED_LATEST) {
+      endMs = Math.min(endMs, times.findLastTime(firstMs, nowMs));
+    }
+    int count = 0;
+    for (long timeMs = firstMs;
+        timeMs < endMs && count < MAX_COUNTED_MISSES;
+        timeMs = times.findNextTime(timeMs)) {
+      count++;
+    }
+    status.setMissedCount(status.getMissedCount() + count);
+    if (count > 0) {
+      stored.setCursorMs(endMs - 1);
+    }
+    return times.findNextTime(endMs - 1);
+  }
+
+  private void admitRun(long timeMs) {
+    List<Long> waitingTimes = status.getWaitingTimesMsList();
+    if (waitingTimes.contains(timeMs) || hasRecentRun(status, timeMs)) {
+      return;
+    }
+    boolean isSkipped =
+        switch (schedule.getOverlap()) {
+          case OVERLAP_SKIP -> !waitingTimes.isEmpty() || isPreviousOpen();
+          // Without an open workflow, the first waiting run is about to become the previous one.
+          case OVERLAP_BUFFER_ONE -> waitingTimes.size() > (isPreviousOpen() ? 0 : 1);
+          case OVERLAP_REQUEST_CANCEL, OVERLAP_TERMINATE -> {
+            skipWaitingRuns();
+            yield false;
+          }
+          case OVERLAP_BUFFER_ALL, OVERLAP_ALLOW, UNRECOGNIZED -> false;
+        };
+    if (isSkipped) {
+      status.setSkippedCount(status.getSkippedCount() + 1);
+    } else {
+      status.addWaitingTimesMs(timeMs);
+    }
+  }
+
+  /** A newer run would cancel them as soon as they started. Triggered runs stay. */
+  private void skipWaitingRuns() {
+    int skippedCount = status.getWaitingTimesMsCount() - stored.getTriggeredTimesMsCount();
+    status
+        .setSkippedCount(status.getSkippedCount() + skippedCount)
+        .clearWaitingTimesMs()
+        .addAllWaitingTimesMs(stored.getTriggeredTimesMsList());
+  }
+
+  /** Moves the run that may start to the front of the waiting ones. */
+  private void selectRun() {
+    List<Long> candidates = listCandidates();
+    status.clearProblem();
+    if (candidates.isEmpty()) {
+      return;
+    }
+    Long timeMs = candidates.get(0);
+    boolean isPrevious =
+        stored.getOpenStreamId().equals(Schedules.createStreamId(schedule, timeMs));
+    if (schedule.getOverlap() != OverlapRule.OVERLAP_ALLOW && !isPrevious && isPreviousOpen()) {
+      cancelPreviousRun(timeMs);
+      return;
+    }
+    List<Long> others = removeTime(status.getWaitingTimesMsList(), timeMs);
+    status.clearWaitingTimesMs().addWaitingTimesMs(timeMs).addAllWaitingTimesMs(others);
+    stored.setStarting(true);
+  }
+
+  private List<Long> listCandidates() {
+    return status.getPaused() ? stored.getTriggeredTimesMsList() : status.getWaitingTimesMsList();
+  }
+
+  private void cancelPreviousRun(long timeMs) {
+    boolean terminates = schedule.getOverlap() == OverlapRule.OVERLAP_TERMINATE;
+    if (!terminates && schedule.getOverlap() != OverlapRule.OVERLAP_REQUEST_CANCEL) {
+      return;
+    }
+    // A logic gets one request. An operator may reopen a workflow, which must then close again.
+    String requestId = terminates ? "schedule-termination:" + timeMs : "schedule-cancellation";
+    host.cancelWorkflow(
+            CancelWorkflowRequest.newBuilder()
+                .setStreamId(stored.getOpenStreamId())
+                .setRequestId(requestId)
+                .setReason("The next run of schedule " + schedule.getName() + " is due")
+                .build(),
+            terminates)
+        .filter(failure -> !failure.getReason().equals("WORKFLOW_CLOSED"))
+        .ifPresent(failure -> setProblem("Cannot cancel the previous run", failure));
+  }
+
+  private void startRun() {
+    long timeMs = status.getWaitingTimesMs(0);
+    SignalRequest signal = ScheduleEdits.createSignal(schedule, timeMs);
+    Failure failure = host.sendSignal(signal).orElse(null);
+    if (failure != null && !failure.getFinal()) {
+      setProblem("Cannot start " + signal.getStreamId(), failure);
+      return;
+    }
+    ScheduleRun.Builder run =
+        status
+            .addRecentRunsBuilder()
+            .setTimeMs(timeMs)
+            .setStreamId(signal.getStreamId())
+            .setStartTimeMs(host.getTimeMs());
+    if (failure == null) {
+      status.setStartedCount(status.getStartedCount() + 1);
+      stored.setOpenStreamId(signal.getStreamId());
+    } else {
+      status.setRefusedCount(status.getRefusedCount() + 1);
+      run.setFailure(failure.toBuilder().setMessage("%.500s".formatted(failure.getMessage())));
+    }
+    if (status.getRecentRunsCount() > MAX_RECENT_COUNT) {
+      status.removeRecentRuns(0);
+    }
+    List<Long> waitingTimes = removeTime(status.getWaitingTimesMsList(), timeMs);
+    List<Long> triggeredTimes = removeTime(stored.getTriggeredTimesMsList(), timeMs);
+    status.clearProblem().clearWaitingTimesMs().addAllWaitingTimesMs(waitingTimes);
+    stored.setStarting(false).clearTriggeredTimesMs().addAllTriggeredTimesMs(triggeredTimes);
+  }
+
+  private boolean isPreviousOpen() {
+    if (!isPreviousChecked
+        && !stored.getOpenStreamId().isEmpty()
+        && !host.isOpen(stored.getOpenStreamId())) {
+      stored.clearOpenStreamId();
+    }
+    isPreviousChecked = true;
+    return !stored.getOpenStreamId().isEmpty();
+  }
+
+  private void setProblem(String action, Failure failure) {
+    status.setProblem("%s: %s: %.500s".formatted(action, failure.getCode(), failure.getMessage()));
+  }
+
+  /** A wait is checked after a tenth of the time for which it has lasted. */
+  private long computeWakeupTime(StoredSchedule next) {
+    ScheduleStatus nextStatus = next.getStatus();
+    long dueMs = nextStatus.getNextTimesMsCount() > 0 ? nextStatus.getNextTimesMs(0) : NEVER;
+    List<Long> candidates = next.getStarting() ? status.getWaitingTimesMsList() : listCandidates();
+    if (candidates.isEmpty()) {
+      return Math.max(dueMs, nowMs + 1);
+    }
+    long sinceMs = candidates.get(0);
+    for (ScheduleRun run : nextStatus.getRecentRunsList()) {
+      sinceMs = Math.max(sinceMs, run.getStartTimeMs());
+    }
+    long checkMs = nowMs + Math.max(MIN_DELAY_MS, Math.min(MAX_DELAY_MS, (nowMs - sinceMs) / 10));
+    return dueMs > nowMs ? Math.min(dueMs, checkMs) : checkMs;
+  }
+
+  private static List<Long> removeTime(List<Long> timesMs, long removedMs) {
+    return timesMs.stream().filter(timeMs -> timeMs != removedMs).toList();
+  }
+}

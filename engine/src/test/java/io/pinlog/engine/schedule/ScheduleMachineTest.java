@@ -1,0 +1,205 @@
+package io.pinlog.engine.schedule;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pinlog.api.Failures;
+import io.pinlog.api.Outcomes;
+import io.pinlog.api.Schedules;
+import io.pinlog.api.v1.CancelWorkflowRequest;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.MissedRunRule;
+import io.pinlog.api.v1.OverlapRule;
+import io.pinlog.api.v1.PauseScheduleRequest;
+import io.pinlog.api.v1.ScheduleName;
+import io.pinlog.api.v1.ScheduleRequest;
+import io.pinlog.api.v1.SignalRequest;
+import io.pinlog.api.v1.StoredSchedule;
+import io.pinlog.api.v1.TriggerScheduleRequest;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The rules for overlap and missed runs, on an hourly schedule. Hours count from its creation. */
+class ScheduleMachineTest implements ScheduleMachine.Host {
+  private static final long START_MS = Instant.parse("2030-01-01T00:00:00Z").toEpochMilli();
+  private static final long HOUR_MS = 3_600_000;
+
+  private final List<Long> startedHours = new ArrayList<>();
+  private final Map<String, Long> closeTimesMs = new HashMap<>();
+  private StoredSchedule stored = StoredSchedule.getDefaultInstance();
+  private long timeMs = START_MS;
+  private long runDurationMs;
+  private @Nullable Failure failure;
+
+  @ParameterizedTest
+  @CsvSource({
+    "SKIP, 1 4 7, 4",
+    "BUFFER_ONE, 1 2 4, 3",
+    "BUFFER_ALL, 1 2 3, 0",
+    "ALLOW, 1 2 3 4 5 6 7, 0",
+    "TERMINATE, 1 2 3 4 5 6 7, 0",
+    "REQUEST_CANCEL, 1 3 5, 3"
+  })
+  void overlapRuleDecidesWhileARunIsOpen(
+      String rule, String expectedHours, long expectedSkippedCount) {
+    runDurationMs = HOUR_MS * 22 / 10;
+    createSchedule(rule, "LATEST");
+    runUntil(7.1);
+    assertThat(formatStartedHours()).isEqualTo(expectedHours);
+    assertThat(stored.getStatus().getSkippedCount()).isEqualTo(expectedSkippedCount);
+    assertThat(
+            stored.getStatus().getStartedCount()
+                + stored.getStatus().getSkippedCount()
+                + stored.getStatus().getWaitingTimesMsCount())
+        .isEqualTo(7);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "LATEST, 4.5, 1 4 5, 2",
+    "LATEST, 4.01, 1 4 5, 2",
+    "SKIP, 4.5, 1 5, 3",
+    "SKIP, 4.01, 1 4 5, 2",
+    "ALL, 4.5, 1 2 3 4 5, 0"
+  })
+  void missedRunRuleDecidesAfterAnOutage(
+      String rule, double endHour, String expectedHours, long expectedMissedCount) {
+    createSchedule("BUFFER_ALL", rule);
+    runUntil(1.5);
+    timeMs = toTimeMs(endHour);
+    runUntil(5.5);
+    assertThat(formatStartedHours()).isEqualTo(expectedHours);
+    assertThat(stored.getStatus().getMissedCount()).isEqualTo(expectedMissedCount);
+  }
+
+  @Test
+  void longOutageLosesNoRunUnderTheRuleAll() {
+    createSchedule("BUFFER_ALL", "ALL");
+    timeMs = toTimeMs(2_500.1);
+    runUntil(2_500.9);
+    assertThat(startedHours).isEqualTo(LongStream.rangeClosed(1, 2_500).boxed().toList());
+  }
+
+  @Test
+  void longOutageKeepsTheLatestRun() {
+    createSchedule("SKIP", "LATEST");
+    timeMs = toTimeMs(500_000.5);
+    runUntil(500_000.6);
+    assertThat(startedHours).containsExactly(500_000L);
+  }
+
+  @Test
+  void pauseHasOnlyTriggeredRunsAndNoTimeRunsTwice() {
+    createSchedule("SKIP", "LATEST");
+    runUntil(1.5);
+    ScheduleName name = Schedules.createName("job", "hourly");
+    applyRequest(
+        ScheduleRequest.newBuilder().setPause(PauseScheduleRequest.newBuilder().setSchedule(name)));
+    runUntil(4.5);
+    for (int hour : List.of(3, 3, 1)) {
+      applyRequest(
+          ScheduleRequest.newBuilder()
+              .setTrigger(
+                  TriggerScheduleRequest.newBuilder().setSchedule(name).setTimeMs(toTimeMs(hour))));
+      runUntil(4.5);
+    }
+    applyRequest(ScheduleRequest.newBuilder().setResume(name));
+    runUntil(5.5);
+    // The clock steps back.
+    timeMs = toTimeMs(3.5);
+    runUntil(6.5);
+    assertThat(formatStartedHours()).isEqualTo("1 3 5 6");
+    assertThat(stored.getStatus().getMissedCount()).isZero();
+  }
+
+  @Test
+  void failedStartWaitsForAFixAndARefusedOneEnds() {
+    createSchedule("SKIP", "LATEST");
+    failure = Failures.createFailure(ErrorCode.LOGIC_FAILED, "bug");
+    runUntil(3.5);
+    assertThat(stored.getStatus().getProblem()).contains("job/hourly-2030-01-01T01:00:00Z", "bug");
+    failure = null;
+    runUntil(3.6);
+    failure = Outcomes.markFinal(Failures.createFailure(ErrorCode.REJECTED, "holiday"));
+    runUntil(4.5);
+    assertThat(formatStartedHours()).isEqualTo("1 3");
+    assertThat(stored.getStatus().getRecentRuns(2).getFailure().getMessage()).isEqualTo("holiday");
+    assertThat(stored.getStatus().getProblem()).isEmpty();
+  }
+
+  private void createSchedule(String overlap, String missedRuns) {
+    var request = ScheduleRequest.newBuilder();
+    request
+        .getPutBuilder()
+        .getScheduleBuilder()
+        .setStreamType("job")
+        .setName("hourly")
+        .setCron("@hourly")
+        .setOverlap(Schedules.parseRule(OverlapRule.class, overlap))
+        .setMissedRuns(Schedules.parseRule(MissedRunRule.class, missedRuns))
+        .getSignalBuilder()
+        .setType("Start");
+    applyRequest(request);
+  }
+
+  private void applyRequest(ScheduleRequest.Builder request) {
+    stored = ScheduleEdits.applyRequest(stored, request.build(), timeMs);
+  }
+
+  private void runUntil(double hour) {
+    for (long wakeupMs = ScheduleMachine.getFirstStepTime(stored); wakeupMs <= toTimeMs(hour); ) {
+      timeMs = Math.max(timeMs, wakeupMs);
+      ScheduleMachine.Step step = ScheduleMachine.runStep(stored, this);
+      stored = step.next();
+      wakeupMs = step.wakeupTimeMs();
+    }
+    timeMs = toTimeMs(hour);
+  }
+
+  private static long toTimeMs(double hour) {
+    return START_MS + Math.round(hour * HOUR_MS);
+  }
+
+  private String formatStartedHours() {
+    return startedHours.stream().map(String::valueOf).collect(Collectors.joining(" "));
+  }
+
+  @Override
+  public long getTimeMs() {
+    return timeMs;
+  }
+
+  @Override
+  public boolean isOpen(String streamId) {
+    return timeMs < closeTimesMs.getOrDefault(streamId, 0L);
+  }
+
+  @Override
+  public Optional<Failure> sendSignal(SignalRequest signal) {
+    if (failure == null) {
+      Instant time = Instant.parse(signal.getStreamId().substring("job/hourly-".length()));
+      startedHours.add((time.toEpochMilli() - START_MS) / HOUR_MS);
+      closeTimesMs.put(signal.getStreamId(), timeMs + runDurationMs);
+    }
+    return Optional.ofNullable(failure);
+  }
+
+  /** The logic ignores a request. */
+  @Override
+  public Optional<Failure> cancelWorkflow(CancelWorkflowRequest request, boolean terminates) {
+    if (terminates) {
+      closeTimesMs.remove(request.getStreamId());
+    }
+    return Optional.empty();
+  }
+}

@@ -1,0 +1,89 @@
+package io.pinlog.worker.schedule;
+
+import io.pinlog.api.Outcomes;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.CancelWorkflowRequest;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.FindRequestsRequest;
+import io.pinlog.api.v1.LoadStreamResponse;
+import io.pinlog.api.v1.SignalRequest;
+import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.client.Futures;
+import io.pinlog.client.StoreClient;
+import io.pinlog.client.WorkflowClient;
+import io.pinlog.engine.schedule.ScheduleMachine;
+import io.pinlog.worker.environment.WorkerEnvironment;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Connects {@link ScheduleMachine} to the cluster's workflows. Thread-safe. */
+final class ScheduleHost implements ScheduleMachine.Host {
+  private final WorkerEnvironment environment;
+  private final StoreClient store;
+  private final WorkflowClient workflows;
+
+  ScheduleHost(WorkerEnvironment environment, RequestExecutor cluster) {
+    this.environment = environment;
+    store = new StoreClient(cluster);
+    workflows = new WorkflowClient(cluster);
+  }
+
+  /** A wrong clock would move the cursor past runs that are not due. */
+  @Override
+  public long getTimeMs() {
+    return environment.getRecordTimeMs("of a schedule");
+  }
+
+  @Override
+  public boolean isOpen(String streamId) {
+    try {
+      LoadStreamResponse stream = Futures.await(store.loadHead(streamId));
+      return stream.hasHead() && stream.getHead().getStatus() == StreamStatus.STREAM_OPEN;
+    } catch (PinlogException e) {
+      if (e.getCode() != ErrorCode.STREAM_DELETED) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  @Override
+  public Optional<Failure> sendSignal(SignalRequest signal) {
+    Failure failure = awaitFailure(workflows.sendSignal(signal)).orElse(null);
+    if (failure == null || (failure.getCode() == ErrorCode.CONFLICT && isStored(signal))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        failure.getCode() == ErrorCode.STREAM_DELETED ? Outcomes.markFinal(failure) : failure);
+  }
+
+  /** An earlier attempt may have sent the signal of a definition that has been replaced since. */
+  private boolean isStored(SignalRequest signal) {
+    var request =
+        FindRequestsRequest.newBuilder()
+            .setStreamId(signal.getStreamId())
+            .addRequestIds(signal.getRequestId());
+    return Futures.await(store.findRequests(request.build())).getRequestsCount() > 0;
+  }
+
+  @Override
+  public Optional<Failure> cancelWorkflow(CancelWorkflowRequest request, boolean terminates) {
+    String streamId = request.getStreamId();
+    return awaitFailure(
+        terminates
+            ? workflows.cancelWorkflow(streamId, request.getRequestId(), request.getReason())
+            : workflows.requestCancellation(streamId, request.getRequestId(), request.getReason()));
+  }
+
+  private static Optional<Failure> awaitFailure(CompletableFuture<SignalResponse> step) {
+    try {
+      Futures.await(step);
+      return Optional.empty();
+    } catch (PinlogException e) {
+      return Optional.of(e.getFailure());
+    }
+  }
+}
