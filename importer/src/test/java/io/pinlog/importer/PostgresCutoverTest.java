@@ -25,6 +25,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 
 /** No claim is ever writable in both systems, and none stays writable in neither. */
@@ -276,6 +277,34 @@ final class PostgresCutoverTest extends PostgresTestBase {
     probers.add(
         SourceProber.start(cluster, cluster::getClusterId, 2, cluster::getConfigurationIndexes));
     importer.awaitExit();
+  }
+
+  @Test
+  void probeThatAStopInterruptsIsNotReported() throws Exception {
+    startStreaming();
+    CompletableFuture<Thread> probeThread = new CompletableFuture<>();
+    AtomicBoolean hasReported = new AtomicBoolean();
+    SourceProber prober =
+        SourceProber.start(
+            request -> {
+              hasReported.compareAndSet(false, request.getImportCommand().hasReportProbe());
+              return cluster.execute(request);
+            },
+            () -> {
+              probeThread.complete(Thread.currentThread());
+              while (!Thread.currentThread().isInterrupted()) {
+                LockSupport.park();
+              }
+              return cluster.getClusterId();
+            },
+            /* nodeId= */ 4,
+            cluster::getConfigurationIndexes);
+
+    probeThread.join();
+    prober.close();
+    probeThread.join().join();
+
+    assertThat(hasReported).isFalse();
   }
 
   @Test

@@ -131,7 +131,8 @@ public final class SourceProber implements AutoCloseable {
           resultsByConfiguration
               .computeIfAbsent(namespace.getConfiguration(), _ -> probeSource(namespace))
               .probe();
-      if (!partition.getProbesList().contains(probe)) {
+      // The failure of a probe that a stop has interrupted would hold the node's buckets back.
+      if (!timer.isShutdown() && !partition.getProbesList().contains(probe)) {
         reportedConfigurationIndexes.remove(groupId);
         ImportCommand.Builder command =
             ImportCommand.newBuilder()
