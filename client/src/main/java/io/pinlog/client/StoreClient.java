@@ -393,6 +393,16 @@ public final class StoreClient {
         StoreResponse::getPartitionState);
   }
 
+  /** Like {@link #getPartitionState}, but may omit the version counts, which are slow to read. */
+  public CompletableFuture<PartitionState> getPartitionConfiguration(int groupId) {
+    return executeQuery(
+        targetGroup(groupId),
+        StoreQuery.newBuilder()
+            .setGetPartitionState(Empty.getDefaultInstance())
+            .setOmitsVersionCounts(true),
+        StoreResponse::getPartitionState);
+  }
+
   /** Returns the records from {@code fromPosition} to the end of the stream. */
   public Stream<StreamRecord> scanRecords(String streamId, long fromPosition) {
     return PageIterator.streamInOrder(new RecordIterator(this::readStream, streamId, fromPosition));

@@ -40,6 +40,7 @@ import io.pinlog.core.placement.PartitionSplits;
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.raft.Checkpoint;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -496,7 +497,8 @@ public final class PartitionStateMachine extends HistoryStateMachine {
                   view, loadCatalog(view), query.getListUnusedSnapshots()));
       case RETENTION ->
           RetentionCommands.answerQuery(view, loadCatalog(view), slots, query.getRetention());
-      case GET_PARTITION_STATE -> response.setPartitionState(getPartitionState(view));
+      case GET_PARTITION_STATE ->
+          response.setPartitionState(getPartitionState(view, query.getOmitsVersionCounts()));
       case OPERATION_NOT_SET ->
           throw new IllegalStateException("A query without an operation passed validation");
     };
@@ -525,7 +527,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
     };
   }
 
-  private PartitionState getPartitionState(HistoryView view) {
+  private PartitionState getPartitionState(HistoryView view, boolean omitsVersionCounts) {
     StoredCatalog catalog = loadCatalog(view).getStored();
     return PartitionState.newBuilder()
         .setSlots(readSlots(view))
@@ -533,7 +535,8 @@ public final class PartitionStateMachine extends HistoryStateMachine {
         .addAllApplications(catalog.getApplicationsList())
         .addAllStreamTypes(catalog.getStreamTypesList())
         .setHasUnconvertedHandoffs(HandoffKeys.hasUnconvertedKeys(view))
-        .addAllVersionCounts(Statistics.listVersionCounts(view, readSlots(view)))
+        .addAllVersionCounts(
+            omitsVersionCounts ? List.of() : Statistics.listVersionCounts(view, readSlots(view)))
         .setFeatureLevel(StoredFeatureLevel.readLevel(view))
         .setRefusedDeliveryCount(Statistics.getRefusedDeliveryCount(view, readSlots(view)))
         .setStaleAppendCount(Statistics.getStaleAppendCount(view, readSlots(view)))

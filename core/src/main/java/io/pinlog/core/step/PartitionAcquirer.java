@@ -79,7 +79,10 @@ final class PartitionAcquirer {
     Request query =
         Request.newBuilder()
             .setGroupId(groupId)
-            .setStoreQuery(StoreQuery.newBuilder().setGetPartitionState(Empty.getDefaultInstance()))
+            .setStoreQuery(
+                StoreQuery.newBuilder()
+                    .setGetPartitionState(Empty.getDefaultInstance())
+                    .setOmitsVersionCounts(true))
             .build();
     continueAfter(
         host.executeWithoutBarrier(groupId, query),

@@ -113,6 +113,10 @@ class StreamDeletionTest extends PartitionFixture {
                 .getReason())
         .isEqualTo("WORKFLOW_DELETED");
     assertThat(listTablesThatName(CLAIM)).containsExactly(Table.DELETION_NOTICES);
+    StoreQuery.Builder withoutCounts = StoreQuery.newBuilder().setOmitsVersionCounts(true);
+    withoutCounts.getGetPartitionStateBuilder();
+    assertThat(getResult(executeQuery(withoutCounts)).getPartitionState())
+        .isEqualTo(getPartitionState().toBuilder().clearVersionCounts().build());
     assertThat(getPartitionState().getVersionCountsList())
         .hasSize(2)
         .allMatch(

@@ -62,7 +62,10 @@ final class BucketStreams {
 
   long readLogIndex(int bucket) {
     return sendQuery(
-            bucket, StoreQuery.newBuilder().setGetPartitionState(Empty.getDefaultInstance()))
+            bucket,
+            StoreQuery.newBuilder()
+                .setGetPartitionState(Empty.getDefaultInstance())
+                .setOmitsVersionCounts(true))
         .getPartitionState()
         .getAppliedIndex();
   }

@@ -88,7 +88,7 @@ public final class OutcomeEraser {
       new OutcomeSweeper(executor, slots).removeOutcomesOfDeletedStreams();
     } catch (PinlogException e) {
       if (e.getCode() == ErrorCode.INVALID_ARGUMENT
-          && Futures.await(store.getPartitionState(groupId)).getFeatureLevel()
+          && Futures.await(store.getPartitionConfiguration(groupId)).getFeatureLevel()
               < FeatureLevels.FOURTH_LEVEL) {
         return false;
       }

@@ -313,7 +313,7 @@ public final class OwnedPartition {
   }
 
   private void reconcileOwnership(long round) {
-    PartitionState state = Futures.await(localStore.getPartitionState(getGroupId()));
+    PartitionState state = Futures.await(localStore.getPartitionConfiguration(getGroupId()));
     List<CompletableFuture<OwnedApplication>> handoffs =
         state.getApplicationsList().stream().map(this::acquireApplication).toList();
     List<OwnedApplication> current = handoffs.stream().map(Futures::await).toList();

@@ -275,7 +275,7 @@ final class JdbcProjectionRunner extends ProjectionRunner {
 
   /** A later owner may already have reported a higher watermark than the one that was last read. */
   private void checkOwnership() {
-    await(store.getPartitionState(ownership.groupId())).getApplicationsList().stream()
+    await(store.getPartitionConfiguration(ownership.groupId())).getApplicationsList().stream()
         .filter(stored -> stored.getApplication().equals(ownership.deployment().getApplication()))
         .flatMap(stored -> stored.getRangesList().stream())
         .forEach(
@@ -318,7 +318,7 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     // Only an owner that has passed this check reports a watermark.
     return historyCheck.matchesBuilds(
         stored.listBuilds(),
-        await(store.getPartitionState(ownership.groupId())).getAppliedIndex(),
+        await(store.getPartitionConfiguration(ownership.groupId())).getAppliedIndex(),
         reportedWatermark.readWatermark());
   }
 

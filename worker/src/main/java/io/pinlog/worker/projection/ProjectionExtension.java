@@ -70,7 +70,9 @@ public final class ProjectionExtension implements WorkerExtension {
           .build();
     }
     boolean deployed =
-        await(new StoreClient(context.getExecutor()).getPartitionState(request.getGroupId()))
+        await(
+                new StoreClient(context.getExecutor())
+                    .getPartitionConfiguration(request.getGroupId()))
             .getApplicationsList()
             .stream()
             .flatMap(

@@ -22,7 +22,7 @@ public final class RemovedProjections {
     StoreClient store = new StoreClient(Partitions.requireSlots(executor, slots));
     List<String> names = new ArrayList<>();
     for (ApplicationOwnership application :
-        await(store.getPartitionState(groupId)).getApplicationsList()) {
+        await(store.getPartitionConfiguration(groupId)).getApplicationsList()) {
       // Reads need no owner, epoch or feature level.
       var reader =
           new OwnedApplication(

@@ -214,7 +214,7 @@ public final class BackgroundReplay {
   }
 
   private PartitionState readState(ReplicaReport replica) {
-    return await(createStore(replica).getPartitionState(replica.getGroupId()));
+    return await(createStore(replica).getPartitionConfiguration(replica.getGroupId()));
   }
 
   private static List<String> listStreamTypes(PartitionState state) {

@@ -55,7 +55,7 @@ public record ProjectionCheck(RequestExecutor executor, LedGroup group) {
         build ->
             build.getStreamType().equals(streamType)
                 && (includesForgetting || !build.getForgetsDeletedStreams());
-    return await(new StoreClient(executor).getPartitionState(group.getGroupId()))
+    return await(new StoreClient(executor).getPartitionConfiguration(group.getGroupId()))
         .getApplicationsList()
         .stream()
         .map(application -> application.getDeploymentsList().getLast())

@@ -96,7 +96,7 @@ final class PartitionStandby {
 
   /** Reads the shadow releases, and returns a request for the changes that follow. */
   private ReadChangesRequest.Builder readDeployments() {
-    PartitionState state = Futures.await(replica.getPartitionState(groupId));
+    PartitionState state = Futures.await(replica.getPartitionConfiguration(groupId));
     var request =
         ReadChangesRequest.newBuilder()
             .setMaxRecordCount(PAGE_RECORD_COUNT)

@@ -143,7 +143,7 @@ final class ReplayTask implements StreamTask {
   private Optional<StreamResult> replayDivergedStream(StreamHead head) {
     String streamId = head.getStreamId();
     // A rollback may have completed since the job started.
-    indexDeployments(await(store.getPartitionState(groupId)));
+    indexDeployments(await(store.getPartitionConfiguration(groupId)));
     DivergenceCheck check = new DivergenceCheck(context, streamId);
     List<StreamRecord> segments = check.listSegments();
     Set<Long> divergedPositions = new HashSet<>();
@@ -334,7 +334,7 @@ final class ReplayTask implements StreamTask {
     VersionAssignment assignment = findAssignment(streamId, pin);
     if (assignment == null) {
       // The version may have been deployed after the job started.
-      indexDeployments(await(store.getPartitionState(groupId)));
+      indexDeployments(await(store.getPartitionConfiguration(groupId)));
       assignment = findAssignment(streamId, pin);
     }
     if (assignment == null) {
