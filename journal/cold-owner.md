@@ -34,9 +34,34 @@ The step path became faster between the runs. No run of the earlier code finishe
 
 The first guess for those collections was metaspace. The log named the code cache: 1,040 copies of one workflow are compiled separately, and
 the serial collector runs a full collection for each 15% of that cache. Raising that to 70% gained nothing, and was undone: the old generation then filled instead, about every 85 s.
-A concurrent collector on one core was not tried. The default of two cores per node, which selects one, has not been measured with 1,040 releases.
 
-## Cost
+## The collector of a one-core worker
 
-A restarted one-core node loads for 45 s when idle, and for 79 to 84 s under that load, beside its warm-up. Its peers lead for it meanwhile, and its readiness ends that wait at 60 s.
-A release costs about 20 ms before compilation, of which over a quarter inflates each class a second time to find the annotated ones. That was not changed.
+In another run of that command, seven of eight full collections, of 0.6 to 1.0 s, were for the code cache. A failover compiles new code, so they tend to follow it.
+Five clusters then ran side by side on one 32-core machine and one disk, with the same command. Our time limit ended the runs with 1,040 releases before their audit, and Shenandoah's before its kill.
+
+| Releases | Worker's collector | Peak, steps/s | Longest pause, ms | All pauses of three workers, s | Worst step: pause; kill, s |
+|---|---|---|---|---|---|
+| 1,040 | Serial | 6,856 | 1,102 | 25 | 1.2; 1.4 |
+| | G1, goal 10 ms | 5,675 | 202 | 37 | 1.1; below 0.8 |
+| | G1, goal 50 ms | 5,442 | 243 | 30 | 1.2; below 0.8 |
+| | Generational Shenandoah | 6,022 | 3 | 0 | 1.1 |
+| 1 | Serial, three runs | 13,134; 10,527; 9,964 | 847; 540; 503 | 13 to 15 | 1.1; 1.2; **7.4** (pauses only) |
+| | G1, goal 10 ms | 11,558 | 126 | 30 | 1.7 |
+| | G1, goal 50 ms, three runs | 11,179; 9,510; 8,899 | 131; 172; 203 | 22 to 25 | 1.5; 1.7; **2.2** |
+| | G1, goal 100 ms, two runs | 9,625; 9,927 | 142; 194 | 22 | 1.7; **2.2** |
+| | Generational Shenandoah | 7,861 | 2 | 0 | **2.3** |
+
+G1 was chosen, with the goal of 10 ms that larger workers have. It costs 8 to 20% of the peak, and with one release its pauses of a node were no better. But a serial collection grows with the heap, and in a cluster of hundreds of nodes
+one would always coincide with a failover. Shenandoah costs too much. Choosing by the number of releases would not help a worker that started before they were deployed.
+
+## Loading
+
+A restarted one-core node loaded for 45 s when idle, and for 60 to 84 s under load, beside its warm-up.
+
+| Change | Effect |
+|---|---|
+| Components are found while the JAR is verified, and only a deploy hashes the files of libraries | `Release.load` alone takes 11 ms instead of 18 to 20. One restart under load took 34 s: 11 s of loading, 9 s of warm-up steps and 8 s of compilation |
+| Up to eight downloads overlap | Not timed alone |
+
+Inflating each file once is now most of the cost. Reading only the central directory would avoid it, but a JAR can have entries there that differ from those that its deploy checked.
