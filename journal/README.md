@@ -524,6 +524,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [Requests got another client's mismatch](bugs/start-mismatch-fails-other-requests.md)
 - [The starter packed other libraries than its POM listed](bugs/starter-packs-wrong-libraries.md)
 - [An accepted state could not be queried](bugs/state-exceeds-response.md)
+- [A backlog of steps starved a worker's other virtual threads](bugs/step-backlog-starved-virtual-threads.md)
 - [Stop permits did not always keep a majority](bugs/stop-permits-lost-a-majority.md)
 - [Eight stuck upcaster calls stopped all upcast reads of a worker](bugs/stuck-converters-keep-page-permits.md)
 - [Stuck converters took a thread for each partition](bugs/stuck-converters-take-all-threads.md)

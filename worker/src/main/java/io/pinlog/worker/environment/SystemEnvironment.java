@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import io.pinlog.api.ClockLimits;
 import io.pinlog.api.v1.ClusterTime;
 import io.pinlog.engine.Release;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
@@ -11,10 +12,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.LockSupport;
+import jdk.management.VirtualThreadSchedulerMXBean;
 import org.jspecify.annotations.Nullable;
 
 /** The environment of a real process. */
 public final class SystemEnvironment implements WorkerEnvironment {
+  private final VirtualThreadSchedulerMXBean scheduler =
+      ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
   private volatile @Nullable ClusterTime clusterTime;
 
   /**
@@ -84,6 +89,18 @@ public final class SystemEnvironment implements WorkerEnvironment {
   @Override
   public void sleepFor(Duration duration) throws InterruptedException {
     Thread.sleep(duration);
+  }
+
+  /**
+   * A carrier reads one queue of the scheduler until that is empty, and {@link Thread#yield} puts
+   * the caller back into that queue. The threads that a platform thread has started or woken are in
+   * other queues, and would not run while the caller has work.
+   */
+  @Override
+  public void yieldCarrier() {
+    if (scheduler.getQueuedVirtualThreadCount() > 0) {
+      LockSupport.parkNanos(1);
+    }
   }
 
   @Override

@@ -54,6 +54,12 @@ public interface WorkerEnvironment {
     awaitCompletion(new CompletableFuture<>(), duration);
   }
 
+  /** Lets the virtual threads that wait for a carrier run, which cannot preempt the caller. */
+  @SuppressWarnings("ThreadPriorityCheck")
+  default void yieldCarrier() {
+    Thread.yield();
+  }
+
   /** Runs {@code task} on a daemon thread that does not occupy a carrier of virtual threads. */
   void startPlatformThread(String name, Runnable task);
 

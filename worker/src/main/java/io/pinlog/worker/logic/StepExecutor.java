@@ -106,7 +106,7 @@ public final class StepExecutor implements Executor {
           if (threadCount.get() > CORE_COUNT) {
             return;
           }
-          yieldCarrier();
+          environment.yieldCarrier();
           sliceStartNanos = environment.getNanoTime();
         }
       }
@@ -115,12 +115,6 @@ public final class StepExecutor implements Executor {
     } finally {
       threadCount.decrementAndGet();
     }
-  }
-
-  @SuppressWarnings(
-      "ThreadPriorityCheck") // Virtual threads, such as a handoff's, cannot preempt this one.
-  private static void yieldCarrier() {
-    Thread.yield();
   }
 
   private @Nullable Runnable pollTask() {

@@ -28,6 +28,39 @@ class StepExecutorTest {
     }
   }
 
+  /** Each platform thread submits to a queue of its own, which a busy carrier may never read. */
+  @Test
+  void otherVirtualThreadsRunDuringABacklog() throws InterruptedException {
+    StepExecutor executor = new StepExecutor(new SystemEnvironment(), () -> {});
+    CompletableFuture<Boolean> backlogEnd = new CompletableFuture<>();
+    LongAdder runCount = new LongAdder();
+    try {
+      for (int index = 0; index < 1_000_000; index++) {
+        executor.execute(
+            () -> {
+              long endNanos =
+                  System.nanoTime() + 1_000_000L * Runtime.getRuntime().availableProcessors();
+              while (!backlogEnd.isDone() && System.nanoTime() - endNanos < 0) {
+                Thread.onSpinWait();
+              }
+              runCount.increment();
+            });
+      }
+      for (int index = 0; index < 32; index++) {
+        executor.checkBacklog();
+        CompletableFuture<Boolean> started = new CompletableFuture<>();
+        Thread.ofPlatform()
+            .start(() -> Thread.startVirtualThread(() -> started.complete(true)))
+            .join();
+
+        assertThat(started).succeedsWithin(Duration.ofSeconds(30));
+      }
+      assertThat(runCount.sum()).isLessThan(1_000_000);
+    } finally {
+      backlogEnd.complete(true);
+    }
+  }
+
   @Test
   void noTaskIsLostWhileThreadsStartAndEnd() {
     StepExecutor executor = new StepExecutor(new SystemEnvironment(), () -> {});
