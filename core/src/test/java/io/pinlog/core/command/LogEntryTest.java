@@ -27,7 +27,7 @@ final class LogEntryTest {
         payload { data: "p" } delivered_payload { data: "d" } time_ms: 4 digest: "g"
         decisions { name: "a" } decisions { name: "b" } pin { logic_version: 5 } task_id: "t"
         completion {} delivery_id {} refused_signal {} reset {} tombstone {} state_sample {}
-        previous_state: "s" notice {}
+        previous_state: "s" notice {} trace { span_id: 8 } caller: "c" effect_receipt: 9
         """,
             StreamRecord.class);
     assertThat(record.getAllFields().keySet())
@@ -57,6 +57,8 @@ final class LogEntryTest {
                 .clearStateSample()
                 .clearPreviousState()
                 .clearNotice()
+                .clearCaller()
+                .clearEffectReceipt()
                 .clearTimeMs()
                 .clearCompletion()
                 .clearRefusedSignal()

@@ -1,0 +1,90 @@
+package io.pinlog.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pinlog.api.Slots;
+import io.pinlog.api.v1.ConsumerBatch;
+import io.pinlog.api.v1.ConsumerGroup;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.SlotRange;
+import io.pinlog.api.v1.StoreQuery;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Counts the requests of a consumer to many partitions, whose leaders hold its waiting probes. */
+@Timeout(120)
+class GroupConsumerTest {
+  private static final int PARTITION_COUNT = 1024;
+  private static final int SLOTS_PER_PARTITION = Slots.COUNT / PARTITION_COUNT;
+
+  private final Map<Integer, CompletableFuture<Response>> waitingProbes = new ConcurrentHashMap<>();
+  private final Set<Integer> readySlots = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger requestCount = new AtomicInteger();
+  private final GroupConsumer consumer =
+      new GroupConsumer(
+          new GroupCalls(this::executeRequest, ConsumerGroup.newBuilder().setName("a").build(), 1),
+          IntStream.range(0, PARTITION_COUNT).mapToObj(GroupConsumerTest::getSlots).toList());
+
+  @Test
+  void pollsShareOneProbeOfEachPartitionAndReadOnlyTheReadyOnes() throws InterruptedException {
+    assertThat(consumer.pollBatch(Duration.ofSeconds(1)).getChangesList()).isEmpty();
+    assertThat(consumer.pollBatch(Duration.ofSeconds(1)).getChangesList()).isEmpty();
+    assertThat(requestCount.getAndSet(0)).isEqualTo(PARTITION_COUNT);
+
+    for (int partition = 0; partition < 50; partition++) {
+      SlotRange slots = getSlots(20 * partition);
+      readySlots.add(slots.getStart());
+      waitingProbes.get(slots.getStart()).complete(createProbe(slots));
+    }
+    ConsumerBatch batch = consumer.pollBatch(Duration.ofSeconds(60));
+    consumer.acknowledgeBatch(batch.getReceipt());
+
+    assertThat(batch.getChangesList()).hasSize(50).doesNotHaveDuplicates();
+    assertThat(requestCount).as("a probe, a read, a lease and an ack each").hasValue(4 * 50);
+  }
+
+  private CompletableFuture<Response> executeRequest(Request request) {
+    requestCount.incrementAndGet();
+    StoreQuery query = request.getStoreQuery();
+    if (query.getConsumerGroup().getProbeWaitMs() > 0) {
+      return waitingProbes.computeIfAbsent(request.getSlot(), slot -> new CompletableFuture<>());
+    } else if (query.hasConsumerGroup()) {
+      return CompletableFuture.completedFuture(createProbe(request.getPartitionSlots()));
+    }
+    Response.Builder response = Response.newBuilder();
+    if (query.hasReadChanges()) {
+      response
+          .getStoreBuilder()
+          .getReadChangesBuilder()
+          .setCursor(query.getReadChanges().getCursor())
+          .addChangesBuilder()
+          .setStreamId("log/" + request.getSlot());
+    }
+    return CompletableFuture.completedFuture(response.build());
+  }
+
+  private Response createProbe(SlotRange slots) {
+    Response.Builder response = Response.newBuilder();
+    response
+        .getStoreBuilder()
+        .getConsumerGroupBuilder()
+        .getProbeBuilder()
+        .setIsReady(readySlots.contains(slots.getStart()))
+        .getCheckpointBuilder()
+        .setSlots(slots);
+    return response.build();
+  }
+
+  private static SlotRange getSlots(int partition) {
+    return Slots.createRange(
+        partition * SLOTS_PER_PARTITION, (partition + 1) * SLOTS_PER_PARTITION);
+  }
+}
