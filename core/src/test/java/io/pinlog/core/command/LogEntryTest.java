@@ -101,6 +101,7 @@ final class LogEntryTest {
             .setStreamId(STREAM.getStreamId())
             .setEpoch(6)
             .setExpectedPosition(7)
+            .setUseClusterTime(true) // The leader resolves it, so replicas skip it.
             .setHeadSnapshots(ByteString.copyFromUtf8("s"))
             .addRecords(record);
     return Request.newBuilder()
