@@ -67,6 +67,7 @@ public final class NodeConnection {
   private final SendWindow<Call> window = new SendWindow<>();
   private final DelayLimit delayLimit = new DelayLimit();
   private final Failure overloadFailure;
+  private final LateCalls lateCalls;
   private final Map<Long, Call> sentCalls = new HashMap<>();
 
   /** The sent calls that have been routed again. A late success still completes them. */
@@ -102,6 +103,7 @@ public final class NodeConnection {
         Failures.createFailure(
             ErrorCode.OVERLOADED,
             "Node " + address + " is overloaded, so the request was not sent");
+    this.lateCalls = new LateCalls(loop, overloadFailure);
     this.lastError = describeSilence();
     this.batcher =
         new MessageBatcher<>(
@@ -185,6 +187,7 @@ public final class NodeConnection {
     return CompletableFuture.supplyAsync(
         () -> {
           closed = true;
+          lateCalls.failAllCalls();
           List<ManagedChannel> channels = stream == null ? List.of() : List.of(stream.channel);
           closeStream(Router.CLOSED_FAILURE);
           return channels;
@@ -264,17 +267,16 @@ public final class NodeConnection {
 
   private void sendWaitingCalls() {
     long nowNanos = router.environment.getNanoTime();
-    List<Call> lateCalls = new ArrayList<>();
+    List<Call> skipped = new ArrayList<>();
     List<Call> calls =
         window.acquireWaitingItems(
-            call ->
-                (call.isAboutToExpire(nowNanos) || call.future.isDone()) && lateCalls.add(call));
+            call -> (call.isAboutToExpire(nowNanos) || call.future.isDone()) && skipped.add(call));
     if (!calls.isEmpty()) {
       writeCalls(calls);
     }
-    if (!lateCalls.isEmpty()) {
+    if (!skipped.isEmpty()) {
       window.setNewestFirst(true);
-      lateCalls.forEach(call -> call.failWithRefusal(overloadFailure));
+      lateCalls.addCalls(skipped);
     }
   }
 
@@ -383,9 +385,8 @@ public final class NodeConnection {
   private void expireCalls() {
     long nowNanos = router.environment.getNanoTime();
     if (responsive) {
-      window
-          .removeWaitingItems(call -> call.isExpired(nowNanos) || call.future.isDone())
-          .forEach(call -> call.failWithRefusal(overloadFailure));
+      lateCalls.addCalls(
+          window.removeWaitingItems(call -> call.isExpired(nowNanos) || call.future.isDone()));
     }
     List<Call> calls = removeUnsentCalls(call -> call.isExpired(nowNanos));
     List<Call> unanswered =

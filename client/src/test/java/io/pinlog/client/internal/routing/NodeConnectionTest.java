@@ -6,9 +6,11 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
+import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.ErrorCode;
@@ -93,6 +95,28 @@ final class NodeConnectionTest {
     assertThat(error).hasMessageContaining("was not sent");
     assertThat(PinlogException.from(error).getCode()).isEqualTo(ErrorCode.OVERLOADED);
     assertThat(node.requestCount.get()).isLessThanOrEqualTo(8_192);
+  }
+
+  @Test
+  void lateCallsFailInSlicesBetweenOtherTasks() {
+    EventLoop loop = loops.next();
+    LateCalls lateCalls = new LateCalls(loop, Failures.createFailure(ErrorCode.OVERLOADED, "late"));
+    List<Call> calls =
+        Stream.generate(() -> new Call(APPEND, Duration.ZERO, 0))
+            .limit(10L * LateCalls.SLICE_CALL_COUNT)
+            .toList();
+
+    long firstSliceCount =
+        CompletableFuture.supplyAsync(
+                () -> {
+                  lateCalls.addCalls(calls);
+                  return calls.stream().filter(call -> call.future.isDone()).count();
+                },
+                loop)
+            .join();
+
+    assertThat(firstSliceCount).isEqualTo(LateCalls.SLICE_CALL_COUNT);
+    await().until(() -> calls.stream().allMatch(call -> call.future.isCompletedExceptionally()));
   }
 
   private CompletableFuture<Response> sendAppend() {
