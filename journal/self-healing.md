@@ -45,10 +45,11 @@ A disk from before its node joined the group still needs that command, which the
 `TokenWitness` has the argument. Five voters get no token: a majority can form without the holder and the witness, and one node down plus one restart leaves them a majority anyway.
 A crash with one node down still waits for both. The survivors cannot tell it from a disk that has forgotten a commit with the missing node.
 
-Two first attempts failed:
+Three first attempts failed:
 
 - Any follower as the witness. The leader can then recover another incarnation unseen. It can also remove the witness, and commit that with the recovering holder as "all voters" of the remaining two. So the holder or the witness must lead, and a change of term or voters voids the token.
 - Asking once, right after the leadership handoff. The first test with real sockets stored tokens for one of three groups, because the others were still electing. The holder now waits for that election, for a second at most.
+- Letting a leader with a token still transfer. In a loaded test, a transfer began 7 ms before the stop, because its target had only just become eligible. The target's new term voided the token, it lacked the stopped node's vote, and the group waited for the third node. A leader that has asked for a token now starts no transfer (`leaderWithATokenStartsNoTransfer`).
 
 ## Checks
 

@@ -27,6 +27,7 @@ public final class Leader implements Requester {
   private long quorumContactMs;
   private long transferTargetId;
   private long transferDeadlineMs;
+  private boolean witnessSelected;
   private boolean timeoutNowDue;
 
   /** A follower is caught up if it has applied this index, a commit index of the recent past. */
@@ -176,7 +177,14 @@ public final class Leader implements Requester {
     return transferTargetId;
   }
 
+  /**
+   * Does nothing once this leader has asked for a restart token. The target's new term would void
+   * the token, and it may need the vote of this replica, which is about to stop.
+   */
   public void startTransfer(long voterId, String reason) {
+    if (witnessSelected) {
+      return;
+    }
     context.environment.reportLeadershipEvent(
         "transferring to node %016x, because %s".formatted(voterId, reason));
     transferTargetId = voterId;
@@ -338,12 +346,15 @@ public final class Leader implements Requester {
 
   /** Returns the follower to ask for a restart token, or 0. */
   long selectWitness() {
-    return followers.stream()
-        .filter(follower -> follower.trusted && isResponsive(follower))
-        .filter(follower -> transferTargetId == 0 && canUseWitness(follower.peerId))
-        .max(Comparator.comparingLong(follower -> follower.responseMs))
-        .map(follower -> follower.peerId)
-        .orElse(0L);
+    long witnessId =
+        followers.stream()
+            .filter(follower -> follower.trusted && isResponsive(follower))
+            .filter(follower -> transferTargetId == 0 && canUseWitness(follower.peerId))
+            .max(Comparator.comparingLong(follower -> follower.responseMs))
+            .map(follower -> follower.peerId)
+            .orElse(0L);
+    witnessSelected |= witnessId != 0;
+    return witnessId;
   }
 
   /** Returns the index up to which no responsive follower needs entries from the cache. */

@@ -36,6 +36,26 @@ class RestartTokenTest {
     scenario.checkRecovery();
   }
 
+  /**
+   * The target of a transfer would raise its term, and could not win once the leader has stopped.
+   */
+  @Test
+  void leaderWithATokenStartsNoTransfer() {
+    scenario.crashNode(C);
+    scenario.runFor(1_000);
+    scenario.getProcess(A).host.requestRestartTokens();
+    scenario.runFor(50);
+    scenario.deliverOnly((link, _) -> link.senderId() == A);
+    var _ = scenario.getReplica(A).transferLeadership(B);
+    scenario.runFor(50);
+    scenario.cluster.getNode(A).stopGracefully();
+
+    scenario.connectOnly(A, B);
+    scenario.startNode(A);
+    scenario.waitUntil(() -> !scenario.getStatus(A).recovering());
+    scenario.commitWrite(scenario.getStatus(A).leaderId());
+  }
+
   @Test
   void tokenSurvivesAReboot() {
     scenario.crashNode(C);
