@@ -207,3 +207,33 @@ Only other tests cover these:
 - Feature level 1 under the audit's clients. `bench upgrade` sends only counter signals.
 - With `--address`: archives and imports from PostgreSQL. So no power loss has tested an archive's fsyncs.
 - P6 at half of the peak load. The audit's own rate is about 700 requests a second.
+
+## Later tests on real processes
+
+A model that wrote none of the code tested the changes of release 0.4.0 through HTTP and the command line, with its own clients and checker. It found each defect by reading, and then showed it with and without its trigger.
+
+| Defect | Outcome |
+|---|---|
+| Before a finalization, a closed workflow was archived with the release that computes another state for it. Its result changed for good, and the finalization then passed | Fixed in 4b7d17d4 |
+| After two takeovers, a reset stored that wrong state, because it compared only the last two releases | Fixed in 4b7d17d4 |
+| A consistent search had that release's value, while a query had the shadow's | Fixed in 5263f0ce |
+| If the second takeover was the fix, a query got the faulty release's result and reverted the fix, and the archive kept that result | Fixed in 1e205ed7 |
+| After a split, a consumer group's checkpoint stayed inside a window, and blocked deletions | Fixed in 9d844ff6 |
+| A trigger of a time that ran more than 20 runs ago terminated the open run, and started none | Reported |
+
+The first four have one cause: several components each choose the release that speaks for a stream. The transfer model found none of them.
+
+These found nothing:
+
+| Test | Size |
+|---|---|
+| Backups to a directory and to MinIO, under kills, pauses, power failures, outages of MinIO, splits, purges and rollouts. Restores, some interrupted, were compared with the clients' record: records, replies, refusals, rows, searches and cursors | 3 runs, 6 restores, up to 54,000 records |
+| Remote effects, a consumer group and events in one of those runs | 1,500 completions, 3,900 acknowledgements |
+| Transfers interrupted at a chosen file operation, then a scrub and repeated request IDs, with 300 KB for filters | 12 interruptions, 550,000 appended records beside the bulk |
+| Transfers between 0.3.0 and this build in both directions, backups across the upgrade, and restores that lose a node | 1 run |
+| Finalization of 15 kinds of history on which the new release differs, and their rollback | 30 takeovers |
+| A remote effect in 5 states, with 11 repairs and rollouts | 55 cases |
+| A migration of timers while they fire and a node is killed | 600 workflows |
+| Schedules through a kill, a pause, a split and a restore | 15 schedules |
+
+Corrupt objects in S3, gray failures beyond the audit's, stop permits, clock jumps and the fix of `projection wait` were only read.

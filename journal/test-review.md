@@ -204,9 +204,22 @@ A model that wrote none of these changes compared them with release 0.3.0, by re
 | `ErasureTest` | Partly. `ArchiveTest` covers a late upload's key, but no test combines it with a deletion |
 | The transfer model | Looser in three ways: it omits resets that change no balance and loans that another version decides again, and every deploy passes `--bind all` |
 
+A second model that wrote none of these changes read each diff.
+
+| Test | Verdict |
+|---|---|
+| `ProjectorHistory` | It follows the binding table, event by event. Stricter: the current projector must apply each event that it reads. Looser: an event that only another release reads may be omitted if the current logic stores it too, and any newer deployed projector may apply it, not only the bound one. 0dbcb064 also counts as newer a JAR that was offered beside another row version |
+| `RunTransferTarget` | As strict: it inlines the checks of 0.3.0's `verifyFiles`, which now also decodes entries. No fuzz target covers `IncrementalImport` |
+| `IncrementalTransferTest` | Stricter: it no longer accepts a refused transfer, and forbids `staged.tmp`. One test interrupts after 20 chunks instead of 10, with the same bounds on its bytes |
+| `SearchTest`, `SearchChecker` | Stricter: the old test asserted the omission. The checker allows incomplete searches, but compares that flag with the workflows that have no result |
+| `ClusterClockTest` | As strict. After a step ahead, a node deliberately refuses steps until a peer answers |
+| `RolloutPlanningTest`, `RolloutSimulationTest` | Deliberately looser: a shadow ends after the open streams are verified, but must remain a fallback until all are. The model has no query results, and passed with two [wrong answers](promise-audit.md#later-tests-on-real-processes) |
+| `ApplicationOperator.repairDeployment` | Only the final repair changes, and no check: each failed finalization must still have a faulty release as its cause |
+| `ReplayThrottleTest` | The same exact assertion, of a deliberately shorter interval |
+
 Not reviewed yet:
 
 - `ResetTimerPropertyTest`, which is weaker: it skips its oracle when a named timer fires late. `ResetExhaustiveTest` replaces `ResetPeriodicTimerTest`.
 - The simulator and the audit accept a refusal of any state since the request's first attempt. The tests of the attempt fences are deleted.
-- `ProjectorHistory` permits the omission of a newer version's event, and counts `EVENT_DROPPED` more broadly.
+- The transfer model counts `EVENT_DROPPED` more broadly.
 - The supplier tests that `BindingModelTest` and the text scenarios replace, and the projection tests that `LifecycleTest` replaces.
