@@ -36,6 +36,22 @@ Details that mattered:
 - The outcome's record holds a hash of the request that ended the lease. That tells a repeated `complete` from a former holder's, also when both have the same result.
 - Lease IDs are random. A counter would repeat after a restore.
 
+## Measurements
+
+Three nodes with 16 partitions and a one-off Java client shared six cores of a busy machine. Each workflow has one effect, and no effect was leased twice.
+The first version sent an offer after every enqueue and every lease. The second sends one only for new effects, and reads the store only when its buffer is half empty.
+Each column has three warm runs. The two versions did not alternate, and the machine's load varied, so their difference is no measured gain.
+
+| Load | First version | Second version |
+|---|---|---|
+| A backlog of 40,000, 16 pollers of 100: effects/s | 7,400 to 7,600 | 7,400 to 10,800. The two cold runs had 1,900 and 4,200 |
+| 20/s: from the signal to the lease, p50 and p99 | 9 to 11 ms, 22 to 41 ms | 8 to 10 ms, 23 to 30 ms |
+| 500/s: from the signal to the applied result, p50 and p99 | 49 to 72 ms, 121 to 154 ms | 22 to 44 ms, 72 to 100 ms |
+| A limit of 200/s: the rate, and the most leases received in one second | 200, 222 | 199 to 202, 226 |
+
+The bucket admits 221 in one second. The receiver can see more, because leases take different times to commit.
+With 128 partitions on the same cores, two cold runs of the first version had 1,800 and 3,700 effects/s, and a p50 of 15 and 18 ms to the lease. No larger cluster was measured.
+
 ## Tests
 
 `RemoteEffectTest` has each interface and each combination on three nodes. Its fault test compares the histories with the acknowledged completions, through kills, a pause, a split and expiring leases.

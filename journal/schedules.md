@@ -23,7 +23,12 @@ Details that mattered:
 - Waiting runs are a list apart from the cursor. With the cursor alone, a run that waited for the previous one would count as missed.
 - Cron dialects differ on six fields, and on a day of the month together with a weekday. Both are refused.
 
+## Measurements
+
+Three nodes shared six cores of a busy machine. 2,000 schedules were all due at the same instant, every 5 s, for five rounds in each of three runs: two with 16 partitions, and one with 128.
+Half of a round's workflows had started after 160 to 510 ms, and the last after 220 to 840 ms. Creating the 2,000 took 1.3 to 2.2 s, and a page of the listing 120 to 360 ms.
+
 ## Tests
 
 `ScheduleMachineTest` has each rule in virtual time, and `CronExpressionTest` a year of days in every zone. `ScheduleTest` requires one workflow for every second of 12 schedules,
-through a kill, a split, a pause, a restart of all nodes and a restore. No test forces a backup's cut between a run and its workflow.
+through a kill, a split, a pause, a restart of all nodes and a restore. `StoredScheduleTest` has the cut between a run and its workflow.

@@ -37,7 +37,6 @@ import io.pinlog.engine.MigrationDiff;
 import io.pinlog.engine.ProjectionDefinition;
 import io.pinlog.engine.ProjectorSelection;
 import io.pinlog.engine.Release;
-import io.pinlog.engine.RowStore;
 import io.pinlog.engine.SearchFields;
 import io.pinlog.engine.StateChanges;
 import io.pinlog.engine.StepResult;
@@ -583,23 +582,6 @@ public final class WorkflowTester implements AutoCloseable {
           .flatMap(release -> release.findEffect(task.getDecision().getName()).stream())
           .filter(effect -> effect.canReadRequest(task.getDecision().getPayload()))
           .findFirst();
-    }
-  }
-
-  private record MemoryRowStore(Map<String, ByteString> rows) implements RowStore {
-    @Override
-    public @Nullable ByteString getRow(String key) {
-      return rows.get(key);
-    }
-
-    @Override
-    public void putRow(String key, ByteString json) {
-      rows.put(key, json);
-    }
-
-    @Override
-    public void deleteRow(String key) {
-      rows.remove(key);
     }
   }
 }

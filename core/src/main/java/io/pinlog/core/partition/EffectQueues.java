@@ -82,6 +82,7 @@ final class EffectQueues {
                 "Expected a task for the queue key " + Hashes.formatHex(key) + ", found none");
           }
           if (!limit.tryAdd(task)) {
+            page.setHasMore(true);
             return false;
           }
           Task.Builder header = task.toBuilder();

@@ -9,6 +9,7 @@ import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.PutScheduleRequest;
 import io.pinlog.api.v1.Schedule;
 import io.pinlog.api.v1.ScheduleRequest;
+import io.pinlog.api.v1.ScheduleRun;
 import io.pinlog.api.v1.ScheduleStatus;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.StoredSchedule;
@@ -92,7 +93,17 @@ public final class ScheduleEdits {
           ErrorCode.INVALID_ARGUMENT,
           "expected a time up to %s to trigger, found %s"
               .formatted(Instant.ofEpochMilli(timeMs), Instant.ofEpochMilli(runTimeMs)));
-    } else if (ScheduleMachine.hasRecentRun(status, runTimeMs)
+    }
+    for (ScheduleRun run : status.getRecentRunsList()) {
+      if (run.getTimeMs() == runTimeMs && run.hasFailure()) {
+        throw createException(
+            status.getSchedule(),
+            ErrorCode.CONFLICT,
+            "the run %s was finally refused, so trigger another second: %s"
+                .formatted(run.getStreamId(), run.getFailure().getMessage()));
+      }
+    }
+    if (ScheduleMachine.hasRecentRun(status, runTimeMs)
         || next.getTriggeredTimesMsList().contains(runTimeMs)) {
       return;
     } else if (!status.getWaitingTimesMsList().contains(runTimeMs)) {

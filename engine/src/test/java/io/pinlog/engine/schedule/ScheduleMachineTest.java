@@ -1,6 +1,7 @@
 package io.pinlog.engine.schedule;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pinlog.api.Failures;
 import io.pinlog.api.Outcomes;
@@ -135,6 +136,12 @@ class ScheduleMachineTest implements ScheduleMachine.Host {
     assertThat(formatStartedHours()).isEqualTo("1 3");
     assertThat(stored.getStatus().getRecentRuns(2).getFailure().getMessage()).isEqualTo("holiday");
     assertThat(stored.getStatus().getProblem()).isEmpty();
+    var trigger =
+        TriggerScheduleRequest.newBuilder()
+            .setSchedule(Schedules.createName("job", "hourly"))
+            .setTimeMs(toTimeMs(4));
+    assertThatThrownBy(() -> applyRequest(ScheduleRequest.newBuilder().setTrigger(trigger)))
+        .hasMessageContainingAll("trigger another second", "holiday");
   }
 
   private void createSchedule(String overlap, String missedRuns) {

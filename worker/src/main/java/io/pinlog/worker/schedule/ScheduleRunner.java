@@ -79,8 +79,8 @@ public final class ScheduleRunner {
         partition.getApplications().stream()
             .map(owned -> owned.deployment().getApplication())
             .toList();
-    if (partition.getFeatureLevel() >= FeatureLevels.FOURTH_LEVEL
-        && loadedApplications.addAll(applications)) {
+    // The feature level is no condition: this node may learn of a finalization after its peers.
+    if (loadedApplications.addAll(applications)) {
       partition.startThread(this::readSchedules);
     }
   }

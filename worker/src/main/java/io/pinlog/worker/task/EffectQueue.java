@@ -26,6 +26,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,6 +34,9 @@ import org.slf4j.LoggerFactory;
 /**
  * The head of one handler's queue in one partition. Its thread reads the store ahead of the polls,
  * and offers what it has to the handler's matcher. It ends once the queue stays empty. Thread-safe.
+ *
+ * <p>The matcher subtracts its grants from an offer, so a lease needs no new one. All partitions
+ * share that node, and a backlog costs it one request for each half of a buffer.
  */
 final class EffectQueue {
   private static final Logger LOG = LoggerFactory.getLogger(EffectQueue.class);
@@ -55,6 +59,9 @@ final class EffectQueue {
   /** No effect that was queued under an earlier generation needs a local handler. */
   private final AtomicLong checkedGeneration = new AtomicLong();
 
+  private final AtomicBoolean hasUnreadEffects = new AtomicBoolean();
+  private final AtomicBoolean isOfferOutdated = new AtomicBoolean();
+
   // Guarded by this. An entry may be outdated, and then its lease fails.
   private final Deque<QueuedEffect> buffer = new ArrayDeque<>();
 
@@ -73,6 +80,7 @@ final class EffectQueue {
   /** Announces an effect that has been queued under {@code generation}. */
   void wakeUp(long generation) {
     checkedGeneration.accumulateAndGet(generation, Math::min);
+    hasUnreadEffects.set(true);
     wakeupCount.incrementAndGet();
     wakeups.wakeUp();
   }
@@ -92,7 +100,10 @@ final class EffectQueue {
       }
       taken.add(buffer.removeFirst());
     }
-    if (buffer.size() <= MAX_BUFFERED_COUNT / 2) {
+    if (taken.size() < maxCount) {
+      isOfferOutdated.set(true);
+    }
+    if (taken.size() < maxCount || needsRead()) {
       wakeups.wakeUp();
     }
     return taken;
@@ -105,6 +116,7 @@ final class EffectQueue {
 
   void runRounds() throws InterruptedException {
     long activeNanos = environment.getNanoTime();
+    long refreshNanos = activeNanos;
     while (!partition.isRevoked()) {
       long startWakeupCount = wakeupCount.get();
       boolean isIdle = environment.getNanoTime() - activeNanos > IDLE_NANOS;
@@ -112,27 +124,45 @@ final class EffectQueue {
         Deployment deployment = tasks.getDeployment(effect);
         HandlerPolicies.Policy policy = tasks.effects.getPolicy(deployment, effect);
         releaseOutdatedEffects(deployment.getGeneration(), policy);
-        if (isIdle && countEffects() == 0) {
+        boolean isEnding = isIdle && countEffects() == 0;
+        if (isEnding) {
           // The last read starts at the beginning, so that the store decides that nothing is left.
           cursor = ByteString.EMPTY;
         }
-        if (fillBuffer()) {
+        if ((isEnding || needsRead()) && fillBuffer()) {
           activeNanos = environment.getNanoTime();
           isIdle = false;
+          isOfferOutdated.set(true);
         }
-        sendOffer(policy.rateLimit());
-        if (isIdle && cursor.isEmpty() && tasks.removeQueue(effect, this, startWakeupCount)) {
+        if (isOfferOutdated.getAndSet(false)
+            || isEnding
+            || environment.getNanoTime() - refreshNanos >= 0) {
+          sendOffer(policy.rateLimit());
+          refreshNanos =
+              environment.getNanoTime() + (isIdle ? IDLE_OFFER_INTERVAL : OFFER_INTERVAL).toNanos();
+        }
+        if (isEnding && isIdle && tasks.removeQueue(effect, this, startWakeupCount)) {
           return;
         }
       } catch (RuntimeException | OutOfMemoryError e) {
+        hasUnreadEffects.set(true);
+        isOfferOutdated.set(true);
+        wakeups.wakeUp();
         if (!partition.isRevoked() && !PinlogException.from(e).isRetryable()) {
           LOG.warn("Cannot offer the effects of {}", EffectRequests.formatName(effect), e);
         }
         environment.sleepFor(OFFER_INTERVAL);
       }
       environment.sleepFor(MIN_ROUND_INTERVAL);
-      wakeups.awaitWakeup(isIdle ? IDLE_OFFER_INTERVAL : OFFER_INTERVAL);
+      if (!needsRead()) {
+        wakeups.awaitWakeup(
+            Duration.ofNanos(Math.max(0, refreshNanos - environment.getNanoTime())));
+      }
     }
+  }
+
+  private boolean needsRead() {
+    return hasUnreadEffects.get() && countEffects() <= MAX_BUFFERED_COUNT / 2;
   }
 
   private synchronized int countEffects() {
@@ -141,11 +171,11 @@ final class EffectQueue {
 
   /** Returns whether the store had more effects. */
   private boolean fillBuffer() {
-    int freeCount = MAX_BUFFERED_COUNT - countEffects();
-    if (freeCount <= 0) {
-      return false;
+    hasUnreadEffects.set(false);
+    EffectQueuePage page = readPage(cursor, Math.max(1, MAX_BUFFERED_COUNT - countEffects()));
+    if (page.getHasMore()) {
+      hasUnreadEffects.set(true);
     }
-    EffectQueuePage page = readPage(cursor, freeCount);
     cursor = page.getCursor();
     synchronized (this) {
       buffer.addAll(page.getEffectsList());
@@ -216,6 +246,8 @@ final class EffectQueue {
     synchronized (this) {
       buffer.clear();
     }
+    hasUnreadEffects.set(true);
+    isOfferOutdated.set(true);
     cursor = ByteString.EMPTY;
   }
 }

@@ -1,7 +1,6 @@
 package io.pinlog.worker.task;
 
 import io.pinlog.api.EffectRequests;
-import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Tasks;
@@ -54,11 +53,11 @@ final class RemoteTasks {
     this.scheduler = scheduler;
   }
 
-  /** Starts the queues that the store has. Call it after each handoff. It does not block. */
+  /**
+   * Starts the queues that the store has. Call it after each handoff, whatever the feature level:
+   * this node may learn of a finalization later than the previous leader. It does not block.
+   */
   void resumeQueues() {
-    if (partition.getFeatureLevel() < FeatureLevels.FOURTH_LEVEL) {
-      return;
-    }
     partition.startThread(
         () -> {
           while (!partition.isRevoked()) {

@@ -1,11 +1,13 @@
 package io.pinlog.systemtests.gateway;
 
 import static io.pinlog.client.Futures.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.net.HostAndPort;
 import com.google.protobuf.ByteString;
 import io.grpc.ManagedChannel;
 import io.pinlog.api.EffectRequests;
@@ -33,6 +35,7 @@ import io.pinlog.local.cluster.LocalNode;
 import io.pinlog.systemtests.ClusterExtension;
 import io.pinlog.testkit.ReleaseCompiler;
 import java.io.IOException;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -77,7 +80,7 @@ class RemoteEffectTest {
         // MIGRATION
         public State applyEvent(State state, Event event, Context context) {
           if (event instanceof Start start) {
-            for (int index = 0; index < start.count(); index++) context.scheduleEffect("work", new Work("w" + index));
+            for (int index = 0; index < start.count(); index++) context.scheduleEffect("process", new Work("w" + index));
             return state;
           }
           String text = ((Done) event).text();
@@ -86,7 +89,7 @@ class RemoteEffectTest {
           results.add(text);
           return new State(results);
         }
-        @Effect(type = "TYPE", name = "work", initialBackoffMs = 10, maxBackoffMs = 10, POLICY)
+        @Effect(type = "TYPE", name = "process", initialBackoffMs = 10, maxBackoffMs = 10, POLICY)
         public static final class Handler implements RemoteEffectHandler<Work, Done> {
           // RUN
           public Done createFailureEvent(Work request, String message) { return new Done("failed: " + message); }
@@ -191,6 +194,23 @@ class RemoteEffectTest {
   }
 
   @Test
+  void pollWhoseCallerHasLeftTakesNoLease() throws Exception {
+    EffectClient effects = deploySource("left", createSource("left", LONG_LEASES));
+    HostAndPort node = HostAndPort.fromString(http.address());
+    try (Socket socket = new Socket(node.getHost(), node.getPort())) {
+      String poll =
+          "POST /v1/effects/left/process/poll?waitMs=60000 HTTP/1.1\r\nHost: %s\r\n\r\n"
+              .formatted(node);
+      socket.getOutputStream().write(poll.getBytes(UTF_8));
+      waitUntil(() -> await(effects.getStatus()).getWaitingPollCount() == 1);
+    }
+    startJob("left/a", 1);
+    waitUntil(() -> await(effects.getStatus()).getWaitingPollCount() == 0);
+
+    assertThat(pollEffects(effects, 1).getFirst().getAttempt()).isEqualTo(1);
+  }
+
+  @Test
   void leasesAndQueuesSurviveRolloutsAndRepairs() throws Exception {
     String source = createSource("repair", LONG_LEASES);
     EffectClient effects = deploySource("repair", source);
@@ -257,7 +277,7 @@ class RemoteEffectTest {
     try (LocalCluster restored = LocalCluster.start(options);
         PinlogClient client = restored.connectClient()) {
       runCommand("backup", "restore", backup, "--address", restored.getAddresses());
-      EffectClient successor = new EffectClient(client, "backup", "work");
+      EffectClient successor = new EffectClient(client, "backup", "process");
       LeasedEffect repeated = pollEffects(successor, 1).getFirst();
       assertThat(repeated.getIdempotencyKey()).isEqualTo(later.getIdempotencyKey());
       assertLeaseLost(() -> completeEffect(successor, later, "later"));
@@ -424,7 +444,7 @@ class RemoteEffectTest {
 
   private EffectClient deploySource(String type, String source) throws IOException {
     await(new DeployClient(CLUSTER.getClient()).deployRelease(compileJar(source)));
-    return new EffectClient(CLUSTER.getClient(), type, "work");
+    return new EffectClient(CLUSTER.getClient(), type, "process");
   }
 
   private void startJob(String streamId, int effectCount) {
