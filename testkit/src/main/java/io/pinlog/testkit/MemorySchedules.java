@@ -93,6 +93,16 @@ final class MemorySchedules implements ScheduleMachine.Host {
   }
 
   @Override
+  public boolean hasOutcome(SignalRequest signal) {
+    return hasRequest(signal.getStreamId(), signal.getRequestId());
+  }
+
+  private boolean hasRequest(String streamId, String requestId) {
+    return streams.getHistory(streamId).stream()
+        .anyMatch(record -> record.getRequestId().equals(requestId));
+  }
+
+  @Override
   public Optional<Failure> sendSignal(SignalRequest signal) {
     return applyInput(signal.getStreamId(), Inputs.createSignal(signal, getTimeMs()));
   }
@@ -113,8 +123,7 @@ final class MemorySchedules implements ScheduleMachine.Host {
 
   /** A fault of the release reaches the test. */
   private Optional<Failure> applyInput(String streamId, StreamRecord input) {
-    if (streams.getHistory(streamId).stream()
-        .anyMatch(record -> record.getRequestId().equals(input.getRequestId()))) {
+    if (hasRequest(streamId, input.getRequestId())) {
       return Optional.empty();
     }
     try {

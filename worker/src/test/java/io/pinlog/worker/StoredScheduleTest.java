@@ -9,12 +9,14 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.Schedule;
 import io.pinlog.api.v1.ScheduleQuery;
+import io.pinlog.api.v1.ScheduleRun;
 import io.pinlog.api.v1.ScheduleStatus;
 import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StoredSchedule;
 import io.pinlog.api.v1.WriteScheduleCommand;
 import io.pinlog.engine.schedule.ScheduleEdits;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -65,6 +67,21 @@ class StoredScheduleTest extends WorkerTestBase {
     assertThat(getStatus().getStartedCount()).isEqualTo(1);
     waitForBalance(Schedules.createStreamId(SCHEDULE, TIME_MS), 5);
     assertFailure(writeSchedule(stored, formerOwner), ErrorCode.STALE_EPOCH);
+  }
+
+  @Test
+  void triggeredTimeThatHasHadItsRunIsDropped() {
+    await(worker.client.sendSignal(ScheduleEdits.createSignal(SCHEDULE, TIME_MS)));
+    List<Long> timesMs = List.of(TIME_MS, TIME_MS + 1_000);
+    StoredSchedule.Builder stored = createSchedule().addAllTriggeredTimesMs(timesMs);
+    stored.getStatusBuilder().addAllWaitingTimesMs(timesMs);
+    await(writeSchedule(stored, worker.runtime.getContext().getOwner()));
+    restartWorker();
+
+    waitUntil(() -> getStatus().getWaitingTimesMsCount() == 0);
+    assertThat(getStatus().getRecentRunsList())
+        .extracting(ScheduleRun::getTimeMs)
+        .containsExactly(TIME_MS + 1_000);
   }
 
   private StoredSchedule.Builder createSchedule() {

@@ -124,7 +124,7 @@ public final class ScheduleCommand implements TopLevelCommand {
     @Option(names = "--end", paramLabel = "TIME", description = "The latest run.")
     private @Nullable String endTime;
 
-    @Option(names = "--paused", description = "Create it paused.")
+    @Option(names = "--paused", description = "Create it paused, or pause it with --replace.")
     private boolean paused;
 
     @Option(names = "--replace", description = "Replace the whole definition, if there is one.")

@@ -51,7 +51,9 @@ public final class ScheduleEdits {
     Schedule schedule = Schedules.normalizeSchedule(request.getSchedule());
     Schedule previous = stored.getStatus().getSchedule();
     ScheduleTimes times = new ScheduleTimes(schedule);
-    if (schedule.equals(previous)) {
+    // A repeated creation must not undo a resume.
+    boolean pauses = request.getPaused() && (request.getReplace() || !stored.hasStatus());
+    if (schedule.equals(previous) && !pauses) {
       return stored;
     } else if (stored.hasStatus() && !request.getReplace()) {
       throw createException(
@@ -66,8 +68,8 @@ public final class ScheduleEdits {
               .formatted(Instant.ofEpochMilli(timeMs)));
     }
     StoredSchedule.Builder next = stored.toBuilder();
-    if (!stored.hasStatus()) {
-      next.getStatusBuilder().setPaused(request.getPaused());
+    if (pauses) {
+      next.getStatusBuilder().setPaused(true);
     }
     // A change must not start runs for times that only the new definition has had.
     if (times.findNextTime(stored.getCursorMs()) <= timeMs && !hasSameTimes(schedule, previous)) {

@@ -2,7 +2,6 @@ package io.pinlog.engine.schedule;
 
 import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
-import io.pinlog.api.Schedules;
 import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.MissedRunRule;
@@ -52,6 +51,11 @@ public final class ScheduleMachine {
     boolean isOpen(String streamId);
 
     /**
+     * Returns whether the workflow has accepted or finally refused {@code signal}, or is deleted.
+     */
+    boolean hasOutcome(SignalRequest signal);
+
+    /**
      * Returns nothing if the workflow has this request ID. A lasting refusal is marked as final.
      */
     Optional<Failure> sendSignal(SignalRequest signal);
@@ -70,6 +74,7 @@ public final class ScheduleMachine {
   private final Host host;
   private final long nowMs;
   private boolean isPreviousChecked;
+  private boolean hasDroppedRun;
 
   private ScheduleMachine(StoredSchedule current, Host host) {
     stored = current.toBuilder();
@@ -200,9 +205,13 @@ public final class ScheduleMachine {
       return;
     }
     Long timeMs = candidates.get(0);
-    boolean isPrevious =
-        stored.getOpenStreamId().equals(Schedules.createStreamId(schedule, timeMs));
-    if (schedule.getOverlap() != OverlapRule.OVERLAP_ALLOW && !isPrevious && isPreviousOpen()) {
+    // Only the workflow knows of a run that precedes the recent ones, or the schedule's creation.
+    if (stored.getTriggeredTimesMsList().contains(timeMs)
+        && host.hasOutcome(ScheduleEdits.createSignal(schedule, timeMs))) {
+      removeWaitingRun(timeMs);
+      hasDroppedRun = true;
+      return;
+    } else if (schedule.getOverlap() != OverlapRule.OVERLAP_ALLOW && isPreviousOpen()) {
       cancelPreviousRun(timeMs);
       return;
     }
@@ -257,10 +266,16 @@ public final class ScheduleMachine {
     if (status.getRecentRunsCount() > MAX_RECENT_COUNT) {
       status.removeRecentRuns(0);
     }
+    status.clearProblem();
+    stored.setStarting(false);
+    removeWaitingRun(timeMs);
+  }
+
+  private void removeWaitingRun(long timeMs) {
     List<Long> waitingTimes = removeTime(status.getWaitingTimesMsList(), timeMs);
     List<Long> triggeredTimes = removeTime(stored.getTriggeredTimesMsList(), timeMs);
-    status.clearProblem().clearWaitingTimesMs().addAllWaitingTimesMs(waitingTimes);
-    stored.setStarting(false).clearTriggeredTimesMs().addAllTriggeredTimesMs(triggeredTimes);
+    status.clearWaitingTimesMs().addAllWaitingTimesMs(waitingTimes);
+    stored.clearTriggeredTimesMs().addAllTriggeredTimesMs(triggeredTimes);
   }
 
   private boolean isPreviousOpen() {
@@ -285,7 +300,7 @@ public final class ScheduleMachine {
     if (candidates.isEmpty()) {
       return Math.max(dueMs, nowMs + 1);
     }
-    long sinceMs = candidates.get(0);
+    long sinceMs = hasDroppedRun ? nowMs : candidates.get(0);
     for (ScheduleRun run : nextStatus.getRecentRunsList()) {
       sinceMs = Math.max(sinceMs, run.getStartTimeMs());
     }

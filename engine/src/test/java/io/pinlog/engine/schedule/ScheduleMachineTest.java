@@ -12,6 +12,7 @@ import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.MissedRunRule;
 import io.pinlog.api.v1.OverlapRule;
 import io.pinlog.api.v1.PauseScheduleRequest;
+import io.pinlog.api.v1.PutScheduleRequest;
 import io.pinlog.api.v1.ScheduleName;
 import io.pinlog.api.v1.ScheduleRequest;
 import io.pinlog.api.v1.SignalRequest;
@@ -124,6 +125,37 @@ class ScheduleMachineTest implements ScheduleMachine.Host {
   }
 
   @Test
+  void triggerOfAnOldRunCancelsAndCountsNothing() {
+    runDurationMs = 100 * HOUR_MS;
+    createSchedule("TERMINATE", "LATEST");
+    runUntil(23.5);
+    StoredSchedule expected = stored;
+    var trigger =
+        TriggerScheduleRequest.newBuilder()
+            .setSchedule(Schedules.createName("job", "hourly"))
+            .setTimeMs(toTimeMs(1));
+    applyRequest(ScheduleRequest.newBuilder().setTrigger(trigger));
+    runUntil(23.6);
+
+    assertThat(stored).isEqualTo(expected);
+    assertThat(isOpen(stored.getOpenStreamId())).isTrue();
+  }
+
+  @Test
+  void replacementCanPauseButNeverResumes() {
+    createSchedule("SKIP", "LATEST");
+    var request =
+        PutScheduleRequest.newBuilder()
+            .setSchedule(stored.getStatus().getSchedule())
+            .setReplace(true);
+    applyRequest(ScheduleRequest.newBuilder().setPut(request.setPaused(true)));
+    request.setPaused(false).getScheduleBuilder().setCron("* * * * *");
+    applyRequest(ScheduleRequest.newBuilder().setPut(request));
+    runUntil(2);
+    assertThat(startedHours).isEmpty();
+  }
+
+  @Test
   void failedStartWaitsForAFixAndARefusedOneEnds() {
     createSchedule("SKIP", "LATEST");
     failure = Failures.createFailure(ErrorCode.LOGIC_FAILED, "bug");
@@ -192,6 +224,11 @@ class ScheduleMachineTest implements ScheduleMachine.Host {
   }
 
   @Override
+  public boolean hasOutcome(SignalRequest signal) {
+    return closeTimesMs.containsKey(signal.getStreamId());
+  }
+
+  @Override
   public Optional<Failure> sendSignal(SignalRequest signal) {
     if (failure == null) {
       Instant time = Instant.parse(signal.getStreamId().substring("job/hourly-".length()));
@@ -205,7 +242,7 @@ class ScheduleMachineTest implements ScheduleMachine.Host {
   @Override
   public Optional<Failure> cancelWorkflow(CancelWorkflowRequest request, boolean terminates) {
     if (terminates) {
-      closeTimesMs.remove(request.getStreamId());
+      closeTimesMs.put(request.getStreamId(), timeMs);
     }
     return Optional.empty();
   }

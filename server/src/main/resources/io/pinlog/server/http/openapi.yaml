@@ -1235,7 +1235,7 @@ components:
         toleranceMs: {type: integer, format: int64, default: 60000}
         startTimeMs: {type: integer, format: int64}
         endTimeMs: {type: integer, format: int64}
-        paused: {type: boolean, description: In a request it applies only to a new schedule.}
+        paused: {type: boolean, description: In a request it pauses a new or replaced schedule. False resumes none.}
     ScheduleDefinition:
       type: object
       allOf: [{$ref: "#/components/schemas/ScheduleFields"}]

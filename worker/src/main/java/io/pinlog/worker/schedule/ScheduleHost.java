@@ -7,6 +7,7 @@ import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.FindRequestsRequest;
+import io.pinlog.api.v1.FindRequestsResponse;
 import io.pinlog.api.v1.LoadStreamResponse;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
@@ -62,11 +63,30 @@ final class ScheduleHost implements ScheduleMachine.Host {
 
   /** An earlier attempt may have sent the signal of a definition that has been replaced since. */
   private boolean isStored(SignalRequest signal) {
+    return findRequest(signal).getRequestsCount() > 0;
+  }
+
+  @Override
+  public boolean hasOutcome(SignalRequest signal) {
+    try {
+      // Unlike the lookup of a request ID, this reports a deletion.
+      Futures.await(store.loadHead(signal.getStreamId()));
+      FindRequestsResponse found = findRequest(signal);
+      return found.getRequestsCount() > 0 || found.getOutcomesCount() > 0;
+    } catch (PinlogException e) {
+      if (e.getCode() != ErrorCode.STREAM_DELETED) {
+        throw e;
+      }
+      return true;
+    }
+  }
+
+  private FindRequestsResponse findRequest(SignalRequest signal) {
     var request =
         FindRequestsRequest.newBuilder()
             .setStreamId(signal.getStreamId())
             .addRequestIds(signal.getRequestId());
-    return Futures.await(store.findRequests(request.build())).getRequestsCount() > 0;
+    return Futures.await(store.findRequests(request.build()));
   }
 
   @Override
