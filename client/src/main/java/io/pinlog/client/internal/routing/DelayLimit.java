@@ -24,14 +24,14 @@ final class DelayLimit {
     return Math.min(creditBytes, Math.max(MIN_BYTES, (long) (fraction * creditBytes)));
   }
 
-  /** Changes the limit by up to a half in each round trip. */
+  /** The limit is stable if a sixth of the calls are late. It at most halves in one round trip. */
   void recordRoundTrip(long roundTripNanos, long timeoutNanos, int costBytes) {
     minRoundTripNanos = Math.min(minRoundTripNanos, roundTripNanos);
     // A smaller window would not shorten the round trip of a distant node.
     boolean isLate =
         roundTripNanos > timeoutNanos / TIMEOUT_DIVISOR && roundTripNanos / 2 > minRoundTripNanos;
     if (isLate || fraction < 1) {
-      double step = (isLate ? -0.5 : 0.5) * costBytes / creditBytes;
+      double step = (isLate ? -0.5 : 0.1) * costBytes / creditBytes;
       fraction = Math.min(1, Math.max(fraction + step, (double) MIN_BYTES / creditBytes));
     }
   }

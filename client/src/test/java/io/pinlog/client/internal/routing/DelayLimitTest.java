@@ -23,7 +23,7 @@ class DelayLimitTest {
     assertThat(answerCalls(100_000, Duration.ofSeconds(1)))
         .isBetween(Duration.ofMillis(200), Duration.ofMillis(500));
 
-    answerCalls(100_000, Duration.ofSeconds(30));
+    answerCalls(300_000, Duration.ofSeconds(30));
     assertThat(limit.getLimitBytes()).isEqualTo(CREDIT_BYTES);
   }
 
