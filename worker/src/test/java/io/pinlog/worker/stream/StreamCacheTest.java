@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.ReleaseCache;
@@ -51,6 +52,21 @@ class StreamCacheTest {
         .filteredOn(streamId -> shared.findStream(streamId) != null)
         .containsExactly("type/1");
     assertThat(shared.findStream("type/small")).isNotNull();
+  }
+
+  @Test
+  void workflowLeavesTheCacheWhenItClosesAndReturnsWhenItIsLoaded() {
+    CachedStream stream = useStream("type/closed", 0);
+    StreamHead closed =
+        StreamHead.newBuilder().setNextPosition(2).setStatus(StreamStatus.STREAM_COMPLETED).build();
+    stream.advanceHead(closed, ByteString.EMPTY, List::of);
+    cache.retainStream(stream, 0);
+    assertThat(cache.findStream("type/closed")).isNull();
+
+    CachedStream loaded = cache.getOrCreateStream("type/closed");
+    loaded.replaceHead(closed);
+    cache.retainStream(loaded, 0);
+    assertThat(cache.findStream("type/closed")).isSameAs(loaded);
   }
 
   @Test
