@@ -39,7 +39,13 @@ The cost is in keys that many streams share. With 8,000 streams that each write 
 | Listing of the 100 keys, median | 33, 20, 16 ms | 686, 361, 585 ms |
 
 A build shared the cores during the last run with fragments. A key of one stream has one fragment, as before.
-A cache of merged rows would restore the listing's speed, but needs the deltas of `mergeRow`, because a hot key changes with every page. It is not built.
+
+`ListingCache` keeps the fragments of a page that is listed repeatedly, and the merged value of each block of 64 slots. The runner's commits update them, and a read uses them only while their checkpoint is the stored one.
+A cache of merged rows alone would miss on every hot key, and adding the deltas of `mergeRow` to it would not cover `putRow`. A page is cached from its second listing, so that an export does not fill the cache once for each page.
+
+| Consecutive listings of the 100 keys, in ms | Idle | After 500 signals each |
+|---|---|---|
+LISTING
 
 Rows of 0.3.0 do not record their streams, and `mergeRows` has no inverse, so they stay undivided until a rebuild. An automatic one at the upgrade was dropped: with changed code or `forgetsDeletedStreams` it changes answers unasked.
 No job can divide them after an unarchived deletion either: they hold that stream's part, its records are gone, and a projector that calls `findRow` needs the other parts by slot.
@@ -71,6 +77,9 @@ Rebuilds of 200,000 records, alternating. Each cell has the seconds from the fir
 | Upsert with skewed keys | 9.6, 9.2, 7.6 (3.4, 3.6, 3.0) | 13.6, 17.8, 10.9 (6.8, 7.3, 6.0) | 11.1, 8.9, 11.2 (4.1, 3.6, 4.4) |
 
 The medians stay a fifth above 0.2.0. The cause was not isolated; each page has more catalog statements than it had then.
+
+PostgreSQL is busy for 5 s of a rebuild's 9. A page takes 32 round trips for its statements and about 14 for the catalog. Pipelines of 256 statements instead of 32 gained nothing that we could measure at a load average of 100:
+6.8, 8.7 and 8.7 s against 8.8, 9.7 and 8.7 with the join, and 7.9, 8.7 and 9.4 s against 8.1, 7.6 and 6.5 with skewed keys. They were not kept. Larger pages were not tried, because each update of a hot row in one transaction makes the next slower.
 
 ## Unlogged tables
 

@@ -50,8 +50,6 @@ The worker cannot know that it saw every record: an import writes too, and an ap
 **The first version lost a record.** It assumed that commits are reported in log order. A stream's later record then stood in for an unreported one, with an equal checksum. The transfer simulation found that, and the feed is now sorted.
 The cache of rows had a second hazard: the store takes a write with an equal checkpoint for a retry, so rows that were read after a delayed write could have been cached twice applied. A lookup now checks its checkpoint.
 
-JDBC projections and the listing of shared keys are unchanged.
-
 ## Together
 
 `steps --mix --peak-only --streams 300000 --server-cores 3 --in-flight 4096`, after 25 s of load. The three changes were not timed separately in a cluster, and the second build also has the other changes of that hour, but not the store's rounds.
@@ -63,25 +61,53 @@ JDBC projections and the listing of shared keys are unchanged.
 
 Afterwards an allocation profile showed about 26 kB per signal in the worker. A tenth were copies for checksums and parsing, and JSON for comparing boxed numbers; those are gone. Offered timers no longer read their records over gRPC. Neither was timed alone.
 
+## The collector and the cache
+
+At the mix's peak, the collector had 35% of a worker's samples. A heap histogram had 2.4 million strings in cached states, and each young collection copied 9 MB. Closed workflows stayed in the cache,
+and their four recent uses made CLOCK prefer them to the open ones. So the open ones were evicted, loaded and copied again. A workflow now leaves the cache with the append that closes it.
+
+Three smaller changes followed: strings are copied to JSON and then scanned by words (27 ns instead of 61 for 64 characters), a batch's equal query responses cross the link once, and the worker takes a request's slot from the store.
+
+`steps --mix --rate 10000,14000,18000 --seconds 7 --warm-up-seconds 20`, three times on an idle 32-core AMD EPYC machine. Three clusters ran side by side, each with its own cores and its data in memory. The closed loop is the warm-up, so it includes compilation.
+The last three rows each add one option to the third.
+
+| | Closed loop, signals/s | p99 at 10,000/s, ms | At 14,000/s | At 18,000/s | CPU at 14,000/s, µs |
+|---|---|---|---|---|---|
+| Before | 23,967, 25,033, 28,103 | 34, 27, 20 | 50, 41, 36 | 113, 95, 58 | 317, 299, 305 |
+| Closed workflows leave the cache | 23,187, 25,267, 29,045 | 26, 24, 23 | 69, 27, 23 | 54, 75, 48 | 307, 290, 269 |
+| The three smaller changes | 24,171, 28,667, 28,575 | 30, 22, 30 | 34, 28, 28 | 47, 57, 119 | 290, 295, 284 |
+| With three collector threads instead of six | 23,120, 28,154, 26,187 | 62, 19, 24 | 31, 36, 28 | 65, 38, 39 | 269, 276, 292 |
+| With a young generation from 2%, and a 5 ms target | 23,509, 29,043, 26,756 | 23, 19, 57 | 81, 30, 26 | 97, 62, 81 | 343, 274, 286 |
+| With generational Shenandoah | 18,949, 20,136, 21,014 | 41, 29, 27 | 34, 32, 27 | 34, 26, 30 | 317, 313, 275 |
+
+The first change saves about 5% at 14,000/s, once the cache would have been full, and nothing in the first 20 s. The smaller ones are within the noise. We kept the collector's options:
+
+- **Pauses set the tail.** Without them, Shenandoah halves the p99 at 18,000/s, but it loses 30% of the closed loop and still misses 25 ms.
+- **A smaller young generation** shortens a pause only from 11 ms to 8, and has 2.5 times as many.
+- **A larger one** (20 to 40%, one node on three busy cores) halved the total pause time in the closed loop, but a pause took 20 to 30 ms instead of 12. Its rate was 24 and 40% higher in two pairs, and 9 and 16% lower in two others.
+- The collector's time per signal hardly depends on that size, because the survivors are cached states: about 16 objects for a changed one, and 130 for a new one.
+- **Default inlining** took 36 to 67 µs of compilation per signal in the first minute, against 4 to 7 (one run).
+
+We guessed that the step path still ran profiled code in the first minute. It does not: 88% of its samples were in fully optimized frames.
+
 ## What remains
 
-The workers' samples at 2,000 signals/s, after a minute of load. They are a third of the cluster's.
+The workers' threads take about 48 µs per signal and a fixed 0.6 cores, of which background replay may use 0.36. Their samples at 7,000 signals/s on one node, in the first minute:
 
 | Work | Share |
 |---|---|
-| Compilers | 26% |
-| Steps, queries and the link's messages | 28% |
-| Projections | 6% |
-| Reading the socket, and parking carrier threads | 7% |
-| Collector | 6% |
-| gRPC client | 5% |
-| Background replay | 4% |
-| Tasks | 3% |
+| Steps, queries and the link's messages | 37% |
+| Compilers | 18% |
+| Projections | 11%, and 4% for scans while one catches up |
+| Collector | 9% |
+| Background replay | 5% |
+| Tasks and the handlers' channel | 5% |
+| Parking carrier threads, and reading the socket | 5% |
 
-No Java method has 2%. Not built:
+No Java method has 4%, and the largest are cache misses. Not built:
 
-- **Platform threads by partition.** They would save part of the 7%. A platform thread's allocations count for its whole life, so the memory limit of a call would need new accounting, and a blocked call a replacement thread. One batch per round needed neither: the flush now waits until the executor is idle, or for 8 ms.
-- **One batch of effects per round.** Each effect still has a virtual thread that wakes four times. That is probably most of the carriers' nine context switches per round.
-- **Another collector or default inlining.** The machine was too busy to compare pauses or failovers. The parallel collector's full collections would also pause every application.
+- **Platform threads by partition.** They would save part of the last row. A platform thread's allocations count for its whole life, so the memory limit of a call would need new accounting, and a blocked call a replacement thread.
+- **One batch of effects per round.** At 14,000 signals/s a worker starts about one effect per round, so a batch would need a delay of 20 ms or more. The handler processes take 9 to 36 µs per signal.
+- **Idle states as bytes outside the heap**, as small states are. It is the one way that we see to short pauses under G1. We estimate 11 µs to decode, check and encode the mix's mean state, on 58% of the signals, which is about what the collector would save.
 
 The JVM cache is now trained on collections, queries, timers, effects and a projection, across a failover. It has 3,483 precompiled classes against 3,070 in 0.3.0. Its effect on a restart was not measured.

@@ -11,6 +11,8 @@ The entries replace the list in the index's progress, which was limited to 1,000
 
 The same mistake was in queries: a replay that lacked time or memory counted as a divergence, so a release that a rollback had withdrawn could answer. `HistoryReplayer.isDivergence` now decides that for both.
 
+A model tester then found a row with the new release's result while an unfinalized takeover changed it, and the query gave the shadow's. `RowComputer` now compares the two as a query does, and a finalization computes the rows again.
+
 **Cost and limits.** One workflow whose view throws fails the searches of its type until it is fixed, deleted or filtered out.
 
 **Tests.** `SearchTest#searchFailsWhileAWorkflowThatMayMatchHasNoRow` and `FailedRowsTest`.

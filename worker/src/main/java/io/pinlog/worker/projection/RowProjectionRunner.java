@@ -208,7 +208,7 @@ final class RowProjectionRunner extends ProjectionRunner {
     RowTables.RowPage page =
         request.hasGetRow()
             ? tables.getRow(rows, request.getGetRow(), createMerger(live))
-            : tables.listRows(rows, request.getListRows(), createMerger(live));
+            : tables.listRows(rows, request.getListRows(), live.getRelease(), createMerger(live));
     ProjectionBuild after = assignBuilds(page.checkpoint()).getLive();
     if (after.getBuildId() != live.getBuildId()) {
       throw createError(ErrorCode.UNAVAILABLE, "has replaced its rows during the read");

@@ -7,6 +7,7 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RowFragments;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.KeyValue;
 import io.pinlog.api.v1.LedGroup;
@@ -33,6 +34,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One partition's checkpoint and keyed rows of a projection, which change only together. {@link
@@ -58,6 +60,7 @@ final class RowTables {
   private final OwnedApplication ownership;
   private final String name;
   private final IntSupplier featureLevel;
+  private final ListingCache listings;
 
   /** {@code store} must require the slots of {@code ownership}. */
   RowTables(
@@ -71,6 +74,13 @@ final class RowTables {
     this.ownership = ownership;
     this.name = name;
     this.featureLevel = featureLevel;
+    // All partitions of a projection together get at most a 16th of the heap.
+    listings =
+        new ListingCache(
+            Runtime.getRuntime().maxMemory()
+                / 16
+                / Slots.COUNT
+                * Slots.countSlots(ownership.slots()));
   }
 
   RowTables(WorkerContext context, OwnedApplication ownership, String name) {
@@ -150,12 +160,15 @@ final class RowTables {
   RowPage getRow(RowSet rows, String key, Function<List<ByteString>, ByteString> merger) {
     ReadRowsQuery.Builder query = ReadRowsQuery.newBuilder().setRows(rows).setIsSingleKey(true);
     query.getStartBuilder().setKey(key);
-    return readMergedRows(query, 1, merger);
+    return readMergedRows(query, 1, merger, null);
   }
 
-  /** {@code merger} combines two or more values of one key. */
+  /** {@code merger} combines two or more values of one key, with the code of {@code release}. */
   RowPage listRows(
-      RowSet rows, ListRowsRequest request, Function<List<ByteString>, ByteString> merger) {
+      RowSet rows,
+      ListRowsRequest request,
+      ByteString release,
+      Function<List<ByteString>, ByteString> merger) {
     ReadRowsQuery.Builder query = ReadRowsQuery.newBuilder().setRows(rows);
     if (request.hasAfterKey()) {
       query.getStartBuilder().setKey(request.getAfterKey() + '\0');
@@ -165,7 +178,31 @@ final class RowTables {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT, "Expected a non-negative page size, found " + rowCount);
     }
-    return readMergedRows(query, rowCount == 0 ? DEFAULT_ROW_COUNT : rowCount, merger);
+    int limit = rowCount == 0 ? DEFAULT_ROW_COUNT : rowCount;
+    var listing = new ListingCache.Listing(rows, release, query.getStart().getKeyBytes());
+    ListingCache.Page cached =
+        listings.hasListing(listing) ? listings.findPage(listing, limit, readCheckpoint()) : null;
+    if (cached != null) {
+      return mergeCachedRows(cached, merger);
+    }
+    try (ListingCache.Scan scan = listings.startScan(listing)) {
+      return readMergedRows(query, limit, merger, scan);
+    }
+  }
+
+  private static RowPage mergeCachedRows(
+      ListingCache.Page page, Function<List<ByteString>, ByteString> merger) {
+    List<ProjectionRow> rows = new ArrayList<>();
+    for (long pageBytes = 0; rows.size() < page.rows().size() && pageBytes < MAX_PAGE_BYTES; ) {
+      Map.Entry<ByteString, MergedRow> row = page.rows().get(rows.size());
+      rows.add(
+          ProjectionRow.newBuilder()
+              .setKeyBytes(row.getKey())
+              .setValue(row.getValue().getValue(merger))
+              .build());
+      pageBytes += rows.getLast().getSerializedSize();
+    }
+    return new RowPage(rows, page.hasMore() || rows.size() < page.rows().size(), page.checkpoint());
   }
 
   DeletionPage planDeletion(long buildId) {
@@ -220,6 +257,7 @@ final class RowTables {
           ? new PinlogException(ErrorCode.UNAVAILABLE, e.getFailure().getMessage(), e)
           : e;
     }
+    listings.applyCommit(new ListingCache.Commit(expected, next, rows, changes));
   }
 
   private void writeAtThirdLevel(WriteRowsCommand command) {
@@ -251,7 +289,10 @@ final class RowTables {
 
   /** A key's fragments may span several store pages. Each is exact at the cursor of its page. */
   private RowPage readMergedRows(
-      ReadRowsQuery.Builder query, int rowCount, Function<List<ByteString>, ByteString> merger) {
+      ReadRowsQuery.Builder query,
+      int rowCount,
+      Function<List<ByteString>, ByteString> merger,
+      ListingCache.@Nullable Scan scan) {
     List<ProjectionRow> rows = new ArrayList<>();
     List<ByteString> values = new ArrayList<>();
     String key = "";
@@ -260,6 +301,9 @@ final class RowTables {
     while (true) {
       RowsResponse page = readPage(query.setMaxKeyCount(rowCount - rows.size()));
       fragmentCount += page.getFragmentsCount();
+      if (scan != null) {
+        scan.addPage(page.getFragmentsList(), parseCheckpoint(page));
+      }
       List<RowFragment> fragments = new ArrayList<>(page.getFragmentsList());
       // The last element has no value. It only tells whether the key before it is complete.
       fragments.add(page.getNext());
@@ -271,7 +315,7 @@ final class RowTables {
           pageBytes += rows.getLast().getSerializedSize();
           values.clear();
           if (rows.size() == rowCount || pageBytes >= MAX_PAGE_BYTES) {
-            return new RowPage(rows, !isEnd, parseCheckpoint(page));
+            return finishScan(rows, isEnd ? null : fragment.getKey(), page, scan);
           }
         }
         key = fragment.getKey();
@@ -280,7 +324,7 @@ final class RowTables {
         }
       }
       if (!page.hasNext() || (!rows.isEmpty() && fragmentCount >= MAX_FRAGMENT_COUNT)) {
-        return new RowPage(rows, page.hasNext(), parseCheckpoint(page));
+        return finishScan(rows, page.hasNext() ? page.getNext().getKey() : null, page, scan);
       } else if (!values.isEmpty()) {
         values = new ArrayList<>(List.of(mergeValues(values, merger)));
       }
@@ -288,7 +332,18 @@ final class RowTables {
     }
   }
 
-  private static ByteString mergeValues(
+  private RowPage finishScan(
+      List<ProjectionRow> rows,
+      @Nullable String nextKey,
+      RowsResponse lastPage,
+      ListingCache.@Nullable Scan scan) {
+    if (scan != null) {
+      scan.finishScan(rows.size(), nextKey);
+    }
+    return new RowPage(rows, nextKey != null, parseCheckpoint(lastPage));
+  }
+
+  static ByteString mergeValues(
       List<ByteString> values, Function<List<ByteString>, ByteString> merger) {
     return values.size() == 1 ? values.getFirst() : merger.apply(values);
   }

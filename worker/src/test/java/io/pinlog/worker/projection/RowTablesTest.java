@@ -44,8 +44,9 @@ class RowTablesTest {
       new PartitionStateMachine(new InMemoryHistoryStore(), Slots.ALL);
   private final StoreClient store = new StoreClient(this::executeRequest);
   private int featureLevel = FeatureLevels.THIRD_LEVEL;
-  private final RowTables tables =
-      new RowTables(store, "worker", OWNERSHIP, "totals", () -> featureLevel);
+  private final RowTables tables = createTables();
+  private Runnable readListener = () -> {};
+  private int fragmentReadCount;
   private ProjectionCheckpoint checkpoint = ProjectionCheckpoint.getDefaultInstance();
 
   @BeforeEach
@@ -81,7 +82,7 @@ class RowTablesTest {
     ListRowsRequest.Builder request = ListRowsRequest.newBuilder().setMaxRowCount(pageSize);
     RowTables.RowPage page;
     do {
-      page = tables.listRows(rows, request.build(), RowTablesTest::addValues);
+      page = tables.listRows(rows, request.build(), ByteString.EMPTY, RowTablesTest::addValues);
       assertThat(page.rows()).hasSizeBetween(1, pageSize == 0 ? expected.size() : pageSize);
       page.rows()
           .forEach(
@@ -99,6 +100,69 @@ class RowTablesTest {
         .createReader(rows, tables.readCheckpoint())
         .readFragments(fragments.keySet(), found::put);
     assertThat(found).isEqualTo(fragments);
+  }
+
+  /**
+   * The runner also writes between the store's pages of a scan, and another writer between reads.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void repeatedListingEqualsAScanWhileRowsChange(int seed) {
+    featureLevel = FeatureLevels.FOURTH_LEVEL;
+    RowSet rows = RowSet.newBuilder().setBuildId(1).setIsDivided(true).build();
+    Random random = new Random(seed);
+    ListRowsRequest request =
+        ListRowsRequest.newBuilder().setAfterKey("a").setMaxRowCount(1 + seed).build();
+    int cachedCount = 0;
+    for (int round = 0; round < 300; round++) {
+      commitRows(random.nextInt(20) == 0 ? createTables() : tables, rows, drawChanges(random));
+      fragmentReadCount = 0;
+      readListener =
+          () -> {
+            if (fragmentReadCount++ == 0) {
+              commitRows(rows, drawChanges(random));
+            }
+          };
+      RowTables.RowPage page =
+          tables.listRows(rows, request, ByteString.EMPTY, RowTablesTest::addValues);
+      readListener = () -> {};
+      if (fragmentReadCount == 0) {
+        cachedCount++;
+        assertThat(describePage(page))
+            .isEqualTo(
+                describePage(
+                    createTables()
+                        .listRows(rows, request, ByteString.EMPTY, RowTablesTest::addValues)));
+      }
+    }
+    assertThat(cachedCount).isGreaterThan(50);
+  }
+
+  /** The last two keys have another order in UTF-16. Sometimes a whole row is deleted. */
+  private static Map<RowKey, Optional<ByteString>> drawChanges(Random random) {
+    List<String> keys = List.of("a", "b", "c", "d", "\uffff", "\ud83d\ude00");
+    Map<RowKey, Optional<ByteString>> changes = new HashMap<>();
+    for (int index = 0; index < 20; index++) {
+      String value = random.nextInt(1000) + " ".repeat(random.nextInt(20_000));
+      changes.put(
+          new RowKey(keys.get(random.nextInt(keys.size())), 4 * random.nextInt(50)),
+          Optional.of(ByteString.copyFromUtf8(value)).filter(_ -> random.nextInt(5) > 0));
+    }
+    if (random.nextInt(20) == 0) {
+      String key = keys.get(random.nextInt(keys.size()));
+      for (int slot = 0; slot < 200; slot += 4) {
+        changes.put(new RowKey(key, slot), Optional.empty());
+      }
+    }
+    return changes;
+  }
+
+  private static List<Object> describePage(RowTables.RowPage page) {
+    return List.of(page.rows(), page.hasMore(), page.checkpoint());
+  }
+
+  private RowTables createTables() {
+    return new RowTables(store, "worker", OWNERSHIP, "totals", () -> featureLevel);
   }
 
   @Test
@@ -119,12 +183,17 @@ class RowTablesTest {
   }
 
   private void commitRows(RowSet rows, Map<RowKey, Optional<ByteString>> changes) {
+    commitRows(tables, rows, changes);
+  }
+
+  private void commitRows(
+      RowTables writer, RowSet rows, Map<RowKey, Optional<ByteString>> changes) {
     ProjectionCheckpoint next =
         checkpoint.toBuilder()
             .setFormatVersion(RowTables.FORMAT_VERSION)
             .setEpoch(checkpoint.getEpoch() + 1)
             .build();
-    tables.commitRows(checkpoint, next, rows, changes);
+    writer.commitRows(checkpoint, next, rows, changes);
     checkpoint = tables.readCheckpoint();
     assertThat(checkpoint).isEqualTo(next);
   }
@@ -152,6 +221,9 @@ class RowTablesTest {
       machine.finishBatch();
     } else {
       response = machine.executeQuery(request);
+      if (request.getStoreQuery().getRows().getReadRows().hasRows()) {
+        readListener.run();
+      }
     }
     return response.hasFailure()
         ? CompletableFuture.failedFuture(new PinlogException(response.getFailure()))
