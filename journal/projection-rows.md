@@ -43,9 +43,12 @@ A build shared the cores during the last run with fragments. A key of one stream
 `ListingCache` keeps the fragments of a page that is listed repeatedly, and the merged value of each block of 64 slots. The runner's commits update them, and a read uses them only while their checkpoint is the stored one.
 A cache of merged rows alone would miss on every hot key, and adding the deltas of `mergeRow` to it would not cover `putRow`. A page is cached from its second listing, so that an export does not fill the cache once for each page.
 
-| Consecutive listings of the 100 keys, in ms | Idle | After 500 signals each |
-|---|---|---|
-LISTING
+| Three alternating runs with the Java client, ms | First listing | Second | Third | Median of the next five | Median of eight, after 500 signals each |
+|---|---|---|---|---|---|
+| Without the cache | 331, 712, 1,164 | 203, 353, 545 | 187, 313, 519 | 199, 296, 531 | 209, 276, 655 |
+| With it | 506, 616, 862 | 538, 911, 824 | 139, 385, 276 | 30, 84, 61 | 31, 62, 65 |
+
+The second listing fills the cache, and the third merges its blocks.
 
 Rows of 0.3.0 do not record their streams, and `mergeRows` has no inverse, so they stay undivided until a rebuild. An automatic one at the upgrade was dropped: with changed code or `forgetsDeletedStreams` it changes answers unasked.
 No job can divide them after an unarchived deletion either: they hold that stream's part, its records are gone, and a projector that calls `findRow` needs the other parts by slot.
