@@ -183,14 +183,15 @@ final class TicketClient {
         .orElse(0L);
   }
 
-  /** Leaves the ticket to the policy if its sender is slow. */
+  /** Leaves the ticket to the policy if its sender or a consumer group is slow. */
   private void deleteTicket(String ticketId) {
     requestedIds.add(ticketId);
     for (int attempt = 0; attempt < MAX_DELETION_ATTEMPT_COUNT; attempt++) {
       try {
-        context.retryRequest(() -> await(retention.deleteWorkflow(ticketId)));
-        deletedIds.add(ticketId);
-        environment.countPath(TransferPath.TICKET_DELETED);
+        if (context.retryRequest(() -> deleteUnlessHeld(ticketId))) {
+          deletedIds.add(ticketId);
+          environment.countPath(TransferPath.TICKET_DELETED);
+        }
         return;
       } catch (PinlogException e) {
         String reason = e.getFailure().getReason();
@@ -202,6 +203,19 @@ final class TicketClient {
         }
         environment.sleepFor(Math.min(attempt, DELETION_RETRY_MS));
       }
+    }
+  }
+
+  /** A group's consumer may have stopped, which the end of the run resolves. */
+  private boolean deleteUnlessHeld(String ticketId) {
+    try {
+      await(retention.deleteWorkflow(ticketId));
+      return true;
+    } catch (PinlogException e) {
+      if (!e.getFailure().getMessage().contains("consumer group")) {
+        throw e;
+      }
+      return false;
     }
   }
 

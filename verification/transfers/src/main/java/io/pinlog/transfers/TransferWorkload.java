@@ -34,6 +34,7 @@ public final class TransferWorkload implements ClusterWorkload {
   private final InvoiceClient invoices;
   private final FamilyClient families;
   private final SearchChecker searches;
+  private final GroupChecker consumerGroup;
   private final List<ApplicationOperator> operators = new ArrayList<>();
   private final List<ProjectionReader> readers = new ArrayList<>();
 
@@ -52,6 +53,7 @@ public final class TransferWorkload implements ClusterWorkload {
     invoices = new InvoiceClient(context, executor);
     families = new FamilyClient(context, executor);
     searches = new SearchChecker(context, executor);
+    consumerGroup = new GroupChecker(context, executor);
     for (String application : releases.listApplications()) {
       operators.add(new ApplicationOperator(context, executor, application));
       for (String suffix : List.of("-balances", "-channels")) {
@@ -123,6 +125,7 @@ public final class TransferWorkload implements ClusterWorkload {
     clients.add(new Client("ticket subscriber", 1_500, ticketConsumers::pollSubscription));
     clients.add(new Client("invoice client", 1_000, invoices::runRandomScript));
     clients.add(new Client("family client", 1_500, families::runRandomScript));
+    clients.add(new Client("group consumer", 5_000, consumerGroup::runRandomScript));
     clients.add(new Client("index operator", 15_000, searches::rebuildRandomIndex));
     return clients;
   }
@@ -133,6 +136,7 @@ public final class TransferWorkload implements ClusterWorkload {
    */
   @Override
   public void finishRun() {
+    consumerGroup.deleteGroup();
     probeAccounts(drainCluster());
     context.environment.writeTrace(() -> "the operators repair the deployments");
     operators.forEach(ApplicationOperator::repairDeployment);

@@ -51,6 +51,7 @@ final class ValidRecord {
           Check.RETAINED_HISTORY_IS_COMPLETE,
           Check.DELETION_REFUSES_NO_APPLIED_SIGNAL,
           Check.CONSUMERS_FOLLOW_DELETIONS,
+          Check.GROUP_GETS_EVERY_RECORD,
           Check.OTHER_STEPS_ARE_ON_TIME,
           Check.OTHER_TIMERS_ARE_ON_TIME,
           Check.FAULTY_CODE_IS_REPLACED,
