@@ -17,3 +17,16 @@ They were compared by reasoning. Only the chosen ones were built.
 | A span for each attempt at a remote effect | Rejected: an attempt lasts days and crosses failovers, so its span could be lost and orphan the service's spans. The service gets the deciding step's span |
 
 Spans are emitted where a commit is confirmed, which no replay reaches.
+
+## Cost
+
+One node on six busy cores, 200,000 counter signals over HTTP after as many for warm-up, three alternating runs. CPU time is that of the store and the worker.
+
+| Export | µs for each signal | Signals/s | Spans received |
+|---|---|---|---|
+| Off | 53, 49, 58 | 27,600, 24,200, 21,500 | 0 |
+| Every signal | 64, 72, 71 | 25,300, 22,200, 16,400 | All |
+
+## A real collector
+
+otel-tui 0.7.1, which embeds the OpenTelemetry Collector's OTLP receiver, showed one trace of 14 spans across a transport, its leg, a local effect and the remote `clear-customs` of `examples/freight/services.py`. It has only a terminal interface, so `TracingTest` decodes OTLP itself.
