@@ -27,4 +27,3 @@ The scripts and harnesses that older entries cite under `verification/known-issu
 | HTTP | An unknown query parameter with a non-ASCII name was once quoted as Latin-1 |
 | Takeovers | During an unfinalized takeover, a cancellation stores the serving release's `previousState` without comparing it with the shadow's |
 | Schedules | A pause and a resumption may drop the times that were due, but beyond the 1,000 waiting runs, under `--missed-runs all` |
-| Clients | The TypeScript client sends a `Map` or a `Set` as `{}`. Neither client can pass `allowIncomplete` to a search |

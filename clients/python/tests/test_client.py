@@ -114,6 +114,10 @@ class ClientTest(unittest.TestCase):
 
         matches = self.client.search_workflows("pyjob", "amount = -1", consistent=True)
         self.assertCountEqual([head["streamId"] for head in matches], expected)
+        counted = self.client.read_search_page(
+            "pyjob", "amount = -1", count=True, allow_incomplete=True
+        )
+        self.assertEqual(counted["count"], len(expected))
         page = self.client.read_changes(["pyjob"], cursor=cursor, wait_seconds=TIMEOUT_SECONDS)
         self.assertIn(page["changes"][0]["streamId"], expected)
         received: set[str] = set()

@@ -38,6 +38,8 @@ export interface SignalOptions {
 export interface SearchOptions {
   status?: Status;
   consistent?: boolean;
+  /** Answers although a workflow that may match has no row in the index. */
+  allowIncomplete?: boolean;
 }
 
 /** Repeats a failed request, with its request ID, on the next node. */

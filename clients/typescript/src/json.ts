@@ -4,6 +4,7 @@ import { randomUUID } from "node:crypto";
 /** Starts the strings that stand for integers. It never leaves this module. */
 const MARKER = randomUUID();
 const MARKED_INTEGER = new RegExp(`"${MARKER}(-?\\d+)"`, "g");
+const JSON_TYPE_TAG = /^\[object (Object|Array|String|Number|BigInt|Boolean|Null|Undefined)]$/;
 const ESCAPE_QUOTE_OR_NUMBER = /\\.|"|-?\d[\d.eE+-]*/g;
 
 export function parseJson(text: string): unknown {
@@ -27,6 +28,11 @@ export function formatJson(body: object): string {
   return JSON.stringify(body, (key, value) => {
     if (typeof value === "number" && !Number.isFinite(value)) {
       throw new TypeError(`Field ${key}: expected a finite number, found ${value}`);
+    }
+    if (!JSON_TYPE_TAG.test(Object.prototype.toString.call(value))) {
+      // JSON.stringify would drop the content of a Map or a Set.
+      const found = value?.constructor?.name;
+      throw new TypeError(`Field ${key}: expected a JSON value, such as an object, found ${found}`);
     }
     return typeof value === "bigint" ? `${MARKER}${value}` : value;
   }).replace(MARKED_INTEGER, "$1");

@@ -49,6 +49,7 @@ export interface SearchPage {
   missingCounts: Record<string, number>;
   lagMs: number;
   refreshing: boolean;
+  incomplete?: boolean;
 }
 
 export interface Change extends Payload {

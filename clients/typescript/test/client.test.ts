@@ -64,10 +64,10 @@ test("errors say whether they are final", async (context) => {
     final: true,
     requestId: "ts",
   });
-  await assert.rejects(
-    openClient(context).sendSignal("tsjob/absent", { type: "Open", data: { amount: Number.NaN } }),
-    TypeError,
-  );
+  for (const amount of [Number.NaN, new Map([["a", 1]]), new Set([1]), () => 1]) {
+    const open = { type: "Open", data: { amount } };
+    await assert.rejects(openClient(context).sendSignal("tsjob/absent", open), TypeError);
+  }
 
   const dead = await listen(context, (socket) => socket.destroy());
   await assert.rejects(new Client({ addresses: dead, timeoutMs: 200 }).cancelWorkflow("tsjob/a"), {
@@ -93,6 +93,8 @@ test("a search and subscriptions find every workflow", async (context) => {
     matches.add(head.streamId);
   }
   assert.deepEqual(matches, expected);
+  const options = { allowIncomplete: true, count: true };
+  assert.equal((await client.readSearchPage("tsjob", "amount = -2", options)).count, expected.size);
   const page = await client.readChanges(["tsjob"], { cursor, waitMs: TIMEOUT_MS });
   assert.ok(expected.has(page.changes[0]?.streamId ?? ""));
 

@@ -121,6 +121,7 @@ class Client:
         *,
         status: Status | None = None,
         consistent: bool = False,
+        allow_incomplete: bool = False,
         count: bool = False,
         limit: int | None = None,
         cursor: str | None = None,
@@ -132,6 +133,7 @@ class Client:
             where=where,
             status=status,
             consistent=consistent,
+            allowIncomplete=allow_incomplete,
             count=count,
             limit=limit,
             cursor=cursor,
@@ -148,12 +150,18 @@ class Client:
         *,
         status: Status | None = None,
         consistent: bool = False,
+        allow_incomplete: bool = False,
     ) -> Iterator[Head]:
         """Yields the matches of every page."""
         cursor = None
         while True:
             page = self.read_search_page(
-                stream_type, where, status=status, consistent=consistent, cursor=cursor
+                stream_type,
+                where,
+                status=status,
+                consistent=consistent,
+                allow_incomplete=allow_incomplete,
+                cursor=cursor,
             )
             yield from page["workflows"]
             if (cursor := page["cursor"]) is None:

@@ -52,6 +52,7 @@ class SearchPage(TypedDict):
     missingCounts: dict[str, int]
     lagMs: int
     refreshing: bool
+    incomplete: NotRequired[bool]
 
 
 class Change(Payload):

@@ -1,34 +1,34 @@
 package io.pinlog.transfers;
 
 import static io.pinlog.client.Futures.await;
+
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.AcquireLeaseCommand;
 import io.pinlog.api.v1.ConsumerGroup;
-import io.pinlog.client.ConsumerGroupClient;
 import io.pinlog.api.v1.ConsumerGroupCommand;
 import io.pinlog.api.v1.ConsumerGroupQuery;
 import io.pinlog.api.v1.ConsumerGroupResult;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupProbe;
-import java.util.HashMap;
-import java.util.Map;
-import io.pinlog.api.PinlogException;
-import java.util.random.RandomGenerator;
 import io.pinlog.api.v1.ReadChangesRequest;
 import io.pinlog.api.v1.ReadChangesResponse;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.Request;
-import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.SlotRange;
-import io.pinlog.client.StoreClient;
 import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StreamChange;
-import io.pinlog.api.StreamIds;
+import io.pinlog.client.ConsumerGroupClient;
+import io.pinlog.client.StoreClient;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.random.RandomGenerator;
 
 /**
- * Consumes the tickets through a group that holds deletions.
- * It sends the partitions' requests itself, because {@code GroupConsumer} waits in real time. Not
- * thread-safe.
+ * Consumes the tickets through a group that holds deletions. It sends the partitions' requests
+ * itself, because {@code GroupConsumer} waits in real time. Not thread-safe.
  */
 final class GroupChecker {
   private static final int ACK_TIMEOUT_MS = 1_000;
@@ -188,7 +188,8 @@ final class GroupChecker {
   }
 
   private ConsumerGroupResult execute(SlotRange slots, Request.Builder request) {
-    return await(executor.execute(request.setSlot(slots.getStart()).setPartitionSlots(slots).build()))
+    return await(
+            executor.execute(request.setSlot(slots.getStart()).setPartitionSlots(slots).build()))
         .getStore()
         .getConsumerGroup();
   }

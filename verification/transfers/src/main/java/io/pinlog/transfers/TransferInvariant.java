@@ -61,7 +61,9 @@ public enum TransferInvariant {
    * existing streams.
    */
   CONSUMERS_FOLLOW_DELETIONS,
-  /** A consumer group gets each record in order, until it is acknowledged, and before its deletion. */
+  /**
+   * A consumer group gets each record in order, until it is acknowledged, and before its deletion.
+   */
   GROUP_GETS_EVERY_RECORD,
   /** A request fails only with a code that its cause explains. */
   FAILURE_HAS_A_CAUSE
