@@ -149,3 +149,31 @@ Pinned cores on one machine have equal speeds and a network that costs almost no
 | 36 | With a dozen clients for each node, as at 400, do paced rounds, advance connections and the cutover by bucket keep the full schedule under 2 s? Does the detection of gray failures stay quiet among machines whose speeds differ twofold? |
 | 24 | Does a real power failure of a zone lose nothing? Do one-core machines carry the realistic schedule, with 1,040 releases? |
 | 400 | Do the control plane, the cutover of 2,048 buckets and the slowest of 400 machines keep the full schedule under 2 s? |
+
+## The control plane at 1,000 nodes
+
+The code added since 0.3.0 was read for work that grows with the cluster, and `LargeClusterTest` runs the planner and the stop permits on maps of 400 and 1,000 nodes. No run had hundreds of small processes.
+
+| Work | Finding |
+|---|---|
+| A zone's stop permit | It scanned every status for each group. With an index, 87 ms at 400 nodes and 163 ms at 1,000, in a cold JVM |
+| A placement plan; a status summary | 6 to 7 ms; 40 to 48 ms |
+| One machine in eight at half speed | Their leaderships fall from 127 to 49 of 1,025, with 164 changes of leader and no replica move. A difference below 1.7 times the median changes nothing |
+| Capacity after a restart | It was unknown for 10 s and then measured anew, so each rolling restart would have moved leaders to and from the slowest cold nodes. A node now stores it |
+| Restart tokens, gray failures, heartbeats, the runtime check, background replay | Each involves only a node's own groups and its dozen peers |
+| Advance connections | They follow a client's traffic, so a node has one for each busy client |
+| Revocations, finalization, the status of a pending build | One request for each node or partition. Only the last is repeated, up to 20 times a second at first and then once a second |
+
+## Tracing slow steps
+
+The 282 episodes of the second 400-node run had to be attributed from leadership moves alone, and 28 never were. Each machine now samples itself once a second, from the shell and without starting a process,
+and keeps its collections of 20 ms or more. A node's output of an 11-minute run was 45 KB after compression, of which the samples were 8 KB. The report names what coincided with an episode, which is no proof of a cause.
+
+## The realistic schedule
+
+| Finding | Change |
+|---|---|
+| The streams were created through HTTP callers too. That saturates the nodes on purpose, so 9,490 requests never got an answer within their second | They are created without HTTP. The collapse itself [is fixed](bugs/abandoned-connections-fill-the-accept-queue.md) |
+| The lost node's replicas are rebuilt after 600 s, so the last restart would have stopped a second replica of its groups | The schedule removes it as lost, as an operator would |
+| 1,040 deploys take 5 minutes on six fast cores, and over 17 on one-core machines, because every node takes part in each. Reading a partition's state took 26 to 40% of two stores' samples, for version counts that most callers ignore | Those callers omit the counts. The gain was not measured |
+| Each load machine's application has a handler process on every node. Seven that started together on a restarted one-core machine left the store and the worker a third of the core, and steps took up to 29 s. Handlers ran at niceness 5, above the store's 6 | `--mix-count` limits the applications, and handlers run at 11 on one core. Not measured on such machines. Starting them one at a time was rejected, because one application would then delay another's effects |

@@ -115,3 +115,32 @@ Runs alternated with 0.3.0, and were ended after 190 s. The machine was 88 to 99
 
 Two runs missed the limit of 2 s. In those, the cutover lasted into the second restart, in which ordinary steps also waited for 3.3 s. The other run's cutover finished before it.
 The reports also listed 18, 14 and 17 failed checks, whose text was not kept. A guess is that a node with 128 replicas on one saturated core is not ready within 35 s, so the second zone stopped too early. That build had no stop permits.
+
+## A bound on the fence
+
+A fence reopened only after its partition had committed the abort, so it lasted as long as the partition was slow. But a marker activates its bucket only with the approval of the
+thread that armed it, and every other importer aborts first. So until that approval, the importer can reopen the fence alone, and it does after 500 ms. The import simulator passes 1,000 seeds, and fails
+all 26 that it ran of a mutant that reopens after an approval.
+
+**What stays unbounded** is the time from sending the marker to the first step. Whoever sent it cannot know whether it committed, so no timeout may reopen the fence then. A decision in the source instead
+would still need a commit to activate. From there on, a claim waits like any workflow of its partition. The probe also sends each write to Pinlog first, so a slow refusal counts although nothing is fenced. That probably explains
+the two misses above, in which ordinary steps took as long.
+
+`fleet local --nodes 3 --partitions 128 --rows 300000 --streams 10000 --rate 300`, with three restarts, and every role on seven cores of a machine that was 60 to 90% busy. One run each, so no gain is isolated.
+
+| Build | Changes/s | Cutover of 256 buckets | Longest fence, ms | Longest unwritable, ms |
+|---|---|---|---|---|
+| The timeout of 500 ms | 15,000 | 177 s, of which over 100 s verified the changes since the first verification. Not audited | 753 | **5,445** |
+| Also quick refusals, and no throttle inside a fence | 15,000 | Stopped at 51 buckets after 170 s | At least 876 | At least **2,434**; in 45 of the first 49 s, no refusal took a second |
+| Also immediate retries | 15,000 | Stopped: the verification had not ended after 160 s, with the machine's load average at 190 | | |
+| The same | 5,000 | **74 s**, through two restarts, audited | 801 | **1,273** |
+
+So **15,000 changes/s on 1,024 partitions were not shown** with these changes: seven cores cannot carry that. What the runs did show:
+
+- **Refusals queued.** A signal to an importing claim took 0.5 to 5 s while steps took 0.3 s. The first guesses were the replay throttle and the store's read threads. But a read took 40 ms, and a thread dump had only 8 to 11 loads in flight. An application's
+  [window](isolation.md) starts at eight batches and grows with the measured cost of steps, of which an importing application has none. A refusal now leaves the window, and the store sends it no history.
+- **The shorter timeout first made a saturated cutover slower.** A bucket that missed it went to the end of the queue, and then had to fold a whole pass's changes again, under the throttle. It now repeats the attempt after 500 ms, and the third gets 800 ms.
+- **A stopping node held its buckets back for 15 s.** It reported the probe of the source that its own stop had interrupted. That was fixed after the last run.
+- **The first activations are the slowest.** On 36 machines, the slowest write, 1.6 s, coincided with the first eight buckets. The concurrency now starts at an eighth, and rises only while fences are short.
+
+Not measured: the feed sends at most 4,096 batches/s, instead of ten for each bucket, which made nearly every change a command of its own on 2,048 buckets.
