@@ -88,7 +88,8 @@ public final class HandlerMain {
     Runtime runtime = Runtime.getRuntime();
     List<String> command = new ArrayList<>();
     // No client waits for a handler, so on a saturated machine it yields to steps.
-    command.addAll(List.of("nice", "-n", "5"));
+    // On one core, the store itself runs at niceness 6.
+    command.addAll(List.of("nice", "-n", runtime.availableProcessors() == 1 ? "11" : "5"));
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
         .filter(INHERITED_OPTION.asMatchPredicate())
