@@ -177,3 +177,6 @@ and keeps its collections of 20 ms or more. A node's output of an 11-minute run 
 | The lost node's replicas are rebuilt after 600 s, so the last restart would have stopped a second replica of its groups | The schedule removes it as lost, as an operator would |
 | 1,040 deploys take 5 minutes on six fast cores, and over 17 on one-core machines, because every node takes part in each. Reading a partition's state took 26 to 40% of two stores' samples, for version counts that most callers ignore | Those callers omit the counts. The gain was not measured |
 | Each load machine's application has a handler process on every node. Seven that started together on a restarted one-core machine left the store and the worker a third of the core, and steps took up to 29 s. Handlers ran at niceness 5, above the store's 6 | `--mix-count` limits the applications, and handlers run at 11 on one core. Not measured on such machines. Starting them one at a time was rejected, because one application would then delay another's effects |
+
+Scaled down, the schedule then passed once: `fleet local --nodes 6 --first-core 0 --partitions 16 --count 2 --streams 30000 --rate 300 --long-history 1000 --mix-streams 30000 --mix-rate 600 --mix-releases 260 --http-percent 5`,
+with a SIGKILL in place of the power failure. Every audit passed, and the worst step took 0.73 s. The earlier run, with 1,040 releases and 1,200 mixed steps/s, had 1.28 s through the same three faults, but failed as the table says.
