@@ -182,7 +182,7 @@ final class SearchScan {
           }
           throw createRefusal(
               ErrorCode.CONFLICT,
-              "Index %s: expected a row for each workflow that may match, found that the query result of %s failed with %s. It is retried, and `pinlog workflow show` has the cause. To search the other workflows, pass --allow-incomplete (allowIncomplete)",
+              "Index %s: expected a row for each workflow that may match, found that the query result of %s failed with %s. It is retried, and `pinlog workflow query` has the cause. To search the other workflows, pass --allow-incomplete (allowIncomplete)",
               index.getIndex().getName(),
               stream.getStreamId(),
               SearchRows.getRow(view, index.getId(), stream).getFailure().getCode());
