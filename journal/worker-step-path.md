@@ -88,6 +88,9 @@ The first change saves about 5% at 14,000/s, once the cache would have been full
 - The collector's time per signal hardly depends on that size, because the survivors are cached states: about 16 objects for a changed one, and 130 for a new one.
 - **Default inlining** took 36 to 67 µs of compilation per signal in the first minute, against 4 to 7 (one run).
 
+Other loads ran only on four cores at a load average of 75 to 190, with the other changes of those hours. `isolation --faults LOOPING_LOGIC` had worst steps of 453 and 1,166 ms, and of 2,314 ms beside a build on the same cores.
+On one core, the mix's closed loop reached 5,469/s against 4,278, in one run each. In two pairs of `hot-stream`, the other streams' p99 was 35 and 49 ms against 50 and 79; one trial without the hot stream had 819 ms, which we did not explain.
+
 We guessed that the step path still ran profiled code in the first minute. It does not: 88% of its samples were in fully optimized frames.
 
 ## What remains

@@ -45,13 +45,17 @@ class HandlerProcessTest extends WorkerTestBase {
 
   @Test
   void handlerThatIgnoresItsInterruptLosesItsProcess() {
+    // A process that still loads classes may get both interrupts before its handler loops.
+    sendCall(OTHER_STREAM, "retried", "succeed");
+    waitForBalance(OTHER_STREAM, 100);
+
     sendCall(STREAM, "timed", "spin");
     waitForBalance(STREAM, 1);
 
     waitUntil(() -> listHandlerProcesses().isEmpty());
 
     sendCall(OTHER_STREAM, "retried", "succeed");
-    waitForBalance(OTHER_STREAM, 100);
+    waitForBalance(OTHER_STREAM, 200);
     assertThat(listHandlerProcesses()).hasSize(1);
   }
 
