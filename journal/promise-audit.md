@@ -210,7 +210,7 @@ Only other tests cover these:
 
 ## Later tests on real processes
 
-A model that wrote none of the code tested the changes of release 0.4.0 through HTTP and the command line, with its own clients and checker. It found each defect by reading, and then showed it with and without its trigger.
+A model that wrote none of the code tested the changes of release 0.4.0 through HTTP and the command line, with its own clients and checker. It found most defects by reading, and then showed them on real processes.
 
 | Defect | Outcome |
 |---|---|
@@ -219,7 +219,9 @@ A model that wrote none of the code tested the changes of release 0.4.0 through 
 | A consistent search had that release's value, while a query had the shadow's | Fixed in 5263f0ce |
 | If the second takeover was the fix, a query got the faulty release's result and reverted the fix, and the archive kept that result | Fixed in 1e205ed7 |
 | After a split, a consumer group's checkpoint stayed inside a window, and blocked deletions | Fixed in 9d844ff6 |
-| A trigger of a time that ran more than 20 runs ago terminated the open run, and started none | Reported |
+| A trigger of a time that ran more than 20 runs ago terminated the open run, and started none | Fixed in d91ba27e |
+| The TypeScript client sent a `Map` as `{}` | Fixed in 5eb6805c |
+| A scrub fails on the corrupt last copy of an unused JAR. The audit found this one | A [known issue](../docs/known-issues.md#replicas-and-disks) |
 
 The first four have one cause: several components each choose the release that speaks for a stream. The transfer model found none of them.
 
@@ -227,8 +229,9 @@ These found nothing:
 
 | Test | Size |
 |---|---|
-| Backups to a directory and to MinIO, under kills, pauses, power failures, outages of MinIO, splits, purges and rollouts. Restores, some interrupted, were compared with the clients' record: records, replies, refusals, rows, searches and cursors | 3 runs, 6 restores, up to 54,000 records |
-| Remote effects, a consumer group and events in one of those runs | 1,500 completions, 3,900 acknowledgements |
+| Backups to a directory and to MinIO, under kills, pauses, power failures, outages of MinIO, splits, purges and rollouts. Restores, some interrupted, were compared with the clients' record: records, replies, refusals, rows, searches and cursors | 3 runs, 8 restores, up to 54,000 records |
+| Remote effects, a consumer group and events in two of those runs | Over 1,500 completions and 3,900 acknowledgements |
+| One flipped bit in each object of a backup in MinIO | 9 objects |
 | Transfers interrupted at a chosen file operation, then a scrub and repeated request IDs, with 300 KB for filters | 12 interruptions, 550,000 appended records beside the bulk |
 | Transfers between 0.3.0 and this build in both directions, backups across the upgrade, and restores that lose a node | 1 run |
 | Finalization of 15 kinds of history on which the new release differs, and their rollback | 30 takeovers |
@@ -236,4 +239,13 @@ These found nothing:
 | A migration of timers while they fire and a node is killed | 600 workflows |
 | Schedules through a kill, a pause, a split and a restore | 15 schedules |
 
-Corrupt objects in S3, gray failures beyond the audit's, stop permits, clock jumps and the fix of `projection wait` were only read.
+One backup run had 346 reports from a checker that refused the `DELETED` records of streams from before a group's creation. Only the first 14 were read; the corrected checker had none in the next run.
+
+Gray failures beyond the audit's, stop permits, clock jumps, tracing and the fix of `projection wait` were only read.
+
+Two audits ran three nodes without C2, and their clients, on four cores that other tests partly shared:
+
+| Seed, commit, faults | Violated |
+|---|---|
+| 470101, 22a90de4, 33 | P6: 9.0 s with a slow node, and up to 4.3 s in nine other kinds of fault |
+| 470102, 06b5ae15, 22 | P6: up to 6.1 s. P13: one check of timers beside large states, with a delay of 1.1 s. P1: only the scrub, which could not repair a damaged JAR. The nodes' logs were deleted by mistake, so that this JAR was unused is inferred from a reproduction |

@@ -215,6 +215,7 @@ A second model that wrote none of these changes read each diff.
 | `ClusterClockTest` | As strict. After a step ahead, a node deliberately refuses steps until a peer answers |
 | `RolloutPlanningTest`, `RolloutSimulationTest` | Deliberately looser: a shadow ends after the open streams are verified, but must remain a fallback until all are. The model has no query results, and passed with two [wrong answers](promise-audit.md#later-tests-on-real-processes) |
 | `ApplicationOperator.repairDeployment` | Only the final repair changes, and no check: each failed finalization must still have a faulty release as its cause |
+| `TicketClient` | Slightly looser: a deletion that a consumer group holds is left to the policy. Every other failure still counts |
 | `ReplayThrottleTest` | The same exact assertion, of a deliberately shorter interval |
 
 Not reviewed yet:
