@@ -216,6 +216,7 @@ A second model that wrote none of these changes read each diff.
 | `RolloutPlanningTest`, `RolloutSimulationTest` | Deliberately looser: a shadow ends after the open streams are verified, but must remain a fallback until all are. The model has no query results, and passed with two [wrong answers](promise-audit.md#later-tests-on-real-processes) |
 | `ApplicationOperator.repairDeployment` | Only the final repair changes, and no check: each failed finalization must still have a faulty release as its cause |
 | `TicketClient` | Slightly looser: a deletion that a consumer group holds is left to the policy. Every other failure still counts |
+| `HandlerProcessTest` | The same assertions, after one successful call has started the process |
 | `ReplayThrottleTest` | The same exact assertion, of a deliberately shorter interval |
 
 Not reviewed yet:
