@@ -36,4 +36,12 @@ final class LeaderLoads {
     return node.getState() == LeadershipState.LEADERSHIP_SATURATED
         && 100 * load >= SATURATION_MARGIN_PERCENT * node.getSaturationLoad();
   }
+
+  /**
+   * Returns whether a node that serves {@code readyLoad} without a delay is faster than one that
+   * {@code overloadingLoad} overloads. Otherwise a saturated cluster would pass its partitions around.
+   */
+  static boolean provesFaster(long readyLoad, long overloadingLoad) {
+    return readyLoad >= overloadingLoad;
+  }
 }

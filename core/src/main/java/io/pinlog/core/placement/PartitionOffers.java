@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's half of the {@link LeadershipPolicy}: it offers groups and grants requests. */
@@ -228,24 +229,38 @@ final class PartitionOffers {
         .orElse(-1);
   }
 
-  /** Moving a partition to a node that it does not fit would only move its backlog. */
+  /** Returns the targets that the partition fits, followed by those for an urgent move. */
   private static List<Long> listShedTargetIds(NodeObservation node, HostedGroup group) {
     long load = LeaderLoads.computeLoad(group.bytesPerSecond());
-    long localPercent = LeaderLoads.estimateCpuPercent(load, node.sumLedLoads(), node.cpuPercent());
-    return node.listTargetIds(group).stream()
-        .filter(
-            id -> {
-              LeadershipReport target = node.getReport(id);
-              long targetPercent =
-                  LeaderLoads.estimateCpuPercent(
-                      load,
-                      LeaderLoads.sumLoads(target.getLedPartitionsList()),
-                      target.getCpuPercent());
-              return target.getState() != LeadershipState.LEADERSHIP_SATURATED
-                  && target.getCpuPercent() < MAX_CPU_PERCENT
-                  && target.getCpuPercent() + Math.min(localPercent, targetPercent) < 100;
-            })
+    List<Long> targetIds = node.listTargetIds(group);
+    return Stream.concat(
+            targetIds.stream().filter(id -> fitsTarget(node, load, node.getReport(id))),
+            targetIds.stream().filter(id -> isUrgentTarget(node, group, node.getReport(id))))
+        .distinct()
         .toList();
+  }
+
+  /** Moving a partition to a node that it does not fit would only move its backlog. */
+  private static boolean fitsTarget(NodeObservation node, long load, LeadershipReport target) {
+    long localPercent = LeaderLoads.estimateCpuPercent(load, node.sumLedLoads(), node.cpuPercent());
+    long targetPercent =
+        LeaderLoads.estimateCpuPercent(
+            load, LeaderLoads.sumLoads(target.getLedPartitionsList()), target.getCpuPercent());
+    return target.getState() != LeadershipState.LEADERSHIP_SATURATED
+        && target.getCpuPercent() < MAX_CPU_PERCENT
+        && target.getCpuPercent() + Math.min(localPercent, targetPercent) < 100;
+  }
+
+  /**
+   * A peer's CPU use includes background work that yields to steps, such as a takeover's replay.
+   * Only a preferred leader disregards it, so the partition does not move on in the same way.
+   */
+  private static boolean isUrgentTarget(NodeObservation node, HostedGroup group, LeadershipReport target) {
+    return node.delayMillis() >= LeadershipPolicy.URGENT_DELAY_MS
+        && group.getPreferredId() == node.nodeId()
+        && target.getState() == LeadershipState.LEADERSHIP_READY
+        && LeaderLoads.provesFaster(
+            LeaderLoads.sumLoads(target.getLedPartitionsList()), node.sumLedLoads());
   }
 
   private void recordSaturation(NodeObservation node, long nowMs) {

@@ -53,6 +53,12 @@ final class PartitionRequests {
 
   private static final long LIGHT_BATCH_INTERVAL_MS = 250;
 
+  /** A saturated node is busier than a peer whose CPU use is lower by this much. */
+  private static final int BUSIER_CPU_PERCENT = 15;
+
+  /** Longer than a takeover or a rolling restart keeps the peers' cores busy. */
+  private static final long BUSIER_RETENTION_MS = 10 * 60_000;
+
   private record Trial(int groupId, long startMs) {}
 
   private final MoveBackoff trialBackoff = new MoveBackoff(OBSERVATION_MS, MAX_TRIAL_BACKOFF_MS);
@@ -62,6 +68,9 @@ final class PartitionRequests {
   private List<Integer> standbyGroupIds = List.of();
   private final Set<Integer> requestedLightIds = new TreeSet<>();
   private long nextLightBatchMs;
+  private long busierStartMs;
+  private long busierExpiryMs;
+  private boolean recentlyBusier;
   private long nextTrialMs;
   private long nextRequestMs;
   private @Nullable Trial trial;
@@ -70,6 +79,8 @@ final class PartitionRequests {
     nextTrialMs = nowMs;
     nextRequestMs = nowMs;
     nextLightBatchMs = nowMs;
+    busierStartMs = nowMs;
+    busierExpiryMs = nowMs;
   }
 
   void recordShedding(long nowMs) {
@@ -91,6 +102,7 @@ final class PartitionRequests {
    * IDs of the partitions that need a standby.
    */
   List<Integer> requestGroups(NodeObservation node, LeadershipReport.Builder report, long nowMs) {
+    compareCpuUse(node, nowMs);
     List<HostedGroup> required = new ArrayList<>();
     List<HostedGroup> optional = new ArrayList<>();
     List<Integer> lightIds = new ArrayList<>();
@@ -123,6 +135,20 @@ final class PartitionRequests {
     report.setDefersReturns(
         report.getState() == LeadershipState.LEADERSHIP_SATURATED || !failedGroupIds.isEmpty());
     return standbyGroupIds;
+  }
+
+  /** Nodes that share their cores report the same use, and so are never busier than their peers. */
+  private void compareCpuUse(NodeObservation node, long nowMs) {
+    long idlerCount =
+        node.peers().values().stream()
+            .filter(peer -> peer.getCpuPercent() <= node.cpuPercent() - BUSIER_CPU_PERCENT)
+            .count();
+    if (node.cpuPercent() < MAX_CPU_PERCENT || 2 * idlerCount <= node.peers().size()) {
+      busierStartMs = nowMs;
+    } else if (nowMs - busierStartMs >= BUSY_OBSERVATION_MS) {
+      busierExpiryMs = nowMs + BUSIER_RETENTION_MS;
+    }
+    recentlyBusier = nowMs < busierExpiryMs;
   }
 
   /** A request stays, so one that its leader does not grant holds up no other. */
@@ -225,13 +251,18 @@ final class PartitionRequests {
         .filter(
             group ->
                 state == LeadershipState.LEADERSHIP_READY
-                    && group.getPreferredId() == node.nodeId()
-                    && node.getLeaderReport(group).getDelayMs() >= 2 * OVERLOAD_DELAY_MS)
-        .map(HostedGroup::getId)
-        .min(Comparator.naturalOrder());
+                    && (group.getPreferredId() == node.nodeId()
+                        || LeaderLoads.provesFaster(
+                            node.sumLedLoads(),
+                            LeaderLoads.sumLoads(node.getLeaderReport(group).getLedPartitionsList())))
+                    && node.getLeaderReport(group).getDelayMs() >= LeadershipPolicy.URGENT_DELAY_MS)
+        .min(
+            Comparator.comparing((HostedGroup group) -> group.getPreferredId() != node.nodeId())
+                .thenComparing(HostedGroup::getId))
+        .map(HostedGroup::getId);
   }
 
-  private static boolean hasCapacity(NodeObservation node, HostedGroup group) {
+  private boolean hasCapacity(NodeObservation node, HostedGroup group) {
     long leaderDelayMs = node.getLeaderReport(group).getDelayMs();
     return node.delayMillis() < Math.max(MAX_READY_DELAY_MS, leaderDelayMs / 2)
         && (hasCpuTime(node, group) || node.getOffer(group) == OFFER_REQUIRED);
@@ -239,11 +270,15 @@ final class PartitionRequests {
 
   /**
    * As much spare CPU time as the leader has also suffices, so that a saturated cluster becomes
-   * balanced. That cannot repeat, because it does not apply to shedding.
+   * balanced. That cannot repeat, because it does not apply to shedding. A node that has recently
+   * been far busier than its peers is probably slower, so it relieves only a leader with a delay.
    */
-  private static boolean hasCpuTime(NodeObservation node, HostedGroup group) {
+  private boolean hasCpuTime(NodeObservation node, HostedGroup group) {
+    boolean balances =
+        group.getPreferredId() == node.nodeId()
+            && (!recentlyBusier || node.getLeaderReport(group).getDelayMs() >= MAX_READY_DELAY_MS);
     return node.cpuPercent() < MAX_CPU_PERCENT
-        || ((group.getPreferredId() == node.nodeId() || node.getOffer(group) == OFFER_REQUIRED)
+        || ((balances || node.getOffer(group) == OFFER_REQUIRED)
             && node.cpuPercent()
                 < node.getLeaderReport(group).getCpuPercent() + CPU_TOLERANCE_PERCENT);
   }

@@ -22,6 +22,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs the policies of three nodes against each other. Partition {@code i} prefers node {@code 1 +
@@ -340,11 +342,34 @@ final class LeadershipPolicyTest {
   }
 
   @Test
-  void overloadedNodeShedsNothingToPeersWithoutSpareCpuTime() {
+  void overloadedNodeShedsToPeersWithoutSpareCpuTimeOnlyUrgentlyAndIfTheyHaveNoDelay() {
     cpuPercents.putAll(Map.of(A, 100, B, 90, C, 90));
-    delays.put(A, 3_000L);
+    delays.put(A, 1_400L);
+    runFor(120_000);
+    delays.putAll(Map.of(A, 3_000L, B, 300L, C, 300L));
     runFor(120_000);
     assertThat(moves).isEmpty();
+
+    delays.put(C, 0L);
+    runFor(2_500);
+    assertThat(moves).extracting(Move::targetId).containsExactly(C);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void saturatedNodeThatWasBusierThanItsPeersRelievesOnlyALeaderWithADelay(boolean sharesCores) {
+    leaderIds.put(3, B);
+    warmingIds.add(A);
+    cpuPercents.putAll(Map.of(A, 98, B, sharesCores ? 98 : 60, C, sharesCores ? 98 : 60));
+    runFor(10_000);
+    cpuPercents.putAll(Map.of(B, 98, C, 98));
+    warmingIds.clear();
+    runFor(120_000);
+    assertThat(moves).hasSize(sharesCores ? 1 : 0);
+
+    delays.put(B, 400L);
+    runFor(120_000);
+    assertThat(moves).extracting(Move::targetId).containsExactly(A);
   }
 
   @Test
