@@ -436,6 +436,48 @@ Other runs used four cores of a busy machine and `--small-jvms`, so only their v
 
 No audit has run on idle cores with these kinds.
 
+## Runs after the fixes of permits and loading
+
+`scripts/bench failover`, at 9f1be04d, with `--survivor-seconds 0`. The runs of each kind were side by side on one 32-core AMD EPYC machine and one disk, with 8 cores each. All passed their audits.
+
+| Options | Seed | Peak, steps/s | Pause; kill, ms | Loading after the kill, s |
+|---|---|---|---|---|
+| `--mix --releases 1040 --load-percent 50` | 325371124 | 13,320 | 1,866; 474 | 39 |
+| | 1508163843 | 12,967 | 1,029; 587 | 38 |
+| | 666588581 | 14,962 | 962; 379 | 46 |
+| | 1577921994 | 14,573 | 819; 751 | 44 |
+| None | 1899617061 | 52,863 | 867; 1,613 | |
+| | 1677684289 | 50,310 | 838; 1,021 | |
+| | 2110407557 | 50,185 | 962; 1,124 | |
+
+An earlier run of the first command, seed 2092364698, loaded for 49 s and stayed below 1 s, but our time limit ended its audit. [cold-owner.md](cold-owner.md#the-collector-of-a-one-core-worker) has the other runs of that hour.
+These used four cores of a busy machine, with `--mix --node-cores 1 --heap 1g --streams 30000`:
+
+| Releases | Load | Seed | Peak; two survivors, steps/s | Worst steps, ms |
+|---|---|---|---|---|
+| 1,040, serial collector, before the changes | 50% | Not recorded | About 13,000 | Pause **5,779**, on cores that builds shared; kill 1,129. Its audit was not awaited |
+| 1,040 | 50% | 1611600444 | 15,637; 11,247 | Pause 1,519; kill 907. Loading took 72 s |
+| 1 | 50% | 703750039 | 10,235 | Pauses 1,054, 837 and 809; kill 478 |
+| 1 | 62% | 1887486244 | 10,057 | Pauses **3,613**, 1,253 and 835. The first was a backlog that began 6 s after the pause, while a build ran on the same cores |
+
+`scripts/bench faults --small-jvms --heap 768m` had the same four cores, which it saturated. Only five of the twenty planned runs were made, and none on idle cores. Each recovered from its 20 faults, and lost or changed no write.
+
+| Build | Seed | Acknowledged | Longest waits with a quorum, in ms |
+|---|---|---|---|
+| 9f1be04d | 204471000 | 596,821 | `PARTITION_PEERS` **2,326**; `NEW_IP_ADDRESS` 1,301 |
+| 9f1be04d | 819584870 | 634,866 | `SLOW_NODE` **3,823**; `SLOW_LINKS` 1,985 |
+| 63d6a183 | 748993293 | 620,273 | `KILL_WORKER` 1,724; `NEW_IP_ADDRESS` 1,356 |
+| a9b40b5a | 408149911 | 675,132 | `SLOW_NODE` 1,443; `ROLLING_UPGRADE` 1,306 |
+| a9b40b5a | 949694692 | 692,650 | `SLOW_LINKS` **2,305**; `KILL_DURING_SPLIT` 1,835 |
+
+| Wait | What the nodes logged | Cause |
+|---|---|---|
+| 2,326 | Elections after 0.6 to 0.8 s, and the last acquisition after 1.2 s. One node got four of the six partitions, and new writes were slow too | Backlog. The build predates [the fix of starved threads](bugs/step-backlog-starved-virtual-threads.md) |
+| 2,305 | During a takeover, a partition returned to the node whose links had become slow 0.7 s before. The election took 0.7 s, and the acquisition 0.7 s more | Election and acquisition over slow links, before their detection. Not fixed |
+| 3,823 | The node never reported itself slow in 11.5 s of pauses of 363 ms, during a takeover | Detection. Probably because stalls do not count while the cores are busy, and round trips must be four times the peers'. Not fixed: counting stalls in which the process used no CPU time could degrade every node of an overloaded machine |
+
+`scripts/bench deploy` and `isolation` were not run on these builds.
+
 ## An unexplained failure of `StoredDataTest`
 
 It had one error in a full run at 07eb106c, whose log was lost. At 9487cbea it passed 30 of 30 runs alone, most on overloaded cores, and one full run.

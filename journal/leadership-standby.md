@@ -73,6 +73,24 @@ The second fix also hides the first: without the estimate, 1,000 seeds now pass 
 Its costs are invented, not calibrated. With state loads of up to 8 steps' CPU time, which it uses, 250 seeds detect neither a shutdown without standbys nor a client that resends outstanding calls.
 With up to 20 steps' time, 5 of 109 seeds exceed 2 s without the standby, **and 5 of 263 with it**. In the one that was read, the states did not load within the shutdown's 10 s.
 
+## A slow node among busy peers
+
+On 400 one-core machines, about five were three times slower than the rest. One led for 25 s with a delay of 2.9 s, because a takeover's throttled replay kept its followers at 98% CPU, although they had no delay.
+It also took a partition back three times, because its own 98% was "about the leader's".
+
+| Rule | Result |
+|---|---|
+| A saturated node takes back a partition only from a leader with a delay | Not built: nodes that share a saturated machine would never be balanced |
+| The same, only if it was recently far busier than its peers | Chosen |
+| From a delay of 1.5 s, shed to any follower without a delay that leads at least that partition's load | `NO_THRASHING` failed in seed 7 of the load simulation |
+| The follower must lead as much as the whole overloaded node | Seeds 51 and 82 failed |
+| The same, and only the preferred leader sheds in this way | Seed 82 failed: two slow nodes gave all of their partitions to peers that steps had saturated |
+| The same, and a follower takes only one such partition | Chosen. Seeds 1 to 800 pass. The simulation has no background work, so only `LeadershipPolicyTest` shows the gain |
+
+Neither rule has run on real machines.
+
+Light partitions used to return all at once. With 1,024 partitions on 18 nodes, a restarted node was elected in 52 within about a second, and steps waited up to 1.9 s. They now return four at a time, which was not timed.
+
 ## What stays
 
 - `ReleasePreloader` only loads releases now, because a failover has no standby. Its replay of 1,024 streams is gone.

@@ -225,3 +225,6 @@ Not reviewed yet:
 - The simulator and the audit accept a refusal of any state since the request's first attempt. The tests of the attempt fences are deleted.
 - The transfer model counts `EVENT_DROPPED` more broadly.
 - The supplier tests that `BindingModelTest` and the text scenarios replace, and the projection tests that `LifecycleTest` replaces.
+
+Not reviewed yet: `LeadershipPolicyTest.overloadedNodeShedsNothingToPeersWithoutSpareCpuTime` required a node with a delay of 3 s to keep its partitions although its peers had none, which was [the bug](leadership-standby.md#a-slow-node-among-busy-peers).
+Its replacement requires no move at 1.4 s, or while the peers have a delay too. The load simulation's limits are unchanged.

@@ -39,7 +39,8 @@ final class LeaderLoads {
 
   /**
    * Returns whether a node that serves {@code readyLoad} without a delay is faster than one that
-   * {@code overloadingLoad} overloads. Otherwise a saturated cluster would pass its partitions around.
+   * {@code overloadingLoad} overloads. Otherwise a saturated cluster would pass its partitions
+   * around.
    */
   static boolean provesFaster(long readyLoad, long overloadingLoad) {
     return readyLoad >= overloadingLoad;

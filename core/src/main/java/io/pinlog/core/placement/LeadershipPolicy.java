@@ -36,7 +36,9 @@ public final class LeadershipPolicy {
   /** Above 500 ms, which one blocked stream can cause on an idle node. */
   static final long OVERLOAD_DELAY_MS = 750;
 
-  /** From this delay, a partition gains nothing from waiting for a standby or for spare CPU time. */
+  /**
+   * From this delay, a partition gains nothing from waiting for a standby or for spare CPU time.
+   */
   static final long URGENT_DELAY_MS = 2 * OVERLOAD_DELAY_MS;
 
   /** A node has CPU time to spare below this use. */

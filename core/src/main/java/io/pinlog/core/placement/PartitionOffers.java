@@ -255,7 +255,8 @@ final class PartitionOffers {
    * A peer's CPU use includes background work that yields to steps, such as a takeover's replay.
    * Only a preferred leader disregards it, so the partition does not move on in the same way.
    */
-  private static boolean isUrgentTarget(NodeObservation node, HostedGroup group, LeadershipReport target) {
+  private static boolean isUrgentTarget(
+      NodeObservation node, HostedGroup group, LeadershipReport target) {
     return node.delayMillis() >= LeadershipPolicy.URGENT_DELAY_MS
         && group.getPreferredId() == node.nodeId()
         && target.getState() == LeadershipState.LEADERSHIP_READY
