@@ -150,6 +150,33 @@ Pinned cores on one machine have equal speeds and a network that costs almost no
 | 24 | Does a real power failure of a zone lose nothing? Do one-core machines carry the realistic schedule, with 1,040 releases? |
 | 400 | Do the control plane, the cutover of 2,048 buckets and the slowest of 400 machines keep the full schedule under 2 s? |
 
+Each is one run, and docs/sizing.md has the figures.
+
+| Nodes | Answer |
+|---|---|
+| 18, pinned on one machine, with 1,024 partitions and a pause in place of the network partition | Every audit passed, and the cutover took 26 s. The worst step took 2.6 s, in all partitions at once, 21 s after the kill. Other tests shared the disk; the cause was not traced |
+| 36 | Yes: 1.3 s, with every audit and readiness check. Whether a machine was wrongly reported as slow was not examined |
+| 24, first attempt | The cluster collapsed while the streams were created. HTTP callers timed out after 1 s and reconnected; a node accepted 160 connections a second from a full queue of 4,096, and nobody else could connect for 150 s. Abandoned connections are now dropped, which has not been tried on these machines |
+| 24, second attempt | The power failure lost nothing. The second question stays open: the cluster managed about one deploy a second, so the mix never started. Eight applications meant eight handler JVMs, and 2.8 of 4 GB after 270 releases |
+| 400 | The control plane and the cutover work: 2,048 buckets in 66 s, where 0.2.0 did not finish. Nothing was lost. The limit is missed in nearly every phase, in 523 episodes |
+
+### What was slow at 400 nodes
+
+| Finding | Evidence |
+|---|---|
+| A few machines are too slow to lead | One was 90 to 98% busy with almost nothing to lead. It took one partition back three times, because "about the leader's CPU use" holds whenever both read 98%. It then led for 25 s with a delay of 2.9 s and late heartbeats. It shed nothing, because a takeover's replay kept both followers above 85% |
+| One load machine lost 62% of its CPU time to the host, and three others 36 to 47% | The first had the worst step in most phases, mostly for one partition whose replicas were under 65% busy, with 700 retransmissions a second. The floor was not run |
+| The first zone's upgrade took 8 s for every client | 118 episodes coincide with the stop of 0.3.0 nodes. Not traced further |
+| The takeover needed 264 s, against 198 s on 0.2.0 | It had 96% of the streams after about a minute, and waited about 100 s for the last one. One history is still replayed by one throttled thread. The rollback therefore ran during the import |
+
+The restarts are much better than with 0.2.0 for a typical client (2.8 and 3.6 s, against worst steps of 14 and 16.5 s), and the takeover is worse. The machines differed, so neither is a comparison.
+
+### Running it
+
+- Creating two JVM caches on each machine took up to 7 minutes. Caches made beforehand with `-XX:UseAVX=2` work, once the JARs have their modification times again and the cache has the name that `get_aot_cache_file` prints.
+- The partition count must be a power of two. Give each load machine's output directory its own name, because the report names a client after it.
+- Auditing the import claim by claim reached 11,000 claims/s. Scanning partitions audited 10M claims in 113 s.
+
 ## The control plane at 1,000 nodes
 
 The code added since 0.3.0 was read for work that grows with the cluster, and `LargeClusterTest` runs the planner and the stop permits on maps of 400 and 1,000 nodes. No run had hundreds of small processes.
