@@ -65,6 +65,21 @@ One node on one core, at 300 steps/s, during full backups of 0.3 to 0.8 GB to it
 
 The disk was the first suspect, but the cause was the CPU time of each piece. Whole threads were not chosen, because a thread that they start inherits the niceness: one of the store's flushes, or a carrier of virtual threads.
 
+## Bandwidth
+
+A partition's pieces were read, hashed and written in turn. In wall-clock profiles, an upload waited 56% of its time for the encoding and 43% for the write, and a restore spent 41% reading and hashing.
+Both now prepare the next piece during the write. Three alternating runs of 2 GB, with one node on 3 cores of a saturated machine; the newer build also had unrelated changes:
+
+| | Before | After |
+|---|---|---|
+| Backup, s | 9.4; 9.7; 7.1 | 5.6; 7.1; 5.7 |
+| Against the disk | 0.14; 0.17; 0.18 | 0.22; 0.22; 0.22 |
+| Restore, s | 7.6; 10.1; 8.2 | 6.3; 6.8; 6.7 |
+| Against the disk | 0.19; 0.18; 0.18 | 0.22; 0.25; 0.21 |
+
+The goal of 0.5 is missed. At this size it allows about 3 s, of which a command without data takes 1.8. SHA-256 is the largest CPU cost, and the backup also reads from the disk that it writes to.
+Six runs of 7 GB on 32 cores timed out on a contended host. The latency of steps during a backup was not measured again.
+
 ## Checking the chain
 
 An increment cannot both read every earlier file and read at most twice the new bytes. It now lists them, compares their sizes, and reads those that are newer than their manifest.
@@ -85,7 +100,7 @@ The same path covers missing S3 credentials and a failed upload.
 ## Not done
 
 - `backup verify` reads everything in one process.
-- A layer is read through the page cache, and one partition's by one thread.
+- A layer is read through the page cache, and one partition's is read and hashed by one thread.
 - An index lists every piece, and is written again by each backup: about 6 KB for each GB.
 - Chains are never merged, so a location grows until it is replaced.
 - A restarted node builds its unfinished partitions from the start.

@@ -50,3 +50,22 @@ Two attempts to allocate less were timed alternately with the original in one JV
 
 **Extrapolation.** 2M streams of 3.9 MB on 400 nodes are 38M events and about 25 GB of stored records per node. At the measured rate that is 263 s
 of one whole core and 95 MB/s of disk reads. At the throttle's minimum of 50 pages/s it is about 22 minutes.
+
+## Long histories on busy one-core nodes
+
+On 400 machines, the long histories kept a takeover running for 100 s after the others. A history's pages were read and replayed in turn, and the throttle's minimum was a tenth of the time.
+The standby raises the latency of appends until the handoff, which slower pages cannot undo. The next page is now read ahead, and the minimum is a third while appends stay below 100 ms.
+
+Three one-core nodes at 8,000 steps/s, each with another process that takes about half of its core. The takeover has 1.4M records, 300,000 of them in one stream. Alternating runs, not audited:
+
+| | Before | After both changes |
+|---|---|---|
+| Takeover, s | 45.5; 31.2; 23.7 | 29.6; 20.0; 32.9 |
+| p99 during it, ms | 333; 322; 207 | 202; 234; 331 |
+| Slowest step, ms | 1,363; 900; 636 | 549; 551; 598 |
+| p50 before it, which shows the machine's other load, ms | 21; 18; 14 | 17; 15; 24 |
+
+**This shows no certain gain in duration,** only no cost in latency. The duration follows the other load, and is shorter at equal load. Neither change was timed alone, nor at full size.
+
+The CPU cost is unchanged: 136,000 records per core and second in one profiled run on 3 cores, and 165,000 in its last round. In the worker, the digest takes 22%, parsing records 16%, the logic with its JSON 25% and the
+network 12%. The store has 28% of the total. Reaching 300,000 needs all of them halved.
