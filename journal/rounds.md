@@ -22,6 +22,22 @@ Read barriers had none. The goal was 5.5 times the mix's rate at a p99 of 25 ms.
 
 ## Measurements
 
+Release 0.3.0 and commit 09efa76a, with the [worker's changes](worker-step-path.md), alternated three times on a quiet machine of 32 cores, one cluster at a time:
+`steps --mix --seconds 10` and `steps --seconds 6`. Every audit passed.
+
+| | 0.3.0 | Now | Ratio of medians | Goal |
+|---|---|---|---|---|
+| Mix at a p99 of 25 ms | 6,350, 7,510, 7,670 | 11,733, 13,267, 13,745 | 1.8 | 5.5 |
+| Mix, peak | 25,400, 34,332, 35,064 | 41,723, 35,380, 43,987 | 1.2 | 2.7 |
+| Counters at a p99 of 25 ms | 58,014, 74,883, 79,865 | 30,730, 70,286, 56,263 | **0.75** | 2.7 |
+| Counters, peak | 97,710, 140,958, 127,784 | 140,482, 124,955, 138,494 | 1.1, within the noise | 2 |
+| The mix's CPU time near 8,000/s, µs | 566 to 648, at 7,500 to 8,800/s | 420 and 432 at 8,845/s, in one run | | 150 |
+
+Every goal is missed, and the counters' rate at 25 ms is lower than on 0.3.0. Its cause was not traced. The trials lasted 1.5 s, so one pause fails a trial, and the run with 30,730 had 25 to 31 ms at 70,000/s.
+A step also waits up to 5 ms for its round and 2 ms in the client, which leaves less room for such a pause.
+
+### The first comparison
+
 Release 0.3.0 and this design, with the [worker's changes](worker-step-path.md), alternated three times on 32 cores. Three clusters ran side by side on one disk, which was
 a mistake: a neighbor's peak gave a p99 of hundreds of milliseconds at any rate. The host withheld 1,067 s of CPU time in our second run.
 
@@ -35,7 +51,8 @@ a mistake: a neighbor's peak gave a p99 of hundreds of milliseconds at any rate.
 | The mix's CPU time at 8,000/s, µs, one run | 615 | 463 | | 150 |
 | An HTTP signal's CPU time, µs, one run | 342 | 248 | 1.9 times Java's 129 | 1.5 times |
 
-Every goal is missed, and a counter at the peak probably costs more than before. In a profile, the filters of request IDs had 4% of its samples, and the lookup of stored refusals 2%.
+We suspected a large regression of the counters. With one cluster at a time, the same build had 124,000, 141,000 and 132,000/s against 111,000, 148,000 and 145,000: 44 µs against 40.
+Of the difference, applying had 1.8 µs, the worker 2.3 and the store's compiler 1.1, and the loop and the connections saved 1.2. The rest of the 0.7 was the neighbors.
 A closed loop of 1,024 Java calls reached 13,991/s against 73,981 on 0.3.0, in one trial of 6 s with idle cores. We suspect the neighbors' writes, but did not prove it:
 alone on three cores, the same loop reached 34,874/s and saturated them.
 
@@ -68,19 +85,60 @@ time had been the projection's reads. Applying is mostly cache misses in the ind
 - **Rounds alone barely helped the mix:** 690 µs at 4,000/s against 720. The projection polled in a loop of its own, and took whatever the rounds freed.
 - **Reading on while an HTTP request runs** saves two system calls, but broke pipelined requests on a half-closed connection: Netty cannot read again once it has removed the socket from epoll.
 
+## One core with many peers
+
+At 300 steps/s, such a node's time goes to packets, syncs and wakeups, so it now [sends and syncs less](../docs/internals/replication.md#writes-and-reads) while its rounds are long.
+Six nodes that each saw one core shared three, and alternated in trials of 5 s. The three rules were not timed separately.
+
+| Per step | Before | Paced |
+|---|---|---|
+| TCP segments, with the client's | 4.3, 4.1, 4.0 | 2.9, 2.9, 3.0 |
+| Context switches of the log's threads | 2.9, 3.6, 3.4 | 1.4, 1.4, 1.5 |
+| CPU time, µs | 1,319, 1,251, 1,220 | 1,113, 1,124, 971 |
+| p50, ms | 17, 15, 15 | 21, 21, 19 |
+| p99, ms | 59, 31, 36 | 45, 42, 46 |
+
+| Decision | Reason |
+|---|---|
+| The planned successor is never deferred, even if it is slower | With the shorter log it would lose its election to a node without warm caches |
+| A follower's sync waits for the tick, not for rounds that are aligned to the cluster's clock | It needs no clock and no timer, and the simulator runs it |
+| Several cores are not paced | Forced on for the mix on three nodes, p50 rose from 8 to 11 and 15 ms. CPU time fell by 0 and 11% |
+
+## Request IDs in batches
+
+Filters had 3% of the counters' samples on followers alone. Only an append's first record was prefetched, although a busy stream appends hundreds, and each lookup branched on its
+cache miss before the next began. Now 32 records are tested together, layer by layer. The worker's batches are also copied once instead of three times, which had been 0.7%.
+Applying then cost 8.8, 9.9 and 8.7 µs per step, against 10.4, 9.3 and 9.8. Those runs did not alternate, so the gain is not proven.
+
+## What limits the mix at 25 ms
+
+Traces of the slow calls on three cores show two causes: the workers' young collections, of 5 to 30 ms once a second, and bursts that meet busy cores. After 30 s of load, C2 still takes
+a quarter of the CPU time. Four fifths of a store's share are first compilations, of 1,700 methods, so no loop of deoptimizations is to blame. These variants alternated in one cluster, at about half of its peak.
+
+| Variant | Result | Kept |
+|---|---|---|
+| A late round delays the next by 0 instead of 5 ms | p99 35 and 74 ms, against 46, 29, 48 and 38 | No |
+| Compilers with a slice of 100 ms, or at niceness 10 | Median p99 of five trials 23 and 20 ms, against 28; trials ranged from 14 to 40 | No. Niceness cannot be undone at saturation |
+| A unit of 2.5 ms, and rounds of up to 8 ms | 381, 399 and 357 µs against 518, 504 and 476; p50 10 ms against 6; p99 18 to 22 against 15 to 24 | No: too near the 25 ms without a real disk. It is the setting for a low CPU time |
+
 ## Callers that time out and retry
 
-`overload --steps --factor 1.7 --caller-timeout-ms 1000` never drained. The client and the node both served the oldest request first, so the worker got only requests
-that were about to be given up and repeated. Newest-first would starve a closed loop of 16,384 calls, so both queues now skip only what cannot finish in time.
-On four busy cores, three runs then drained. Latency was normal again after 28 s, not within the limit of 30 s, and after 21 s, with a goodput of 55%, 70% and 44%.
-Only the last skipped the late calls of a busy slot, whose backlog had been too small to count. The generator never reached its rate, so the callers' process is probably the limit.
-A caller whose timeout is only on its own future still cannot be recognized.
+`overload --steps --caller-timeout-ms 1000` at first never drained. The client and the node both served the oldest request first, so the worker got only requests
+that were about to be given up and repeated. Skipping what cannot finish in time gave recoveries of 21 to over 30 s. We blamed the callers' process, which was half of the truth.
+Counting each attempt's failure showed up to 25,000 per second that had expired in the nodes, more than their goodput: the credit allowed a queue of seconds.
+
+| Change, on two server cores and two for the callers | Result |
+|---|---|
+| None | 18 and 10 s at 1.5 times the peak |
+| `DelayLimit`, and failing a call after a quarter of its timeout | Minutes. The benchmark reported 1.4 s, because only new requests succeeded; it now waits for the last retry |
+| `DelayLimit`, and the newest call first after one was late | 3.3 s in one run. Another collapsed: the callbacks of 90,000 failures per second filled the event loop, so each retry was late before it could be sent |
+| That, and failing late calls in slices of 128 | 21 s at 1.9 times the peak, beside other work. A backlog of 19,000 lasted for 4 s, probably because new calls raised the limit as fast as timeouts lowered it |
+| That, with the limit rising a fifth as fast (chosen) | 5.3, 1.5 and 10.6 s. They alternated with runs without any change, on a busy machine: one took 28 s, and two were stopped without a result 80 s after the overload |
+
+A caller whose timeout is only on a future derived from the client's still cannot be recognized.
 
 ## What remains
 
-The profile of the mix is flat. At its peak on three cores, before projections were fed from commits, the worker's threads had 25% of the samples, the compilers 18%
-after a minute, the loop 12%, applying 10%, the worker's collector 8%, client connections 6%, and the log and flushes 4% each. A round still takes about 30 context switches on three nodes.
-Each node syncs once for its own round and once for each peer's. Not built:
-
-- **Rounds aligned to the cluster's clock**, so that a follower syncs once for all its leaders. This should matter most on one core.
-- **Sending to the second follower lazily.** It halves the frames, but a pause of the first would no longer be hidden.
+The profile is flat. At the mix's peak on three cores, the workers' threads have 26% of the samples, the compilers 27%, the loop 11%, the workers' collector 11%, applying 10%,
+client connections 5%, and the log, flushes and reads 2 to 3% each. No step of the store's path exceeds 2%. So the goals need less code per step in every layer, or a benchmark that runs after compilation has ended.
+The cost of a signal over HTTP was not worked on again.
