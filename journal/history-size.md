@@ -35,12 +35,12 @@ beside the new build, and a timeout of 160 s ended every run before its audit.
 The flat CPU time suggests that the shared disk caused the low ratios, but that was not shown. Neither was the cause of the lower rate at the small size.
 
 The first runs that reached their audit had 4M records and 3 cores; docs/performance.md has them. Their small trial is not warm, so their step ratio proves little.
-The store's CPU time per step was 49 and 52 µs at the larger size. A run of 15M records on 32 cores timed out, on a host that withheld almost half of the CPU time.
+The store's CPU time per step was 49 to 57 µs at the larger size. A run of 15M records on 32 cores timed out, on a host that withheld almost half of the CPU time.
 
 ### Why a catch-up is slower than the copy of 0.3.0
 
 It is bound by CPU time. 0.3.0 copied files, and the log's entries are applied one by one. On 3 cores, 2.4M missed records took 19 s without a change of leader, and 34 s of the returning store's CPU time.
-With that change, 2M took 30 s, and 0.8M took 21 and 30 s, so the restarts of two nodes are a large fixed part. A profile of the 2M has no single cause:
+With that change, 2M took 30 s, and 0.8M took 19 to 30 s, so the restarts of two nodes are a large fixed part. A profile of the 2M has no single cause:
 
 | Applying | Collections, of a 128 MiB heap | JIT compilation | Flushes and merges | Network and log |
 |---|---|---|---|---|
