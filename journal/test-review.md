@@ -228,3 +228,5 @@ Not reviewed yet:
 
 Not reviewed yet: `LeadershipPolicyTest.overloadedNodeShedsNothingToPeersWithoutSpareCpuTime` required a node with a delay of 3 s to keep its partitions although its peers had none, which was [the bug](leadership-standby.md#a-slow-node-among-busy-peers).
 Its replacement requires no move at 1.4 s, or while the peers have a delay too. The load simulation's limits are unchanged.
+
+Unreviewed: `ReplayThrottleTest` now expects the throttle's higher minimum.
