@@ -449,6 +449,8 @@ No audit has run on idle cores with these kinds.
 | None | 1899617061 | 52,863 | 867; 1,613 | |
 | | 1677684289 | 50,310 | 838; 1,021 | |
 | | 2110407557 | 50,185 | 962; 1,124 | |
+| None, at 4be65721 | 1022979264 | 64,952 | 1,336; 738 | |
+| | 300720064 | 68,603 | 1,405; 1,069 | |
 
 An earlier run of the first command, seed 2092364698, loaded for 49 s and stayed below 1 s, but our time limit ended its audit. [cold-owner.md](cold-owner.md#the-collector-of-a-one-core-worker) has the other runs of that hour.
 These used four cores of a busy machine, with `--mix --node-cores 1 --heap 1g --streams 30000`:
@@ -476,7 +478,20 @@ These used four cores of a busy machine, with `--mix --node-cores 1 --heap 1g --
 | 2,305 | During a takeover, a partition returned to the node whose links had become slow 0.7 s before. The election took 0.7 s, and the acquisition 0.7 s more | Election and acquisition over slow links, before their detection. Not fixed |
 | 3,823 | The node never reported itself slow in 11.5 s of pauses of 363 ms, during a takeover | Detection. Probably because stalls do not count while the cores are busy, and round trips must be four times the peers'. Not fixed: counting stalls in which the process used no CPU time could degrade every node of an overloaded machine |
 
-`scripts/bench deploy` and `isolation` were not run on these builds.
+`scripts/bench isolation --seconds 10` ran once at 4be65721 on 8 cores, with seed 825715385, and **failed, with three violations**. Two failover runs shared the machine, whose host withheld 268 s of CPU time in 299 s. The misses were not traced.
+
+| Fault | Worst step; worst timer; takeover, in ms |
+|---|---|
+| `LOOPING_LOGIC` | **2,002; 1,689**; 1,035 |
+| `EXPENSIVE_LOGIC` | 198; 130; 2,074 |
+| `CRASHING_EFFECTS` | 173; 121; 426 |
+| `STALLED_CLIENTS` | 330; 240; 1,143 |
+| `LARGE_REQUESTS` | 135; 107; 1,238 |
+| `TIMER_BURST` | 1,250; **1,070; 14,927** |
+| `LARGE_STATES` | 1,107; **1,438; 39,002** |
+| `HOT_STREAM` | 84; 33; 5,522 |
+
+`scripts/bench deploy` was not run on these builds.
 
 ## An unexplained failure of `StoredDataTest`
 
