@@ -164,7 +164,7 @@ Each is one run, and docs/sizing.md has the figures.
 
 | Finding | Evidence |
 |---|---|
-| A few machines are too slow to lead | One was 90 to 98% busy with almost nothing to lead. It took one partition back three times, because "about the leader's CPU use" holds whenever both read 98%. It then led for 25 s with a delay of 2.9 s and late heartbeats. It shed nothing, because a takeover's replay kept both followers above 85% |
+| A few machines are too slow to lead | One was 90 to 98% busy with almost nothing to lead. It took one partition back three times, because "about the leader's CPU use" holds whenever both read 98%. It then led for 25 s with a delay of 2.9 s and late heartbeats. It shed nothing, because a takeover's replay kept both followers above 85%. Both rules have since changed, which only the load simulation has tested |
 | One load machine lost 62% of its CPU time to the host, and three others 36 to 47% | The first had the worst step in most phases, mostly for one partition whose replicas were under 65% busy, with 700 retransmissions a second. The floor was not run |
 | The first zone's upgrade took 8 s for every client | 118 episodes coincide with the stop of 0.3.0 nodes. Not traced further |
 | The takeover needed 264 s, against 198 s on 0.2.0 | It had 96% of the streams after about a minute, and waited about 100 s for the last one. It was probably a long history, which one throttled thread replays. The rollback therefore ran during the import |
