@@ -177,6 +177,14 @@ The restarts are much better than with 0.2.0 for a typical client (2.8 and 3.6 s
 - The partition count must be a power of two. Give each load machine's output directory its own name, because the report names a client after it.
 - Auditing the import claim by claim reached 11,000 claims/s. Scanning partitions audited 10M claims in 113 s.
 
+## The second run of level 4, and 1,000 nodes
+
+| Machines | Question |
+|---|---|
+| 400 | [Where does the time go](time-budget.md) in each phase, and which machines finish last? Do the two new leadership rules hold among real slow machines? Does the floor wait as long on the same machines? |
+| 1,000 | Is nothing lost, and what is the worst step, with 30M workflows at 1M steps/s through a takeover, a rollback and a killed zone? |
+| 24 | What does a node serve under the same load for each node, as the base of that run's throughput? |
+
 ## The control plane at 1,000 nodes
 
 The code added since 0.3.0 was read for work that grows with the cluster, and `LargeClusterTest` runs the planner and the stop permits on maps of 400 and 1,000 nodes. No run had hundreds of small processes.

@@ -75,6 +75,10 @@ final class EpisodeTracer {
     }
   }
 
+  List<MachineTrace> getServers() {
+    return servers;
+  }
+
   /**
    * Returns the episodes with a request of at least {@code minMs}, in the order of their starts.
    */

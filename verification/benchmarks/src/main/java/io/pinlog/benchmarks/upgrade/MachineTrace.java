@@ -20,7 +20,7 @@ import java.util.regex.Pattern;
 /** What {@code scripts/fleet} recorded on one machine. Times are epoch milliseconds. */
 final class MachineTrace {
   private static final Pattern LOG_LINE = Pattern.compile("(\\d{4}-[-\\d]{5}T[:.\\d]{8,}Z) (.*)");
-  private static final Pattern SAMPLE_LINE = Pattern.compile("\\d+( \\d+){7}");
+  private static final Pattern SAMPLE_LINE = Pattern.compile("\\d+( \\d+){10}");
   private static final Pattern PAUSE_LINE = Pattern.compile("(\\d+) (\\w+) (\\d+) (\\w+)");
   private static final Pattern ADDRESS_LINE = Pattern.compile(".*fleet: starting (\\S+)");
 
@@ -51,8 +51,8 @@ final class MachineTrace {
 
   record LogLine(long timeMs, String text) {}
 
-  /** The percentages of the store and the worker are of one core. */
-  private record Sample(
+  /** The last two percentages, and those of the store and the worker, are of one core. */
+  record Sample(
       long endMs,
       long durationMs,
       long busyPercent,
@@ -60,7 +60,10 @@ final class MachineTrace {
       long storePercent,
       long workerPercent,
       long diskStallMs,
-      long retransmissionCount) {}
+      long retransmissionCount,
+      long sentSegmentCount,
+      long kernelPercent,
+      long ioWaitPercent) {}
 
   private record Pause(long endMs, String process, long durationMs, String kind) {}
 
@@ -83,8 +86,17 @@ final class MachineTrace {
           Splitter.on(' ').splitToStream(line.group()).mapToLong(Long::parseLong).toArray();
       samples.add(
           new Sample(
-              values[0], values[1], values[2], values[3], values[4], values[5], values[6],
-              values[7]));
+              values[0],
+              values[1],
+              values[2],
+              values[3],
+              values[4],
+              values[5],
+              values[6],
+              values[7],
+              values[8],
+              values[9],
+              values[10]));
     }
     for (Matcher line : matchLines(logFile.resolveSibling("pauses.txt"), PAUSE_LINE)) {
       pauses.add(
@@ -172,7 +184,7 @@ final class MachineTrace {
                 .orElse(""));
   }
 
-  private List<Sample> listSamples(Range<Long> window) {
+  List<Sample> listSamples(Range<Long> window) {
     return samples.stream()
         .filter(sample -> overlapsWindow(window, sample.endMs(), sample.durationMs()))
         .toList();

@@ -2,6 +2,7 @@ package io.pinlog.benchmarks.upgrade;
 
 import static java.util.Comparator.comparingLong;
 
+import com.google.common.collect.Range;
 import io.pinlog.benchmarks.upgrade.EpisodeTracer.Episode;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,7 +19,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** Prints each phase's episodes by their causes, and writes all of them to a file. */
+/** Prints each phase's breakdown and its episodes by cause, and writes all episodes to a file. */
 @Command(name = "trace", description = "Attribute the slow requests of a run of scripts/fleet.")
 final class TraceCommand implements Callable<Integer> {
   @Parameters(paramLabel = "DIR", description = "Has every machine's output directory.")
@@ -37,7 +38,18 @@ final class TraceCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     NavigableMap<Long, String> phaseNames =
         MergeCommand.parsePhases(Files.readAllLines(phasesFile));
-    List<Episode> episodes = new EpisodeTracer(inputDirectory).traceEpisodes(minMs);
+    EpisodeTracer tracer = new EpisodeTracer(inputDirectory);
+    phaseNames.forEach(
+        (second, name) -> {
+          Long endSecond = phaseNames.higherKey(second);
+          Range<Long> window =
+              Range.closed(second * 1_000, endSecond == null ? Long.MAX_VALUE : endSecond * 1_000);
+          System.out.printf(
+              "%s, %s%n",
+              name,
+              String.join("\n    ", new PhaseBreakdown(tracer.getServers(), window).formatLines()));
+        });
+    List<Episode> episodes = tracer.traceEpisodes(minMs);
     Map<String, List<Episode>> episodesByPhase = new LinkedHashMap<>();
     List<String> lines = new ArrayList<>();
     for (Episode episode : episodes) {

@@ -31,7 +31,7 @@ final class EpisodeTracerTest {
         1970-01-01T00:00:00.000Z INFO  fleet: starting b:1
         1970-01-01T00:03:21.000Z INFO  ReplicaManager: Leading group 8 in term 2
         """);
-    writeFile("server-1/samples.txt", "149000 1000 100 0 60 40 0 0\n150000 1000 9");
+    writeFile("server-1/samples.txt", "149000 1000 100 0 60 40 0 0 0 0 0\n150000 1000 9");
     writeFile(
         "load-0/load.log",
         """

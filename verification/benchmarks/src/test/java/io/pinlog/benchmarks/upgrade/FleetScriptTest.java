@@ -68,8 +68,10 @@ final class FleetScriptTest {
           "{\"violationCount\":%d}".formatted(violationCount));
       runScript(violationCount, REPORT_COMMAND);
     }
-    assertThat(report).contains("episodes of at least 2000 ms");
-    assertThat(directory.resolve("results/1/samples.txt")).content().matches("(\\d+( \\d+){7}\n)+");
+    assertThat(report).contains("episodes of at least 2000 ms", "ready: 1 servers", "replayed: ");
+    assertThat(directory.resolve("results/1/samples.txt"))
+        .content()
+        .matches("(\\d+( \\d+){10}\n)+");
     assertThat(directory.resolve("results/load.svg")).isNotEmptyFile();
     assertThat(directory.resolve("results/mix.svg")).isNotEmptyFile();
     assertThat(directory.resolve("results/1/node.log"))

@@ -127,6 +127,7 @@ public final class PartitionJobs {
   }
 
   private void runJob(JobKey key, RunningJob job, JobRequest request) {
+    long startNanos = context.getEnvironment().getNanoTime();
     try {
       context.yieldToFailoverBacklog();
       boolean replays = request.hasReplay() || request.getHandoff().getRestoredTargetsCount() > 0;
@@ -149,6 +150,15 @@ public final class PartitionJobs {
       JobProgress outcome =
           scan.getProgress().toBuilder().setFinished(true).clearEstimatedRemainingMs().build();
       job.progress = () -> outcome;
+      if (outcome.getStreamCount() > 0) {
+        LOG.info(
+            "Finished {} in partition {}: {} streams and {} records in {} ms",
+            request.getJobCase(),
+            key.groupId(),
+            outcome.getStreamCount(),
+            outcome.getRecordCount(),
+            Duration.ofNanos(context.getEnvironment().getNanoTime() - startNanos).toMillis());
+      }
     } catch (RuntimeException | Error e) {
       if (!(e instanceof PinlogException) && !job.threads.isShutdown()) {
         LOG.error("Job {} failed", key, e);
