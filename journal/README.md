@@ -489,6 +489,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [`rollback --to` resumed a release that `--park` had withdrawn](bugs/rollback-resumes-parked-release.md)
 - [`rollback --to` gives a fixed version back to its faulty release](bugs/rollback-returns-version-to-withdrawn-release.md)
 - [A plain rollback brought back a reverted patch](bugs/rollback-revives-reverted-patch.md)
+- [A rollback to a release that was never finalized changed the results of closed workflows](bugs/rollback-to-unverified-release.md)
 - [A rollout stored a report of a deleted stream after a purge](bugs/rollout-outlasts-purge.md)
 - [Paging through rows repeated a page](bugs/row-paging-misreads-after-key.md)
 - [A deletion left versions in an S3 archive](bugs/s3-deletion-stops-at-delete-markers.md)

@@ -25,7 +25,6 @@ The scripts and harnesses that older entries cite under `verification/known-issu
 | Workers | Three concurrent readers of a state of over 100 MB once delayed a signal to that stream by 60 s |
 | Commands | `cluster drain` and `cluster split` each exited once with "Request timed out" after 2 to 3 s during a fault, instead of waiting |
 | HTTP | An unknown query parameter with a non-ASCII name was once quoted as Latin-1 |
-| Takeovers | During an unfinalized takeover, a cancellation stores the serving release's `previousState` without comparing it with the shadow's |
 | Schedules | A pause and a resumption may drop the times that were due, but beyond the 1,000 waiting runs, under `--missed-runs all` |
 | Tests | `HandlerProcessTest#handlerThatIgnoresItsInterruptLosesItsProcess` failed once at a load average of 130. Its timeout of 200 ms probably interrupted both attempts before they began to spin |
 | JVM cache | The cache holds machine code for method adapters. One made with AVX-512 loaded on a processor without it, and a command ran; a node was not tried |

@@ -49,6 +49,28 @@ So the oldest shadow alone decides for a closed stream. An open one executes ste
 
 Takeovers less than 24 hours apart postpone the automatic finalization, so each adds one release to keep.
 
+## A rollback to a release that was never finalized
+
+C's finalization verified only C, so a rollback to B then changed the result of a closed workflow from 13 to 0. `RolloutSimulationTest` had only checked each transition.
+It now checks a state invariant, with retirements too: a version's oldest shadow, or its release if it has none, has been verified on all histories. That failed at seed 4.
+The same hole was open in 0.3.0, through `rollback --to` a reverted takeover, and for a version that the target lacks, which keeps its release but loses its shadow.
+
+| Option | Verdict |
+|---|---|
+| The finalization verifies B too | One more replay for each hotfix. B is often wrong, which must not block C, and a reverted release stays unverified |
+| The rollback verifies B first | The faulty release would write for hours |
+| C decides for the closed streams after the rollback | Always available, but the streams that C closed wrongly stay wrong |
+| **B gets back the shadows that it had; C substitutes for a retired one** | Chosen. It only changes the plan, so the fence is as fast as before |
+
+The generation that replaces a release records its shadows. For a generation of 0.3.0 they are derived from the requests.
+Such a shadow may have written records that B cannot replay. These have diverged, so they block no finalization, and the shadow stays withdrawn afterwards.
+
+A search for other readers of an unverified state found four, and all now use `Deployments.listBaselines`:
+
+- The `previousState` of a cancellation and of a reset, which no replay recomputes, and the one that a projector gets by replay.
+- A diverged stream that a later release reproduces. No shadow replays it, so nothing compared its result with the withdrawn release's.
+- The closed streams and migrations of a version that `rollback --park` has suspended, for which the shadows were not looked up.
+
 ## Not done
 
 - A stream with several segments is read from position 0, although its last segment is not executed again.

@@ -11,6 +11,7 @@ import io.pinlog.api.v1.SnapshotKey;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionCount;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -162,20 +163,50 @@ public final class Deployments {
 
   /** Returns the former shadows and then the current one, if any. */
   public static List<ByteString> listShadows(VersionAssignment assignment) {
-    return Stream.concat(
-            listFormerShadows(assignment).stream(), Stream.of(assignment.getShadowRelease()))
-        .filter(release -> !release.isEmpty())
+    return listPendingFinalizations(assignment).stream()
+        .map(DeferredFinalization::getShadowRelease)
         .toList();
   }
 
-  /** Returns the fields in which the serving release may differ from one of its shadows. */
-  public static List<String> listAcceptedFields(VersionAssignment assignment, ByteString shadow) {
-    return Stream.concat(
-            assignment.getDeferredFinalizationsList().stream()
-                .dropWhile(deferred -> !deferred.getShadowRelease().equals(shadow))
-                .map(DeferredFinalization::getQueryCheck),
-            Stream.of(assignment.getQueryCheck()))
-        .flatMap(check -> check.getAcceptedFieldsList().stream())
+  /** Returns the deferred finalizations, and then the one of the current shadow, if any. */
+  public static List<DeferredFinalization> listPendingFinalizations(VersionAssignment assignment) {
+    List<DeferredFinalization> pending = new ArrayList<>(assignment.getDeferredFinalizationsList());
+    if (!assignment.getShadowRelease().isEmpty()) {
+      pending.add(
+          DeferredFinalization.newBuilder()
+              .setShadowRelease(assignment.getShadowRelease())
+              .setQueryCheck(assignment.getQueryCheck())
+              .build());
+    }
+    return pending;
+  }
+
+  /**
+   * Returns the releases that computed a stream's query result before the takeovers that are not
+   * finalized. The first that replays the stream overrules the serving release.
+   *
+   * @param isOpen omits the former shadows, because their successors are verified on open streams
+   */
+  public static List<ByteString> listBaselines(VersionAssignment assignment, boolean isOpen) {
+    Set<ByteString> baselines =
+        new LinkedHashSet<>(isOpen ? List.of() : listFormerShadows(assignment));
+    if (assignment.hasQueryCheck() && !assignment.getShadowRelease().isEmpty()) {
+      baselines.add(assignment.getShadowRelease());
+    }
+    if (!baselines.isEmpty()) {
+      // No shadow replays a diverged stream.
+      for (int index = assignment.getWithdrawnReleasesCount() - 1; index >= 0; index--) {
+        baselines.add(assignment.getWithdrawnReleases(index));
+      }
+    }
+    return List.copyOf(baselines);
+  }
+
+  /** Returns the fields in which the serving release may differ from one of its baselines. */
+  public static List<String> listAcceptedFields(VersionAssignment assignment, ByteString baseline) {
+    return listPendingFinalizations(assignment).stream()
+        .skip(Math.max(0, listShadows(assignment).indexOf(baseline)))
+        .flatMap(pending -> pending.getQueryCheck().getAcceptedFieldsList().stream())
         .toList();
   }
 

@@ -9,9 +9,11 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.QueryCheck;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.engine.ProjectionDefinition;
 import io.pinlog.engine.ProjectorSelection;
 import io.pinlog.engine.SqlStatement;
@@ -55,15 +57,15 @@ class ProjectedStateTest extends WorkerTestBase {
       """;
 
   private static final ByteString RESETS_ONLY = AccountReleases.compileRelease(SOURCE);
-  private static final ByteString COMPLETE =
-      AccountReleases.compileRelease(
-          SOURCE.replace(
-              "// METHODS",
-              """
+  private static final String COMPLETE_SOURCE =
+      SOURCE.replace(
+          "// METHODS",
+          """
               public void applyCancellation(String reason, Optional<JsonValue> state, RecordInfo record, SqlBatch sql) {
                 sql.addStatement("cancel " + getBalance(state) + " for " + reason);
               }
-              """));
+              """);
+  private static final ByteString COMPLETE = AccountReleases.compileRelease(COMPLETE_SOURCE);
 
   private long generation = 1000;
 
@@ -94,6 +96,27 @@ class ProjectedStateTest extends WorkerTestBase {
             "cancel 1500 for fraud",
             "replace 1500 with 1500 and reopen",
             "replace 1500 with 1500");
+  }
+
+  @Test
+  void replayedStateIsTheShadowsIfATakeoverChangesIt() {
+    deployRelease(COMPLETE, FeatureLevels.FOURTH_LEVEL);
+    worker.sendDeposit(STREAM, 1500);
+    await(worker.client.cancelWorkflow(STREAM, "cancellation", "fraud"));
+    ByteString negating =
+        AccountReleases.compileRelease(
+            COMPLETE_SOURCE.replace("State(deposit.amount())", "State(-deposit.amount())"));
+    deployRelease(
+        assignVersion(1, negating)
+            .setShadowRelease(COMPLETE)
+            .setQueryCheck(QueryCheck.getDefaultInstance()),
+        FeatureLevels.FOURTH_LEVEL);
+
+    StreamRecord cancellation = partition.readRecords(STREAM).getLast();
+    assertThat(
+            projectRecords(
+                negating, List.of(cancellation.toBuilder().clearPreviousState().build())))
+        .containsExactly("cancel 1500 for fraud");
   }
 
   @Test
@@ -155,6 +178,11 @@ class ProjectedStateTest extends WorkerTestBase {
   }
 
   private void deployRelease(ByteString release, int featureLevel) {
+    deployRelease(assignVersion(1, release), featureLevel);
+  }
+
+  private void deployRelease(VersionAssignment.Builder firstVersion, int featureLevel) {
+    ByteString release = firstVersion.getRelease();
     WorkerContext context = worker.runtime.getContext();
     Deployment.Builder deployment =
         Deployment.newBuilder()
@@ -166,7 +194,7 @@ class ProjectedStateTest extends WorkerTestBase {
         .addStreamTypesBuilder()
         .setStreamType("account")
         .setStartVersion(1)
-        .addVersions(assignVersion(1, release))
+        .addVersions(firstVersion)
         .addVersions(assignVersion(2, release));
     partition.featureLevel = featureLevel;
     await(partition.store.installDeployment(TestPartition.GROUP_ID, deployment.build()));

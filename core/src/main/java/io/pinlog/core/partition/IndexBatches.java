@@ -239,6 +239,9 @@ final class IndexBatches {
     for (ByteString release : assignment.getWithdrawnReleasesList()) {
       fingerprint = 31 * fingerprint + Keys.decodeLong(release, 0);
     }
+    for (ByteString release : Deployments.listFormerShadows(assignment)) {
+      fingerprint = 41 * fingerprint + Keys.decodeLong(release, 0);
+    }
     if (assignment.hasQueryCheck() && !assignment.getShadowRelease().isEmpty()) {
       fingerprint = 37 * fingerprint + Keys.decodeLong(assignment.getShadowRelease(), 0);
       fingerprint += 2L * assignment.getQueryCheck().getAcceptedFieldsCount();

@@ -63,9 +63,8 @@ final class SegmentReleases {
    */
   private static Optional<ByteString> findDisagreeingShadow(
       DivergenceCheck check, StreamRecord start, VersionAssignment assignment, ByteString release) {
-    return Deployments.listShadows(assignment).stream()
-        .filter(shadow -> check.canReplay(start, shadow))
-        .findFirst()
+    return check
+        .findReplayingRelease(start, Deployments.listBaselines(assignment, /* isOpen= */ false))
         .filter(
             shadow ->
                 !check.keepsQueryResult(

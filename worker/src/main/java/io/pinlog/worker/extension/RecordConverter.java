@@ -6,11 +6,13 @@ import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.FieldChanges;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RetentionPolicies;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.ReadStreamRequest;
@@ -28,6 +30,7 @@ import io.pinlog.engine.ProjectionStep;
 import io.pinlog.engine.ProjectorSelection;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.StateChanges;
+import io.pinlog.engine.StateComparison;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.engine.WorkflowResolver;
@@ -39,7 +42,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -154,36 +156,75 @@ public final class RecordConverter {
         : record;
   }
 
-  /** Returns nothing unless the version's release or the last writer replays the history. */
+  /**
+   * Returns the state from which a query's result would come. Returns nothing unless the version's
+   * release, one of its baselines or the last writer replays the history.
+   */
   private ByteString replayPreviousState(StreamChange change) {
     long position = change.getRecord().getPosition() - 1;
     Segment segment = findSegment(change.getStreamId(), position);
-    int version = segment.pin().getLogicVersion();
     VersionAssignment assignment =
-        Deployments.findReplayAssignment(deployment, streamType, version);
-    Set<ByteString> releases = new LinkedHashSet<>();
-    if (assignment != null) {
-      releases.add(assignment.getRelease());
+        Objects.requireNonNullElse(
+            Deployments.findReplayAssignment(
+                deployment, streamType, segment.pin().getLogicVersion()),
+            VersionAssignment.getDefaultInstance());
+    ByteString guardedState =
+        HistoryReplayer.findFirstReplay(
+            Deployments.listBaselines(assignment, /* isOpen= */ false),
+            release -> {
+              WorkflowInstance baseline = replayPrevious(change, segment, release);
+              WorkflowInstance serving =
+                  callUnlessFailing(() -> replayPrevious(change, segment, assignment.getRelease()));
+              List<String> acceptedFields = Deployments.listAcceptedFields(assignment, release);
+              return encodeState(
+                  serving != null && keepsQueryResult(baseline, serving, acceptedFields)
+                      ? serving
+                      : baseline);
+            });
+    if (guardedState != null) {
+      return guardedState;
     }
-    scanHistory(change.getStreamId())
-        .skip(position)
-        .limit(1)
-        .map(StreamRecord::getRelease)
-        .filter(writer -> !writer.isEmpty())
-        .forEach(releases::add);
-    for (ByteString release : releases) {
-      try {
-        WorkflowInstance instance =
-            replayPrefix(
-                change, segment, context.getRelease(release).getWorkflow(streamType, version));
-        return runUserCode(instance::encodeState).getData();
-      } catch (PinlogException e) {
-        if (!HistoryReplayer.isReplayFailure(e) && e.getCode() != ErrorCode.NOT_FOUND) {
-          throw e;
-        }
+    return Stream.concat(
+            Stream.of(assignment.getRelease()),
+            scanHistory(change.getStreamId()).skip(position).limit(1).map(StreamRecord::getRelease))
+        .filter(release -> !release.isEmpty())
+        .distinct()
+        .map(
+            release ->
+                callUnlessFailing(() -> encodeState(replayPrevious(change, segment, release))))
+        .filter(Objects::nonNull)
+        .findFirst()
+        .orElse(ByteString.EMPTY);
+  }
+
+  private WorkflowInstance replayPrevious(
+      StreamChange change, Segment segment, ByteString release) {
+    int version = segment.pin().getLogicVersion();
+    return replayPrefix(
+        change, segment, context.getRelease(release).getWorkflow(streamType, version));
+  }
+
+  private boolean keepsQueryResult(
+      WorkflowInstance baseline, WorkflowInstance serving, List<String> acceptedFields) {
+    List<FieldChange> changes =
+        callUnlessFailing(() -> runUserCode(() -> StateComparison.compareViews(baseline, serving)));
+    return changes != null && FieldChanges.listUnaccepted(changes, acceptedFields).isEmpty();
+  }
+
+  private ByteString encodeState(WorkflowInstance instance) {
+    return runUserCode(instance::encodeState).getData();
+  }
+
+  /** Returns null if the release is missing, or fails on the history. */
+  private static <T> @Nullable T callUnlessFailing(Supplier<T> code) {
+    try {
+      return code.get();
+    } catch (PinlogException e) {
+      if (!HistoryReplayer.isReplayFailure(e) && e.getCode() != ErrorCode.NOT_FOUND) {
+        throw e;
       }
+      return null;
     }
-    return ByteString.EMPTY;
   }
 
   /** Returns the stream's head, which the archive has if a policy has deleted the stream. */

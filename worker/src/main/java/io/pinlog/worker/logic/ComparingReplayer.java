@@ -14,8 +14,10 @@ import io.pinlog.worker.logic.HistoryReplayer.ReplayStarter;
 import io.pinlog.worker.logic.LogicRunner.CallKey;
 import io.pinlog.worker.logic.LogicRunner.CallKind;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -79,10 +81,13 @@ public final class ComparingReplayer {
               }
               return replay;
             });
+    // If a baseline only lacked time or memory, no later one may replace it.
+    Set<String> uncomparedIds = new HashSet<>();
     for (int rank = 0; ; rank++) {
       List<HistoryStart> remaining = new ArrayList<>();
       for (StreamHead head : Lists.transform(replays, Replay::getHead)) {
-        if (!baselines.containsKey(head.getStreamId())) {
+        if (!baselines.containsKey(head.getStreamId())
+            && !uncomparedIds.contains(head.getStreamId())) {
           baselinesByHead.apply(head).stream()
               .skip(rank)
               .findFirst()
@@ -94,7 +99,7 @@ public final class ComparingReplayer {
       if (remaining.isEmpty()) {
         break;
       }
-      loadBaselines(remaining, baselines, limit);
+      loadBaselines(remaining, baselines, uncomparedIds, limit);
     }
     if (baselines.isEmpty()) {
       return Lists.transform(
@@ -129,26 +134,35 @@ public final class ComparingReplayer {
   }
 
   private void loadBaselines(
-      List<HistoryStart> starts, Map<String, Replay> baselines, BatchLimit limit) {
+      List<HistoryStart> starts,
+      Map<String, Replay> baselines,
+      Set<String> uncomparedIds,
+      BatchLimit limit) {
     ReplayStarter starter =
         (index, page, runner) ->
             limit.addState(
                 replayer.startRehydration(page, starts.get(index).getRelease(), runner), runner);
-    if (!tryReplay(() -> replayer.replayStreams(starts, starter), baselines) && starts.size() > 1) {
-      starts.forEach(start -> loadBaselines(List.of(start), baselines, limit));
+    PinlogException failure = tryReplay(() -> replayer.replayStreams(starts, starter), baselines);
+    if (failure != null && starts.size() > 1) {
+      starts.forEach(start -> loadBaselines(List.of(start), baselines, uncomparedIds, limit));
+    } else if (failure != null && !HistoryReplayer.isDivergence(failure)) {
+      uncomparedIds.add(starts.getFirst().getStreamId());
     }
   }
 
-  /** Returns false, and adds nothing to {@code baselines}, if a history cannot be reproduced. */
-  private static boolean tryReplay(Supplier<List<Replay>> replays, Map<String, Replay> baselines) {
+  /**
+   * Returns the failure, and adds nothing to {@code baselines}, if a history cannot be reproduced.
+   */
+  private static @Nullable PinlogException tryReplay(
+      Supplier<List<Replay>> replays, Map<String, Replay> baselines) {
     try {
       replays.get().forEach(replay -> baselines.put(replay.getHead().getStreamId(), replay));
-      return true;
+      return null;
     } catch (PinlogException e) {
       if (!HistoryReplayer.isReplayFailure(e)) {
         throw e;
       }
-      return false;
+      return e;
     }
   }
 

@@ -84,6 +84,26 @@ public final class HistoryReplayer {
   }
 
   /**
+   * Returns the result of {@code replay} for the first of {@code releases} that reproduces the
+   * history. Returns null if none does, or if an earlier one only lacked time or memory.
+   */
+  public static <T> @Nullable T findFirstReplay(
+      List<ByteString> releases, Function<ByteString, T> replay) {
+    for (ByteString release : releases) {
+      try {
+        return replay.apply(release);
+      } catch (PinlogException e) {
+        if (!isReplayFailure(e)) {
+          throw e;
+        } else if (!isDivergence(e)) {
+          return null;
+        }
+      }
+    }
+    return null;
+  }
+
+  /**
    * Like {@link #isReplayFailure}, but false if the release only lacked time or memory. Another
    * release may then not compute the state in its place.
    */

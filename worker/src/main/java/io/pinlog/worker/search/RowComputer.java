@@ -63,10 +63,13 @@ final class RowComputer {
           rows, row -> createFailedRow(row, ErrorCode.UNKNOWN_VERSION, LONG_BACKOFF_MS));
     }
     List<ByteString> releases = new ArrayList<>(List.of(assignment.getRelease()));
-    releases.addAll(listBaselines(/* includesFormerShadows= */ true));
+    releases.addAll(Deployments.listBaselines(assignment, /* isOpen= */ false));
     releases.addAll(assignment.getWithdrawnReleasesList().reversed());
     return computeRows(
-        rows, releases.stream().distinct().toList(), head -> listBaselines(isUncompared(head)));
+        rows,
+        releases.stream().distinct().toList(),
+        head ->
+            Deployments.listBaselines(assignment, head.getStatus() == StreamStatus.STREAM_OPEN));
   }
 
   /** Uses the first of {@code releases} that replays a stream. */
@@ -136,22 +139,6 @@ final class RowComputer {
       // A view's failure is no divergence, so no withdrawn release may replace it.
       return new Attempt(createFailedRow(stored, e.getCode(), BACKOFF_MS), ByteString.EMPTY);
     }
-  }
-
-  /** Only a finalization compares these streams with the former shadows. */
-  private static boolean isUncompared(StreamHead head) {
-    return head.getStatus() != StreamStatus.STREAM_OPEN;
-  }
-
-  private List<ByteString> listBaselines(boolean includesFormerShadows) {
-    List<ByteString> baselines = new ArrayList<>();
-    if (includesFormerShadows) {
-      baselines.addAll(Deployments.listFormerShadows(assignment));
-    }
-    if (assignment.hasQueryCheck() && !assignment.getShadowRelease().isEmpty()) {
-      baselines.add(assignment.getShadowRelease());
-    }
-    return baselines;
   }
 
   /** The row stores its backoff, which therefore survives a restart that the retry causes. */

@@ -1,8 +1,6 @@
 package io.pinlog.worker.stream;
 
-import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
-import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
@@ -18,19 +16,8 @@ final class DivergedStreams {
   /** Returns the state under the last withdrawn release that can replay the stream, if any. */
   static @Nullable HydratedState findWithdrawnState(
       StreamSession session, VersionAssignment assignment) {
-    for (ByteString release : assignment.getWithdrawnReleasesList().reversed()) {
-      try {
-        return session.getState(release);
-      } catch (PinlogException e) {
-        if (!HistoryReplayer.isReplayFailure(e)) {
-          throw e;
-        } else if (!HistoryReplayer.isDivergence(e)) {
-          // This release may replay the stream, so an earlier one must not.
-          return null;
-        }
-      }
-    }
-    return null;
+    return HistoryReplayer.findFirstReplay(
+        assignment.getWithdrawnReleasesList().reversed(), session::getState);
   }
 
   /** Returns the reason for parking if divergence explains the failed rehydration, or null. */

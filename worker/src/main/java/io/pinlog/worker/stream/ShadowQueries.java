@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.FieldChanges;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
@@ -12,11 +13,11 @@ import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.engine.StateComparison;
 import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.LogicRunner.CallKey;
 import io.pinlog.worker.logic.LogicRunner.CallKind;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,51 +30,66 @@ final class ShadowQueries {
    * with it. Otherwise returns the shadow's result, and asks for the reversal of the takeover.
    */
   static ByteString computeResult(StreamSession session, Supplier<ByteString> query) {
-    HydratedState former = findFormerShadowState(session);
-    if (former == null) {
-      return compareWithShadow(session, query);
+    HydratedState baseline = findBaselineState(session);
+    if (baseline == null) {
+      return query.get();
+    } else if (isCurrentShadow(session, baseline)) {
+      return compareWithShadow(session, baseline, query);
     }
     // The current shadow may be wrong too, so it neither decides nor gets the version back.
-    return agreesWithFormerShadow(session, former) ? query.get() : encodeResult(session, former);
+    return agreesWithBaseline(session, baseline) ? query.get() : encodeResult(session, baseline);
   }
 
-  /** A deferred finalization has not verified any later release on the closed streams. */
-  private static @Nullable HydratedState findFormerShadowState(StreamSession session) {
-    VersionAssignment assignment = session.findAssignment();
-    if (assignment == null || session.isOpen()) {
-      return null;
-    }
-    return Deployments.listFormerShadows(assignment).stream()
-        .map(session::findState)
-        .filter(Objects::nonNull)
-        .findFirst()
-        .orElse(null);
+  /** Returns the state from which {@link #computeResult} would take a query's result. */
+  static WorkflowInstance selectInstance(StreamSession session) {
+    HydratedState baseline = findBaselineState(session);
+    return baseline == null || agreesWithBaseline(session, baseline)
+        ? StreamActions.replayInstance(session)
+        : baseline.getInstance();
   }
 
-  private static boolean agreesWithFormerShadow(StreamSession session, HydratedState former) {
+  private static @Nullable HydratedState findBaselineState(StreamSession session) {
+    VersionAssignment assignment = StreamActions.findReplayAssignment(session);
+    return assignment == null
+        ? null
+        : HistoryReplayer.findFirstReplay(
+            Deployments.listBaselines(assignment, session.isOpen()), session::getState);
+  }
+
+  private static boolean isCurrentShadow(StreamSession session, HydratedState baseline) {
+    VersionAssignment assignment = getAssignment(session);
+    return baseline.getRelease().equals(assignment.getShadowRelease())
+        && (session.isOpen()
+            || !Deployments.listFormerShadows(assignment).contains(baseline.getRelease()));
+  }
+
+  private static VersionAssignment getAssignment(StreamSession session) {
+    return requireNonNull(StreamActions.findReplayAssignment(session));
+  }
+
+  private static boolean agreesWithBaseline(StreamSession session, HydratedState baseline) {
     List<String> acceptedFields =
-        Deployments.listAcceptedFields(
-            requireNonNull(session.findAssignment()), former.getRelease());
+        Deployments.listAcceptedFields(getAssignment(session), baseline.getRelease());
     try {
-      return listChanges(session, former, acceptedFields).isEmpty();
+      return listChanges(session, baseline, acceptedFields).isEmpty();
     } catch (PinlogException e) {
-      if (e.getCode() != ErrorCode.LOGIC_FAILED) {
+      if (!HistoryReplayer.isReplayFailure(e)) {
         throw e;
       }
       return false;
     }
   }
 
-  private static ByteString compareWithShadow(StreamSession session, Supplier<ByteString> query) {
+  private static ByteString compareWithShadow(
+      StreamSession session, HydratedState shadow, Supplier<ByteString> query) {
     ByteString result;
     try {
       result = query.get();
     } catch (PinlogException e) {
-      return replaceError(session, e);
+      return replaceError(session, shadow, e);
     }
-    HydratedState shadow = findShadowState(session);
     // The result is empty for a closed or parked stream that the new release cannot replay.
-    if (shadow == null || (!result.isEmpty() && reportMismatch(session, shadow) == null)) {
+    if (!result.isEmpty() && reportMismatch(session, shadow) == null) {
       return result;
     }
     return encodeResult(session, shadow);
@@ -83,10 +99,9 @@ final class ShadowQueries {
    * Returns the shadow's result of a query on which the serving release threw {@code error}, and
    * asks for the reversal of the takeover. Throws {@code error} if the shadow has no result.
    */
-  private static ByteString replaceError(StreamSession session, PinlogException error) {
-    HydratedState shadow =
-        error.getCode() == ErrorCode.LOGIC_FAILED ? findShadowState(session) : null;
-    if (shadow == null) {
+  private static ByteString replaceError(
+      StreamSession session, HydratedState shadow, PinlogException error) {
+    if (error.getCode() != ErrorCode.LOGIC_FAILED) {
       throw error;
     }
     ByteString result;
@@ -111,27 +126,28 @@ final class ShadowQueries {
    * Throws if the query results differ, because a migration would make the difference permanent.
    */
   static void requireSameResult(StreamSession session) {
-    HydratedState shadow = findShadowState(session);
-    String mismatch = shadow == null ? null : reportMismatch(session, shadow);
+    HydratedState baseline = findBaselineState(session);
+    if (baseline == null) {
+      return;
+    }
+    String mismatch = null;
+    if (isCurrentShadow(session, baseline)) {
+      mismatch = reportMismatch(session, baseline);
+    } else if (!agreesWithBaseline(session, baseline)) {
+      mismatch =
+          "Stream %s: the takeover changes the query result of withdrawn release %.12s; run `pinlog finalize` first"
+              .formatted(session.streamId, Hashes.formatHex(baseline.getRelease()));
+    }
     if (mismatch != null) {
       throw new PinlogException(ErrorCode.CONFLICT, mismatch);
     }
-  }
-
-  private static @Nullable HydratedState findShadowState(StreamSession session) {
-    VersionAssignment assignment = session.findAssignment();
-    return assignment == null
-            || !assignment.hasQueryCheck()
-            || assignment.getShadowRelease().isEmpty()
-        ? null
-        : session.findState(assignment.getShadowRelease());
   }
 
   /**
    * Reports and describes the differences that the takeover did not name; null if there is none.
    */
   private static @Nullable String reportMismatch(StreamSession session, HydratedState shadow) {
-    VersionAssignment assignment = requireNonNull(session.findAssignment());
+    VersionAssignment assignment = getAssignment(session);
     List<FieldChange> changes =
         listChanges(session, shadow, assignment.getQueryCheck().getAcceptedFieldsList());
     if (changes.isEmpty()) {
@@ -161,7 +177,7 @@ final class ShadowQueries {
             new ShadowMismatch(
                 deployment.getApplication(),
                 deployment.getGeneration(),
-                requireNonNull(session.findAssignment()).getRelease(),
+                getAssignment(session).getRelease(),
                 session.streamId,
                 description));
   }

@@ -75,7 +75,7 @@ final class StateChangeChecks {
       return ByteString.EMPTY;
     }
     try {
-      WorkflowInstance instance = StreamActions.replayInstance(session);
+      WorkflowInstance instance = ShadowQueries.selectInstance(session);
       return session.runner.runLogic(
           new CallKey(CallKind.SNAPSHOT, ByteString.EMPTY),
           () -> StateChanges.encodePreviousState(instance));

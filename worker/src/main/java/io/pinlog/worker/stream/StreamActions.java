@@ -221,15 +221,17 @@ final class StreamActions {
   }
 
   static TaskContext createTaskContext(StreamSession session, boolean isCancellationRequested) {
-    VersionAssignment assignment =
-        Deployments.findReplayAssignment(
-            session.getDeployment(),
-            session.streamType,
-            session.getHead().getPin().getLogicVersion());
     return new TaskContext(
         session.getDeployment(),
-        Objects.requireNonNullElse(assignment, VersionAssignment.getDefaultInstance()),
+        Objects.requireNonNullElse(
+            findReplayAssignment(session), VersionAssignment.getDefaultInstance()),
         isCancellationRequested);
+  }
+
+  /** Returns the releases of an existing stream's logic version, also if that is suspended. */
+  static @Nullable VersionAssignment findReplayAssignment(StreamSession session) {
+    return Deployments.findReplayAssignment(
+        session.getDeployment(), session.streamType, session.getHead().getPin().getLogicVersion());
   }
 
   static List<Payload> upcastEffectResult(StreamSession session, Task task, Payload result) {
@@ -275,8 +277,7 @@ final class StreamActions {
   /** Returns the state under the serving or suspended release of the stream's version. */
   static WorkflowInstance replayInstance(StreamSession session) {
     int version = session.getHead().getPin().getLogicVersion();
-    VersionAssignment assignment =
-        Deployments.findReplayAssignment(session.getDeployment(), session.streamType, version);
+    VersionAssignment assignment = findReplayAssignment(session);
     if (assignment == null) {
       throw new PinlogException(session.createUnservedFailure("logic version " + version));
     }

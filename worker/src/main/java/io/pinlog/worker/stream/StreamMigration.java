@@ -121,7 +121,7 @@ final class StreamMigration {
         };
     StreamRecord record = migration.record();
     changeCheck.accept(watchdog.runLogic(() -> new MigrationDiff(source, migration.instance())));
-    VersionAssignment assignment = session.findAssignment();
+    VersionAssignment assignment = StreamActions.findReplayAssignment(session);
     if (assignment != null) {
       Deployments.listShadows(assignment)
           .forEach(shadow -> checkSourceShadow(session, shadow, migration));

@@ -142,7 +142,7 @@ final class StreamReset {
 
   private @Nullable WorkflowInstance findPreviousInstance() {
     try {
-      WorkflowInstance instance = StreamActions.replayInstance(session);
+      WorkflowInstance instance = ShadowQueries.selectInstance(session);
       // A state that cannot be encoded may be the reason for the reset.
       watchdog.runLogic(instance::encodeState);
       return instance;

@@ -13,7 +13,9 @@ import io.pinlog.api.FieldChanges;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.Rollout;
+import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.DeployClient;
+import io.pinlog.client.StoreClient;
 import io.pinlog.client.VersionCounts;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.local.cluster.CliProcess;
@@ -30,6 +32,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Tests what rollbacks, takeovers and migrations do to streams whose releases disagree. */
 class RollbackTest {
   private static final String IGNORES_13 = "total + (amount == 13 ? 0 : amount)";
+  private static final String IGNORES_7 = "total + (amount == 7 ? 0 : amount)";
 
   @RegisterExtension static final ClusterExtension CLUSTER = new ClusterExtension();
 
@@ -157,8 +160,7 @@ class RollbackTest {
     await(deploys.deployRelease(builder.apply(ORIGINAL)));
     ByteString original = application.readState().getDeployment().getCurrentRelease();
     application.incrementStreams(2);
-    await(application.sendAdd("closed", 13));
-    await(new WorkflowClient(CLUSTER.getClient()).cancelWorkflow(closedId, "cancel", "test"));
+    closeStream(application, "closed", 13);
     await(deploys.deployTakeover(builder.apply(IGNORES_13)));
 
     Rollout hotfix = await(deploys.deployTakeover(builder.apply(IGNORES_13 + " + 0 * amount")));
@@ -192,6 +194,110 @@ class RollbackTest {
         .containsExactly(3L, 0L);
     await(deploys.retireRelease(application.name, original, false));
     assertThat(application.readTotal("closed")).isEqualTo(13);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"deferred", "reverted", "retired"})
+  void rollbackToAnUnverifiedReleaseKeepsTheResultsOfClosedStreams(String history) {
+    SampleApplication application = new SampleApplication(CLUSTER, "middle-" + history);
+    await(deploys.deployRelease(application.buildReleaseWithoutDecisions(ORIGINAL)));
+    ByteString original = application.readState().getDeployment().getCurrentRelease();
+    closeStream(application, "early", 13);
+    await(deploys.deployTakeover(application.buildReleaseWithoutDecisions(IGNORES_13)));
+    if (history.equals("reverted")) {
+      await(deploys.rollBackApplication(application.name));
+    }
+    await(deploys.deployTakeover(application.buildReleaseWithoutDecisions(IGNORES_7)));
+    await(deploys.finalizeTakeover(application.name));
+    closeStream(application, "late", 7);
+    if (history.equals("retired")) {
+      await(deploys.retireRelease(application.name, original, false));
+    }
+
+    String output =
+        CLUSTER.runCommand("rollback", application.name, "--to", "2").requireSuccess().output();
+
+    assertThat(application.readTotal("early")).isEqualTo(13);
+    assertThat(output).contains("never finalized");
+    // Without the first release, only the withdrawn one has been verified.
+    assertThat(application.readTotal("late")).isEqualTo(history.equals("retired") ? 0 : 7);
+    assertThatThrownBy(() -> await(deploys.finalizeTakeover(application.name)))
+        .hasMessageContainingAll("cannot be finalized", "field value");
+    CLUSTER.runCommand("finalize", application.name, "--accept-change", "value").requireSuccess();
+    assertThat(List.of("early", "late")).map(application::readTotal).containsExactly(0L, 7L);
+  }
+
+  @Test
+  void closedStreamOfASuspendedVersionKeepsItsResult() {
+    SampleApplication application = new SampleApplication(CLUSTER, "suspended").deployOriginal();
+    await(deploys.deployRelease(application.buildReleaseWithoutDecisions(2, ORIGINAL)));
+    closeStream(application, "0", 13);
+    await(deploys.deployTakeover(application.buildReleaseWithoutDecisions(2, IGNORES_13)));
+
+    CLUSTER.runCommand("rollback", "suspended", "--to", "1", "--park").requireSuccess();
+
+    assertThat(application.readTotal("0")).isEqualTo(13);
+  }
+
+  @Test
+  void divergedStreamDoesNotBlockTheFinalizationOfARestoredRelease() {
+    SampleApplication application = new SampleApplication(CLUSTER, "restored").deployOriginal();
+    await(deploys.deployTakeover(application.buildRelease(IGNORES_13)));
+    await(deploys.rollBackApplication("restored"));
+    closeStream(application, "0", 13);
+    CLUSTER.runCommand("rollback", "restored", "--to", "2").requireSuccess();
+
+    assertThat(
+            await(deploys.finalizeTakeover("restored"))
+                .getVerification()
+                .getDivergedStreamIdsList())
+        .containsExactly("restored/0");
+    assertThat(application.readTotal("0")).isEqualTo(13);
+  }
+
+  @Test
+  void takeoverThatChangesTheResultOfADivergedStreamMustNameTheField() {
+    SampleApplication application = finalizeFaultyTakeover("rewritten");
+    await(application.sendAdd("0", 13));
+    closeStream(application, "closed", 13);
+    await(deploys.rollBackApplication("rewritten"));
+
+    // It emits the withdrawn release's events, but keeps the first release's state.
+    await(deploys.deployTakeover(application.buildReleaseWithEvent(ORIGINAL, IGNORES_13)));
+
+    assertThat(List.of("0", "closed")).map(application::readTotal).containsExactly(1L, 0L);
+    assertThatThrownBy(() -> await(deploys.finalizeTakeover("rewritten")))
+        .hasMessageContainingAll("cannot be finalized", "field value");
+    CLUSTER.runCommand("finalize", "rewritten", "--accept-change", "value").requireSuccess();
+    assertThat(List.of("0", "closed")).map(application::readTotal).containsExactly(14L, 13L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cancel", "reset"})
+  void recordDoesNotStoreAPreviousStateOnWhichTheShadowDisagrees(String operation) {
+    SampleApplication application = new SampleApplication(CLUSTER, "previous-" + operation);
+    String streamId = application.name + "/0";
+    await(deploys.deployRelease(application.buildReleaseWithoutDecisions(ORIGINAL)));
+    await(deploys.deployTakeover(application.buildReleaseWithoutDecisions(IGNORES_13)));
+    await(application.sendAdd("0", 1));
+    await(application.sendAdd("0", 13));
+    WorkflowClient workflows = new WorkflowClient(CLUSTER.getClient());
+
+    if (operation.equals("cancel")) {
+      await(workflows.cancelWorkflow(streamId, "cancel", "test"));
+    } else {
+      await(
+          workflows.resetWorkflow(
+              ResetWorkflowRequest.newBuilder()
+                  .setStreamId(streamId)
+                  .setRequestId("reset")
+                  .setToPosition(0)
+                  .build()));
+    }
+
+    StreamRecord record = await(new StoreClient(CLUSTER.getClient()).readRecord(streamId, 2));
+    assertThat(record.getPreviousState().concat(record.getReset().getPreviousState()))
+        .isEqualTo(ByteString.copyFromUtf8("{\"value\":14}"));
   }
 
   @Test
@@ -251,6 +357,13 @@ class RollbackTest {
     await(deploys.deployTakeover(application.buildRelease(IGNORES_13)));
     await(deploys.finalizeTakeover(name));
     return application;
+  }
+
+  private static void closeStream(SampleApplication application, String key, long amount) {
+    await(application.sendAdd(key, amount));
+    await(
+        new WorkflowClient(CLUSTER.getClient())
+            .cancelWorkflow(application.name + "/" + key, "cancel", "test"));
   }
 
   private static String readState(String streamId) {

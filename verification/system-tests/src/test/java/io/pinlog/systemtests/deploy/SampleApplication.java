@@ -135,7 +135,18 @@ final class SampleApplication {
 
   /** Builds logic version 1 without its event, so that no digest depends on the total. */
   Path buildReleaseWithoutDecisions(String totalExpression) {
-    return writeJar(formatLogic(1, totalExpression).replace("context.emitEvent(next);", ""));
+    return buildReleaseWithoutDecisions(1, totalExpression);
+  }
+
+  Path buildReleaseWithoutDecisions(int version, String totalExpression) {
+    return writeJar(formatLogic(version, totalExpression).replace("context.emitEvent(next);", ""));
+  }
+
+  /** Builds logic version 1, whose event has another total than its state. */
+  Path buildReleaseWithEvent(String totalExpression, String eventExpression) {
+    return writeJar(
+        formatLogic(1, totalExpression)
+            .replace("emitEvent(next)", "emitEvent(new Total(" + eventExpression + "))"));
   }
 
   Path buildReleaseWithSignal(String receiverId) {

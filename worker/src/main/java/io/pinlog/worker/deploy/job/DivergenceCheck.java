@@ -12,6 +12,7 @@ import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.logic.HistoryReplayer;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 
@@ -39,7 +40,7 @@ public final class DivergenceCheck {
 
   /**
    * Returns whether a withdrawn release other than {@code excludedRelease} replays the segment, and
-   * neither the last finalized release of {@code assignment} nor a later shadow does.
+   * neither the last finalized or restored release of {@code assignment} nor a later shadow does.
    */
   boolean isDiverged(StreamRecord start, VersionAssignment assignment, ByteString excludedRelease) {
     ByteString finalizedRelease =
@@ -49,7 +50,9 @@ public final class DivergenceCheck {
     return assignment.getWithdrawnReleasesList().stream()
             .anyMatch(release -> !release.equals(excludedRelease) && canReplay(start, release))
         && !canReplay(start, finalizedRelease)
-        && !canFormerShadowReplay(start, assignment);
+        && assignment.getDeferredFinalizationsList().stream()
+            .filter(deferred -> !deferred.getRestored())
+            .noneMatch(deferred -> canReplay(start, deferred.getShadowRelease()));
   }
 
   boolean canFormerShadowReplay(StreamRecord start, VersionAssignment assignment) {
@@ -67,6 +70,17 @@ public final class DivergenceCheck {
       }
       return false;
     }
+  }
+
+  /** See {@link HistoryReplayer#findFirstReplay}. */
+  public Optional<ByteString> findReplayingRelease(StreamRecord start, List<ByteString> releases) {
+    return Optional.ofNullable(
+        HistoryReplayer.findFirstReplay(
+            releases,
+            release -> {
+              verifySegments(selectSegment(start, release), List.of());
+              return release;
+            }));
   }
 
   /**

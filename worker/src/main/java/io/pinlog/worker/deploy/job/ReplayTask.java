@@ -29,7 +29,6 @@ import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.VersionReleases;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -249,16 +248,12 @@ final class ReplayTask implements StreamTask {
 
   /** A finalization compares with the oldest release, which covers the deferred ones too. */
   private List<ByteString> listBaselines(StreamHead head) {
-    List<ByteString> releases = new ArrayList<>();
-    if (job.getFromSnapshots() && !job.getOpenOnly() && !targets.getRelease(head).isEmpty()) {
-      releases.addAll(
-          Deployments.listFormerShadows(
-              requireNonNull(findAssignment(head.getStreamId(), head.getPin()))));
+    if (job.getFromSnapshots() && !targets.getRelease(head).isEmpty()) {
+      return Deployments.listBaselines(
+          requireNonNull(findAssignment(head.getStreamId(), head.getPin())), job.getOpenOnly());
     }
-    if (!baselines.getRelease(head).isEmpty()) {
-      releases.add(baselines.getRelease(head));
-    }
-    return releases;
+    ByteString baseline = baselines.getRelease(head);
+    return baseline.isEmpty() ? List.of() : List.of(baseline);
   }
 
   private ByteString selectRelease(String streamId, Pin pin) {

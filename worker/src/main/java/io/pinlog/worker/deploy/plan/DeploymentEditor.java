@@ -18,6 +18,7 @@ import io.pinlog.engine.check.SchemaCheck;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -112,10 +113,19 @@ final class DeploymentEditor {
     for (VersionKey key : listVersions()) {
       VersionAssignment assignment = getAssignment(key);
       if (isUnfinalized(assignment)) {
+        // The last withdrawn release that replays a diverged stream computes its query result.
+        List<ByteString> restoredShadows =
+            assignment.getDeferredFinalizationsList().stream()
+                .filter(DeferredFinalization::getRestored)
+                .map(DeferredFinalization::getShadowRelease)
+                .filter(shadow -> !shadow.equals(assignment.getRelease()))
+                .distinct()
+                .toList();
         applyChange(
             VersionChangeKind.VERSION_FINALIZED,
             key,
             excludeWithdrawn(endShadow(assignment), Deployments.listFormerShadows(assignment))
+                .addAllWithdrawnReleases(restoredShadows.reversed())
                 .clearDeferredFinalizations());
       }
     }
@@ -142,9 +152,7 @@ final class DeploymentEditor {
             excludeWithdrawn(endShadow(assignment), List.of(shadow))
                 .addWithdrawnReleases(shadow)
                 .addDeferredFinalizations(
-                    DeferredFinalization.newBuilder()
-                        .setShadowRelease(shadow)
-                        .setQueryCheck(assignment.getQueryCheck())));
+                    Deployments.listPendingFinalizations(assignment).getLast()));
       }
     }
   }
@@ -183,34 +191,30 @@ final class DeploymentEditor {
     }
   }
 
-  /** Hands a version to {@code release} without a shadow, so that nothing can revert the change. */
-  void restoreVersion(VersionKey key, ReleaseManifest release) {
+  /**
+   * Hands a version to {@code release} without a shadow, so that nothing can revert the change.
+   *
+   * @param formerShadows decide for the closed streams until {@code release} is finalized
+   */
+  void restoreVersion(
+      VersionKey key, ReleaseManifest release, List<DeferredFinalization> formerShadows) {
     VersionAssignment previous = getAssignment(key);
     // A shadow can replay whatever the release under it has written.
-    restoreVersion(
-        key,
-        release,
-        previous.getShadowRelease().isEmpty()
-            ? previous.getRelease()
-            : previous.getShadowRelease());
-  }
-
-  /** Also keeps {@code withdrawnRelease} for the histories that {@code release} cannot replay. */
-  void restoreVersion(VersionKey key, ReleaseManifest release, ByteString withdrawnRelease) {
-    VersionAssignment restored =
-        excludeWithdrawn(createAssignment(key, release).build(), List.of(withdrawnRelease))
-            .addWithdrawnReleases(withdrawnRelease)
-            .build();
-    // Only the takeovers that led to the restored release remain to be verified.
-    int deferredCount =
-        Math.max(0, Deployments.listFormerShadows(restored).indexOf(release.getRelease()));
+    ByteString withdrawnRelease =
+        previous.getShadowRelease().isEmpty() ? previous.getRelease() : previous.getShadowRelease();
+    Set<ByteString> withdrawn = new LinkedHashSet<>(previous.getWithdrawnReleasesList());
+    formerShadows.forEach(shadow -> withdrawn.add(shadow.getShadowRelease()));
+    withdrawn.remove(withdrawnRelease);
+    withdrawn.add(withdrawnRelease);
+    withdrawn.remove(release.getRelease());
     applyChange(
         VersionChangeKind.VERSION_RESTORED,
         key,
-        excludeWithdrawn(restored, List.of(release.getRelease()))
+        createAssignment(key, release)
+            .clearWithdrawnReleases()
+            .addAllWithdrawnReleases(withdrawn)
             .clearDeferredFinalizations()
-            .addAllDeferredFinalizations(
-                restored.getDeferredFinalizationsList().subList(0, deferredCount)));
+            .addAllDeferredFinalizations(formerShadows));
   }
 
   /** Ends the use of a withdrawn release, after every history has been verified without it. */

@@ -1,7 +1,10 @@
 package io.pinlog.worker.deploy.plan;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.v1.DeferredFinalization;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.VersionAssignment;
@@ -16,8 +19,10 @@ import org.jspecify.annotations.Nullable;
 
 /** The assignments before a sequence of generations, derived from their stored differences. */
 final class ReplacedReleases {
+  private record Replacement(VersionRelease previous, Deployment successor) {}
+
   private final Map<VersionKey, Boolean> servedByVersion = new HashMap<>();
-  private final Map<VersionKey, ByteString> firstReleases = new HashMap<>();
+  private final Map<VersionKey, Replacement> firstReplacements = new HashMap<>();
   private final Set<VersionKey> addedVersions = new HashSet<>();
 
   ReplacedReleases(List<GenerationRecord> generations) {
@@ -27,12 +32,12 @@ final class ReplacedReleases {
         VersionKey key = new VersionKey(previous.getStreamType(), previous.getLogicVersion());
         servedByVersion.putIfAbsent(key, !previous.getRelease().isEmpty());
         if (!previous.getRelease().isEmpty()) {
-          firstReleases.putIfAbsent(key, previous.getRelease());
+          firstReplacements.putIfAbsent(key, new Replacement(previous, generation.getDeployment()));
         } else if (!servedByVersion.getOrDefault(key, false)
             && preceding.getGeneration() + 1 == generation.getDeployment().getGeneration()
             && findSuspendedAssignment(preceding, key) == null) {
           // Added, not resumed: an earlier release served a retired version with this number.
-          firstReleases.remove(key);
+          firstReplacements.remove(key);
           addedVersions.add(key);
         }
       }
@@ -51,9 +56,32 @@ final class ReplacedReleases {
    */
   ByteString getRelease(VersionKey key, Deployment target, VersionAssignment current) {
     VersionAssignment suspended = findTargetSuspension(target, key);
-    return suspended != null
-        ? suspended.getRelease()
-        : firstReleases.getOrDefault(key, current.getRelease());
+    if (suspended != null) {
+      return suspended.getRelease();
+    }
+    Replacement replacement = firstReplacements.get(key);
+    return replacement == null ? current.getRelease() : replacement.previous().getRelease();
+  }
+
+  /**
+   * Returns the shadows of the result of {@link #getRelease}, none if it was finalized.
+   *
+   * @param generations every generation of the application, from 1
+   */
+  List<DeferredFinalization> listShadows(
+      VersionKey key,
+      Deployment target,
+      VersionAssignment current,
+      List<GenerationRecord> generations) {
+    VersionAssignment suspended = findTargetSuspension(target, key);
+    Replacement replacement = firstReplacements.get(key);
+    if (suspended != null || replacement == null) {
+      return Deployments.listPendingFinalizations(requireNonNullElse(suspended, current));
+    }
+    return replacement.successor().hasBindingTable()
+        ? replacement.previous().getShadowsList()
+        : RestoredShadows.deriveThirdLevelShadow(
+            key, generations.subList(0, Math.toIntExact(replacement.successor().getGeneration())));
   }
 
   /** Ignores a retired version of {@code target} whose number a later deploy has reused. */

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.DeferredFinalization;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GenerationRecord;
@@ -84,6 +85,7 @@ public final class RollbackPlanner {
     ReplacedReleases replaced = new ReplacedReleases(undoneGenerations);
     Set<VersionKey> laterVersions = listLaterVersions(state, targetGeneration, generations);
     requireDecision(state, options, laterVersions);
+    boolean restoresUnfinalizedRelease = false;
     for (VersionKey key : editor.listVersions()) {
       VersionAssignment assignment = editor.getAssignment(key);
       boolean served = replaced.wasServed(key, editor);
@@ -105,7 +107,14 @@ public final class RollbackPlanner {
       } else if (!retainedReleases.contains(release)) {
         throw refusal;
       } else if (!release.equals(assignment.getRelease()) || endsShadow) {
-        editor.restoreVersion(key, manifests.apply(release));
+        List<DeferredFinalization> targetShadows =
+            laterVersions.contains(key)
+                ? Deployments.listPendingFinalizations(assignment)
+                : replaced.listShadows(key, target.getDeployment(), assignment, generations);
+        List<DeferredFinalization> shadows =
+            RestoredShadows.selectShadows(assignment, release, targetShadows, retainedReleases);
+        editor.restoreVersion(key, manifests.apply(release), shadows);
+        restoresUnfinalizedRelease |= !shadows.isEmpty();
       }
       boolean wasSuspended = replaced.findTargetSuspension(target.getDeployment(), key) != null;
       // A release that `--park` withdrew serves again only after a deploy of it.
@@ -128,6 +137,11 @@ public final class RollbackPlanner {
                     key.logicVersion(),
                     current.getApplication()));
       }
+    }
+    if (restoresUnfinalizedRelease) {
+      editor.addNote(
+          "The restored release was never finalized. Until `pinlog finalize %s`, a verified release decides the results of closed workflows."
+              .formatted(current.getApplication()));
     }
     restoreRouting(editor, current, target);
     if (options.getToGeneration() == 0) {
@@ -444,8 +458,7 @@ public final class RollbackPlanner {
     for (VersionKey key : editor.listVersions()) {
       VersionAssignment assignment = editor.getAssignment(key);
       if (!assignment.getShadowRelease().isEmpty()) {
-        editor.restoreVersion(
-            key, manifests.apply(assignment.getRelease()), assignment.getShadowRelease());
+        editor.restoreVersion(key, manifests.apply(assignment.getRelease()), List.of());
       }
     }
     return Optional.of(editor.buildPlan(state.getParentGeneration()));

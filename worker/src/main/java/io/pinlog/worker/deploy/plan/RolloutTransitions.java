@@ -21,6 +21,7 @@ import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionChangeKind;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -346,6 +347,9 @@ public final class RolloutTransitions {
       committed.clearTakeoverGeneration();
       if (!Deployments.hasDeferredFinalization(next)) {
         committed.clearTakeoverTimeMs();
+      } else if (state.getTakeoverTimeMs() == 0) {
+        // A rollback has restored a release that is not finalized.
+        committed.setTakeoverTimeMs(nowMs);
       }
     } else if (!RolloutJobs.listTargets(state.getRollout(), VersionChangeKind.VERSION_TAKEN_OVER)
         .isEmpty()) {
@@ -363,24 +367,28 @@ public final class RolloutTransitions {
           .map(VersionAssignment::getLogicVersion)
           .forEach(
               version -> {
-                ByteString previous =
-                    getServingRelease(state.getDeployment(), type.getStreamType(), version);
-                if (!previous.equals(getServingRelease(next, type.getStreamType(), version))) {
+                VersionAssignment previous =
+                    getServedAssignment(state.getDeployment(), type.getStreamType(), version);
+                VersionAssignment served = getServedAssignment(next, type.getStreamType(), version);
+                if (!previous.getRelease().equals(served.getRelease())) {
                   record
                       .addPreviousReleasesBuilder()
                       .setStreamType(type.getStreamType())
                       .setLogicVersion(version)
-                      .setRelease(previous);
+                      .setRelease(previous.getRelease())
+                      .addAllShadows(Deployments.listPendingFinalizations(previous));
                 }
               });
     }
     return new Transition(committed.build(), List.of(), record.build());
   }
 
-  private static ByteString getServingRelease(
+  /** Returns an assignment without a release if the version is not served. */
+  private static VersionAssignment getServedAssignment(
       Deployment deployment, String streamType, int logicVersion) {
-    VersionAssignment assignment = Deployments.findAssignment(deployment, streamType, logicVersion);
-    return assignment == null ? ByteString.EMPTY : assignment.getRelease();
+    return Objects.requireNonNullElse(
+        Deployments.findAssignment(deployment, streamType, logicVersion),
+        VersionAssignment.getDefaultInstance());
   }
 
   private static Transition finishRollout(ApplicationState state, Rollout.Builder rollout) {

@@ -20,6 +20,7 @@ import io.pinlog.api.v1.RollbackOptions;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.VersionChange;
 import io.pinlog.api.v1.VersionChangeKind;
+import io.pinlog.api.v1.VersionRelease;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -119,6 +120,22 @@ class RolloutPlanningTest {
     assertThat(model.formatDeployment()).isEqualTo("1=A 2=B start=1 current=A");
     assertThat(model.getStreamType().getVersions(0).getWithdrawnReleasesList())
         .containsExactly(releaseB.getRelease());
+  }
+
+  @Test
+  void rollbackRestoresTheShadowOfATakeoverThatTheThirdLevelReverted() {
+    model.startTakeover(releaseB).completeJobs();
+    model.reportMismatch(2).completeJobs();
+    GenerationRecord.Builder reversal = model.generations.removeLast().toBuilder();
+    reversal.getDeploymentBuilder().clearBindingTable();
+    reversal.getPreviousReleasesBuilderList().forEach(VersionRelease.Builder::clearShadows);
+    model.generations.add(reversal.build());
+
+    model.startRollback(2, false).completeJobs();
+
+    assertThat(model.formatDeployment()).startsWith("1=B ");
+    assertThat(Deployments.listShadows(model.getStreamType().getVersions(0)))
+        .containsExactly(releaseA.getRelease());
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.pinlog.worker.deploy.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
@@ -12,6 +13,7 @@ import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.JobRequest;
 import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.api.v1.RetirementStep;
 import io.pinlog.api.v1.RolloutPhase;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionRelease;
@@ -20,6 +22,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -51,17 +54,22 @@ class RolloutSimulationTest {
     private final List<Deployment> deployments = new ArrayList<>();
     private final Set<VersionRelease> preparedTargets = new HashSet<>();
     private final Set<VersionRelease> verifiedTargets = new HashSet<>();
+
+    /** The releases that added a version, or that a job has verified on all of its histories. */
+    private final Set<VersionRelease> completeTargets = new HashSet<>();
+
     private int releaseChangeCount;
 
     Simulation(long seed) {
       random = new Random(seed);
       model.startDeploy(ApplicationModel.createRelease("first", Map.of(1, "0"))).completeJobs();
       deployments.add(model.state.getDeployment());
+      completeTargets.add(createTarget(model.getStreamType().getVersions(0)));
     }
 
     void runStep(int stepIndex) {
       try {
-        switch (random.nextInt(12)) {
+        switch (random.nextInt(13)) {
           case 0, 1, 2 ->
               model.startDeploy(
                   createRandomRelease("release-" + stepIndex),
@@ -74,6 +82,7 @@ class RolloutSimulationTest {
                   random.nextInt(3) == 0);
           case 4 -> model.startFinalization();
           case 5 -> reportMismatch();
+          case 6 -> retireUnusedRelease();
           default -> RolloutJobs.findNextJob(model.state).ifPresent(this::completeJob);
         }
       } catch (PinlogException e) {
@@ -88,10 +97,45 @@ class RolloutSimulationTest {
         Deployments.listAssignments(previous.getStreamTypes(0))
             .forEach(before -> checkVersion(before, next));
         checkRollbackTarget(next);
+        checkClosedHistories(previous, next);
         deployments.add(next);
         preparedTargets.clear();
         verifiedTargets.clear();
       }
+    }
+
+    /** Starts a retirement's second step. A release that no version names needs no first one. */
+    private void retireUnusedRelease() {
+      List<ByteString> releases = model.state.getRollbackReleasesList();
+      if (!releases.isEmpty()) {
+        ByteString release = releases.get(random.nextInt(releases.size()));
+        model.startRetirement(
+            release.toStringUtf8(), RetirementStep.RETIREMENT_REMOVE, (_, _) -> Optional.empty());
+      }
+    }
+
+    private void checkClosedHistories(Deployment previous, Deployment next) {
+      completeTargets.addAll(verifiedTargets);
+      for (VersionAssignment assignment : Deployments.listAssignments(next.getStreamTypes(0))) {
+        int version = assignment.getLogicVersion();
+        if (Deployments.findReplayAssignment(previous, ApplicationModel.TYPE, version) == null) {
+          completeTargets.add(createTarget(assignment));
+        }
+        assertThat(completeTargets)
+            .as("the release that decides for the closed streams has been verified on them")
+            .contains(findDecidingTarget(assignment));
+        assertThat(Deployments.getRetainedReleases(model.state))
+            .as("no shadow is retired")
+            .containsAll(Deployments.listShadows(assignment));
+      }
+    }
+
+    /** The oldest shadow overrules the query results of every later release. */
+    private static VersionRelease findDecidingTarget(VersionAssignment assignment) {
+      return createTarget(assignment).toBuilder()
+          .setRelease(
+              Iterables.getFirst(Deployments.listShadows(assignment), assignment.getRelease()))
+          .build();
     }
 
     private void reportMismatch() {
@@ -167,6 +211,7 @@ class RolloutSimulationTest {
         List<ByteString> replayingReleases = new ArrayList<>(before.getWithdrawnReleasesList());
         replayingReleases.add(
             before.getShadowRelease().isEmpty() ? before.getRelease() : before.getShadowRelease());
+        replayingReleases.addAll(Deployments.listFormerShadows(after));
         replayingReleases.removeIf(after.getRelease()::equals);
         assertThat(after.getWithdrawnReleasesList())
             .as("every history keeps a release that replays it")

@@ -1,0 +1,91 @@
+package io.pinlog.worker.deploy.plan;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.v1.DeferredFinalization;
+import io.pinlog.api.v1.GenerationRecord;
+import io.pinlog.api.v1.QueryCheck;
+import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.api.v1.VersionRelease;
+import io.pinlog.worker.deploy.plan.DeploymentEditor.VersionKey;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Selects the former shadows of a release that a rollback restores. The invariant: a version's
+ * oldest shadow, or its release if it has none, has been verified on all histories.
+ */
+final class RestoredShadows {
+  private RestoredShadows() {}
+
+  /**
+   * @param targetShadows the shadows that {@code release} had when it was replaced
+   */
+  static List<DeferredFinalization> selectShadows(
+      VersionAssignment current,
+      ByteString release,
+      List<DeferredFinalization> targetShadows,
+      Set<ByteString> retainedReleases) {
+    if (Deployments.listFormerShadows(current).contains(release)) {
+      return listPredecessors(current.getDeferredFinalizationsList(), release);
+    }
+    List<DeferredFinalization> shadows = new ArrayList<>();
+    for (DeferredFinalization shadow : listPredecessors(targetShadows, release)) {
+      if (!retainedReleases.contains(shadow.getShadowRelease())) {
+        // The releases that decide now have been verified since the retired one served.
+        List<ByteString> substitutes = Deployments.listShadows(current);
+        (substitutes.isEmpty() ? List.of(current.getRelease()) : substitutes)
+            .forEach(
+                other ->
+                    shadows.add(DeferredFinalization.newBuilder().setShadowRelease(other).build()));
+        break;
+      }
+      shadows.add(shadow);
+    }
+    return shadows.stream().map(shadow -> shadow.toBuilder().setRestored(true).build()).toList();
+  }
+
+  private static List<DeferredFinalization> listPredecessors(
+      List<DeferredFinalization> shadows, ByteString release) {
+    return shadows.stream()
+        .takeWhile(shadow -> !shadow.getShadowRelease().equals(release))
+        .toList();
+  }
+
+  /**
+   * Returns the shadow of a release that the last of {@code generations} replaced below feature
+   * level 4. Such a record stores no shadow, and each takeover finalized the previous one.
+   */
+  static List<DeferredFinalization> deriveThirdLevelShadow(
+      VersionKey key, List<GenerationRecord> generations) {
+    if (isTakeover(generations.getLast().getRequest())) {
+      return List.of();
+    }
+    for (GenerationRecord generation : generations.subList(0, generations.size() - 1).reversed()) {
+      RolloutRequest request = generation.getRequest();
+      if (request.hasFinalizeTakeover()) {
+        break;
+      }
+      for (VersionRelease previous : generation.getPreviousReleasesList()) {
+        if (key.equals(new VersionKey(previous.getStreamType(), previous.getLogicVersion()))) {
+          return isTakeover(request) && !previous.getRelease().isEmpty()
+              ? List.of(
+                  DeferredFinalization.newBuilder()
+                      .setShadowRelease(previous.getRelease())
+                      .setQueryCheck(
+                          QueryCheck.newBuilder()
+                              .addAllAcceptedFields(request.getAcceptedFieldsList()))
+                      .build())
+              : List.of();
+        }
+      }
+    }
+    return List.of();
+  }
+
+  private static boolean isTakeover(RolloutRequest request) {
+    return request.hasPatch() || request.getDeploy().getTakeover();
+  }
+}
