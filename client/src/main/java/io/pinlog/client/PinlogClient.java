@@ -1,5 +1,6 @@
 package io.pinlog.client;
 
+import io.pinlog.client.internal.routing.MessagePacer;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -61,6 +62,7 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
             builder.addresses,
             loops,
             builder.connectTimeout,
+            builder.messageRate,
             ClientEnvironment.createForNetwork(
                 address ->
                     Addresses.createChannelBuilder(address, credentials)
@@ -250,6 +252,7 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
     private Duration requestTimeout = Duration.ofSeconds(30);
     private Duration connectTimeout = Duration.ofSeconds(10);
     private int maxInFlightRequests = 1 << 20;
+    private int messageRate = MessagePacer.DEFAULT_MESSAGE_RATE;
     private int ioThreadCount = Math.min(4, (Runtime.getRuntime().availableProcessors() + 3) / 4);
 
     private Builder(String addresses) {
@@ -285,6 +288,17 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
     public Builder setMaxInFlightRequests(int count) {
       checkArgument(count > 0, "Expected a positive maxInFlightRequests, found %s", count);
       maxInFlightRequests = count;
+      return this;
+    }
+
+    /**
+     * Sets the messages per second above which a client of a large cluster delays requests, by at
+     * most 200 ms, to batch them. The default is 6,000, which delays nothing below 48 nodes.
+     */
+    public Builder setMessageRate(int messagesPerSecond) {
+      checkArgument(
+          messagesPerSecond > 0, "Expected a positive messageRate, found %s", messagesPerSecond);
+      messageRate = messagesPerSecond;
       return this;
     }
 

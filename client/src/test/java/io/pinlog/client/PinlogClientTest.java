@@ -105,6 +105,23 @@ class PinlogClientTest {
   }
 
   @Test
+  void clientAboveItsMessageRateBatchesCallsAndStillFailsOver() throws InterruptedException {
+    client.close();
+    client = PinlogClient.newBuilder(nodes.get(0).address).setMessageRate(1).build();
+    sendRequestsSlowly(100);
+
+    nodes.get(0).batchCount.set(0);
+    long startNanos = System.nanoTime();
+    sendRequestsSlowly(100);
+    assertThat((long) nodes.get(0).batchCount.get())
+        .isLessThanOrEqualTo(2 + Duration.ofNanos(System.nanoTime() - startNanos).toMillis() / 100);
+
+    nodes.get(0).pauseNode();
+    leaderBySlot = slot -> 1;
+    assertAnsweredBy(1, sendRequests(10));
+  }
+
+  @Test
   void relaysThroughAReplicaOnlyWhileTheLeaderIsUnreachable() {
     ScriptedNode leader = nodes.get(0);
     AtomicInteger relayedCount = new AtomicInteger();
@@ -594,6 +611,15 @@ class PinlogClientTest {
 
   private List<CompletableFuture<Response>> sendRequests(int count) {
     return IntStream.range(0, count).mapToObj(slot -> client.execute(createRequest(slot))).toList();
+  }
+
+  private void sendRequestsSlowly(int count) throws InterruptedException {
+    List<CompletableFuture<Response>> responses = new ArrayList<>();
+    for (int slot = 0; slot < count; slot++) {
+      responses.add(client.execute(createRequest(slot)));
+      Thread.sleep(4);
+    }
+    assertAnsweredBy(0, responses);
   }
 
   private static Request createRequest(int slot) {

@@ -1,5 +1,8 @@
 package io.pinlog.local.load;
 
+import io.pinlog.api.v1.PartitionState;
+import java.util.concurrent.CompletableFuture;
+import java.util.List;
 import static io.pinlog.client.Futures.await;
 
 import io.pinlog.api.RequestExecutor;
@@ -17,11 +20,11 @@ public final class ClusterAudit {
   /** Returns how many appends the partitions have refused with {@code STALE_EPOCH}. */
   public static long countStaleAppends(RequestExecutor executor) {
     StoreClient store = new StoreClient(executor);
-    return await(new ClusterClient(executor).listPartitions()).stream()
-        .mapToLong(
-            partition ->
-                await(store.getPartitionState(partition.getGroupId())).getStaleAppendCount())
-        .sum();
+    List<CompletableFuture<PartitionState>> states =
+        await(new ClusterClient(executor).listPartitions()).stream()
+            .map(partition -> store.getPartitionConfiguration(partition.getGroupId()))
+            .toList();
+    return states.stream().mapToLong(state -> await(state).getStaleAppendCount()).sum();
   }
 
   /** Replays every workflow from position 0; each that fails is a digest mismatch. */

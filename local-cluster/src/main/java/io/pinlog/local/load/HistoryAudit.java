@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 /** Compares every stored record of a workload with what its clients sent and were told. */
 public final class HistoryAudit {
   private static final int MIN_READER_COUNT = 256;
-  private static final int MAX_READER_COUNT = 4_096;
+  private static final int MAX_READER_COUNT = 8_192;
   private static final int SHARD_COUNT = 3;
   private static final int MAX_PENDING_PAGE_COUNT = 16;
 
@@ -129,7 +129,7 @@ public final class HistoryAudit {
 
   /** Returns how many of {@code streamCount} streams an audit reads at once. */
   public static int computeReaderCount(int streamCount) {
-    return Math.clamp(streamCount / 256, MIN_READER_COUNT, MAX_READER_COUNT);
+    return Math.clamp(streamCount / 128, MIN_READER_COUNT, MAX_READER_COUNT);
   }
 
   private void forEachStream(IntConsumer action) {

@@ -1,5 +1,10 @@
 package io.pinlog.server.grpc;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.Future;
+import io.netty.channel.EventLoop;
 import com.google.common.collect.Lists;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
@@ -23,6 +28,7 @@ import java.util.function.Supplier;
 /** Serves routing clients. An empty request batch is a ping, and gets an empty response batch. */
 public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceImplBase {
   private static final long MAX_SILENCE_NANOS = 100_000_000;
+  private static final int MAX_RESPONSE_DELAY_MS = 50;
   private static final int RESPONSE_OVERHEAD_BYTES = 128;
 
   private final Dispatcher dispatcher;
@@ -59,6 +65,14 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
     private final MemoryBudget budget = responseBudget.createShare();
     private final MessageBatcher<Response> batcher;
     private final StallTimer stallTimer;
+    private final EventLoop loop = ClientConnections.getChannel().eventLoop();
+
+    /** The pending requests whose responses are in the batcher. */
+    private final AtomicInteger queuedCount = new AtomicInteger();
+
+    private @Nullable Future<?> holdTimer;
+    private boolean holdExpired;
+    private int responseDelayMs;
     private String clusterId = "";
     private List<LedGroup> announcedGroups = List.of();
     private long pendingCount;
@@ -73,11 +87,11 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
           new MessageBatcher<>(
               currentLoop.get(),
               Response::getSerializedSize,
-              () -> closed || stream.isReady(),
+              () -> closed || (stream.isReady() && !holdResponses()),
               this::writeBatch);
       stallTimer =
           new StallTimer(
-              ClientConnections.getChannel().eventLoop(),
+              loop,
               budget::isScarce,
               error -> {
                 discardResponses();
@@ -106,6 +120,7 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
         return;
       }
       readRequested = false;
+      responseDelayMs = Math.clamp(batch.getResponseDelayMs(), 0, MAX_RESPONSE_DELAY_MS);
       if (pendingCount == 0) {
         lastWriteNanos = System.nanoTime();
       }
@@ -138,6 +153,7 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
     @Override
     public void sendResponses(List<Response> responses) {
       budget.chargeBytes(computeCost(responses));
+      queuedCount.addAndGet(responses.size());
       batcher.addItems(responses);
     }
 
@@ -160,7 +176,30 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
       return false;
     }
 
+    /** Returns whether the queued responses wait for the others, and limits that wait. */
+    private boolean holdResponses() {
+      if (responseDelayMs == 0 || holdExpired || queuedCount.get() >= pendingCount) {
+        return false;
+      }
+      if (holdTimer == null) {
+        holdTimer =
+            loop.schedule(
+                () -> {
+                  holdExpired = true;
+                  batcher.scheduleFlush();
+                },
+                responseDelayMs,
+                TimeUnit.MILLISECONDS);
+      }
+      return true;
+    }
+
     private void writeBatch(List<Response> responses) {
+      if (queuedCount.addAndGet(-responses.size()) == 0 && holdTimer != null) {
+        holdTimer.cancel(false);
+        holdTimer = null;
+        holdExpired = false;
+      }
       budget.releaseBytes(computeCost(responses));
       pendingCount -= responses.size();
       if (!closed) {

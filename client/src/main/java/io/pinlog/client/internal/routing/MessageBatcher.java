@@ -80,6 +80,11 @@ public final class MessageBatcher<T> {
     }
   }
 
+  /** Returns whether items wait for the timer of {@link #deferNextBatch}. */
+  boolean isDeferred() {
+    return deferred;
+  }
+
   public boolean isEmpty() {
     return queue.isEmpty();
   }

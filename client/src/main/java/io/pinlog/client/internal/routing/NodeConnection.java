@@ -1,5 +1,6 @@
 package io.pinlog.client.internal.routing;
 
+import com.google.common.primitives.Ints;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -55,6 +56,12 @@ public final class NodeConnection {
 
   private static final int PACING_MS = 1;
 
+  /** A node may hold a response for this part of the {@link MessagePacer}'s interval. */
+  private static final int RESPONSE_DELAY_DIVISOR = 4;
+
+  /** A refused connection costs about as much as this many messages. */
+  private static final int MESSAGES_PER_CONNECT = 8;
+
   /** Without this timeout, forwarding would leave a connection between every pair of nodes. */
   private static final int IDLE_TIMEOUT_MS = 60_000;
 
@@ -79,6 +86,8 @@ public final class NodeConnection {
   private @Nullable Stream stream;
   private long nextCallId;
   private int batchIntervalMs;
+  private long batchNanos;
+  private long nextConnectNanos;
   private long tickCount;
   private int ticksSinceResponse;
 
@@ -99,6 +108,8 @@ public final class NodeConnection {
     this.loop = loop;
     this.router = router;
     this.idleTimeoutMs = idleTimeoutMs;
+    this.nextConnectNanos = router.environment.getNanoTime();
+    this.batchNanos = nextConnectNanos - MessagePacer.WINDOW_NANOS;
     this.overloadFailure =
         Failures.createFailure(
             ErrorCode.OVERLOADED,
@@ -139,7 +150,7 @@ public final class NodeConnection {
     loop.execute(
         () -> {
           keptOpen = true;
-          if (stream == null && !closed) {
+          if (stream == null && !closed && !isConnectDeferred()) {
             prepareStream();
             requireNonNull(stream).sendPing();
           }
@@ -229,11 +240,15 @@ public final class NodeConnection {
     if (!acquired.isEmpty()) {
       writeCalls(acquired);
     }
-    // A caller that waits for each response is never delayed.
+    long nowNanos = router.environment.getNanoTime();
+    router.pacer.recordBatch(calls.size(), batchNanos, nowNanos);
+    batchNanos = nowNanos;
+    // A lone caller that waits for each response is never delayed.
     int pacingMs =
-        Math.max(
+        Ints.max(
             sentCalls.size() >= PACING_CALL_COUNT ? PACING_MS : 0,
-            Math.min(batchIntervalMs, sentCalls.size() / 2));
+            Math.min(batchIntervalMs, sentCalls.size() / 2),
+            router.pacer.getIntervalMs());
     if (pacingMs > 0) {
       batcher.deferNextBatch(flush -> loop.schedule(flush, pacingMs, MILLISECONDS));
     }
@@ -247,6 +262,7 @@ public final class NodeConnection {
       RequestBatch.Builder batch =
           RequestBatch.newBuilder()
               .setFormatVersion(Protocol.FORMAT_VERSION)
+              .setResponseDelayMs(router.pacer.getIntervalMs() / RESPONSE_DELAY_DIVISOR)
               .setClusterId(router.getClusterId());
       for (long batchBytes = 0; index < calls.size(); index++) {
         Call call = calls.get(index);
@@ -349,20 +365,24 @@ public final class NodeConnection {
 
   private void runTick() {
     tickScheduled = false;
-    boolean probing = probeRequested && !responsive;
+    boolean probing = probeRequested && !responsive && !isConnectDeferred();
     probeRequested = false;
     if (closed || (sentCalls.isEmpty() && batcher.isEmpty() && !probing)) {
       return;
     }
-    prepareStream();
-    ticksSinceResponse++;
-    if (ticksSinceResponse >= PING_TICKS || probing) {
+    // A node that owes no response is not silent.
+    if (!prepareStream() || !sentCalls.isEmpty() || !batcher.isDeferred() || probing) {
+      ticksSinceResponse++;
+    }
+    // While batches are paced, the next one serves as a ping.
+    int pacingTicks = (router.pacer.getIntervalMs() + TICK_MS - 1) / TICK_MS;
+    if (ticksSinceResponse >= PING_TICKS + pacingTicks || probing) {
       requireNonNull(stream).sendPing();
     }
     if (ticksSinceResponse >= RECONNECT_TICKS) {
       // TCP retransmission backs off far beyond the end of a long partition.
       closeStream(createSilenceFailure());
-    } else if (ticksSinceResponse >= UNRESPONSIVE_TICKS) {
+    } else if (ticksSinceResponse >= UNRESPONSIVE_TICKS + pacingTicks) {
       rerouteCalls();
     }
     if (++tickCount % EXPIRY_TICKS == 0) {
@@ -413,8 +433,17 @@ public final class NodeConnection {
       calls.forEach(call -> call.addAbandonedAttempts(1));
     }
     calls.addAll(removeUnsentCalls(call -> true));
+    if (disconnected) {
+      long delayMs = (long) MESSAGES_PER_CONNECT * router.pacer.getIntervalMs();
+      nextConnectNanos = router.environment.getNanoTime() + MILLISECONDS.toNanos(delayMs);
+    }
     disconnected = true;
     failAttempts(calls, failure);
+  }
+
+  /** A paced client would otherwise dial every node of a failed zone in every tick. */
+  private boolean isConnectDeferred() {
+    return stream == null && nextConnectNanos - router.environment.getNanoTime() > 0;
   }
 
   private List<Call> removeUnsentCalls(Predicate<Call> filter) {

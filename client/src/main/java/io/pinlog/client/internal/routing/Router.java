@@ -88,6 +88,7 @@ public final class Router {
   private final EventLoop loop;
   private final long connectTimeoutNanos;
   final ClientEnvironment environment;
+  final MessagePacer pacer;
   private final Map<String, NodeConnection> connections = new ConcurrentHashMap<>();
   private final List<String> seedAddresses;
   private final RoutingTable table;
@@ -110,7 +111,17 @@ public final class Router {
       EventLoopGroup loops,
       Duration connectTimeout,
       ClientEnvironment environment) {
+    this(seedAddresses, loops, connectTimeout, MessagePacer.DEFAULT_MESSAGE_RATE, environment);
+  }
+
+  public Router(
+      List<String> seedAddresses,
+      EventLoopGroup loops,
+      Duration connectTimeout,
+      int messageRate,
+      ClientEnvironment environment) {
     this.environment = environment;
+    this.pacer = new MessagePacer(messageRate, environment.getNanoTime());
     this.lastRefreshNanos = environment.getNanoTime() - STALE_ROUTE_REFRESH_INTERVAL.toNanos();
     this.loops = loops;
     this.loop = loops.next();

@@ -1,5 +1,7 @@
 package io.pinlog.benchmarks.upgrade;
 
+import io.pinlog.api.PinlogException;
+import io.pinlog.client.internal.routing.MessagePacer;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static io.pinlog.client.Futures.await;
@@ -55,6 +57,11 @@ import picocli.CommandLine.Option;
 final class ShardCommand implements Callable<Integer> {
   private static final Logger LOG = LoggerFactory.getLogger(ShardCommand.class);
 
+  /** Includes the formation of a large cluster. */
+  private static final Duration DEPLOYMENT_TIMEOUT = Duration.ofMinutes(10);
+
+  private static final Duration POLL_INTERVAL_PER_SHARD = Duration.ofMillis(25);
+
   /** The audit's record of a request, and a margin for the garbage collector. */
   private static final int HEAP_BYTES_PER_REQUEST = 64;
 
@@ -92,6 +99,9 @@ final class ShardCommand implements Callable<Integer> {
 
   @Option(names = "--clients", description = "Send through this many independent clients.")
   private int clientCount = 1;
+
+  @Option(names = "--message-rate", description = "Of each client; see the Java client's options.")
+  private int messageRate = MessagePacer.DEFAULT_MESSAGE_RATE;
 
   @Option(
       names = "--no-cluster-audit",
@@ -160,6 +170,7 @@ final class ShardCommand implements Callable<Integer> {
             PinlogClient.newBuilder(address)
                 .setCredentials(credentials.loadCredentials())
                 .setRequestTimeout(UpgradeLoad.REQUEST_TIMEOUT)
+                .setMessageRate(messageRate)
                 .setIoThreadCount(
                     Math.ceilDiv(Runtime.getRuntime().availableProcessors(), 2 * clientCount))
                 .build());
@@ -288,16 +299,29 @@ final class ShardCommand implements Callable<Integer> {
         mix::auditRecords);
   }
 
-  private static void waitForDeployment(PinlogClient client) {
-    DeployClient deploys = new DeployClient(client);
+  /** All shards poll one node, so their interval grows with their count. */
+  private void waitForDeployment(PinlogClient client) {
+    Polling.waitUntil(
+        () -> stopRequested || hasCounterDeployment(client),
+        DEPLOYMENT_TIMEOUT,
+        POLL_INTERVAL_PER_SHARD.multipliedBy(shardCount));
     checkState(
-        Polling.waitUntil(
-            () ->
-                await(deploys.listApplications()).stream()
-                    .anyMatch(ShardCommand::isCounterDeployed),
-            UpgradeLoad.REQUEST_TIMEOUT),
+        hasCounterDeployment(client),
         "The application counter was not deployed within %s",
-        UpgradeLoad.REQUEST_TIMEOUT);
+        DEPLOYMENT_TIMEOUT);
+  }
+
+  private static boolean hasCounterDeployment(PinlogClient client) {
+    try {
+      return await(new DeployClient(client).listApplications()).stream()
+          .anyMatch(ShardCommand::isCounterDeployed);
+    } catch (PinlogException e) {
+      if (!e.isRetryable()) {
+        throw e;
+      }
+      LOG.info("Waiting for the cluster: {}", e.getMessage());
+      return false;
+    }
   }
 
   private static boolean isCounterDeployed(ApplicationState application) {
