@@ -1,6 +1,5 @@
 package io.pinlog.client;
 
-import io.pinlog.client.internal.routing.MessagePacer;
 import static com.google.common.base.Preconditions.checkArgument;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -21,6 +20,7 @@ import io.pinlog.client.internal.Identifiers;
 import io.pinlog.client.internal.routing.Call;
 import io.pinlog.client.internal.routing.ClientEnvironment;
 import io.pinlog.client.internal.routing.MessageBatcher;
+import io.pinlog.client.internal.routing.MessagePacer;
 import io.pinlog.client.internal.routing.Router;
 import io.pinlog.client.internal.routing.TreeExecutor;
 import java.time.Duration;

@@ -1,17 +1,17 @@
 package io.pinlog.local.load;
 
-import io.pinlog.api.v1.PartitionState;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
 import static io.pinlog.client.Futures.await;
 
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.JobProgress;
+import io.pinlog.api.v1.PartitionState;
 import io.pinlog.api.v1.ReplayJob;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.StoreClient;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** The parts of an audit that the cluster computes from its stored data. Methods block. */
 public final class ClusterAudit {

@@ -1,14 +1,10 @@
 package io.pinlog.server.grpc;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.Future;
-import io.netty.channel.EventLoop;
 import com.google.common.collect.Lists;
 import io.grpc.Status;
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
+import io.netty.channel.EventLoop;
 import io.pinlog.api.v1.ExchangeServiceGrpc;
 import io.pinlog.api.v1.Identity;
 import io.pinlog.api.v1.LedGroup;
@@ -23,7 +19,11 @@ import io.pinlog.server.limits.StallTimer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Serves routing clients. An empty request batch is a ping, and gets an empty response batch. */
 public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceImplBase {

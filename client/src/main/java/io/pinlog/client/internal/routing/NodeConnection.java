@@ -1,10 +1,10 @@
 package io.pinlog.client.internal.routing;
 
-import com.google.common.primitives.Ints;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.base.Throwables;
+import com.google.common.primitives.Ints;
 import io.grpc.CallOptions;
 import io.grpc.ClientStreamTracer;
 import io.grpc.ManagedChannel;

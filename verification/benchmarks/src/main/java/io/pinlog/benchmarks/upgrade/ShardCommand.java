@@ -1,7 +1,5 @@
 package io.pinlog.benchmarks.upgrade;
 
-import io.pinlog.api.PinlogException;
-import io.pinlog.client.internal.routing.MessagePacer;
 import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static io.pinlog.client.Futures.await;
@@ -9,6 +7,7 @@ import static io.pinlog.local.cluster.Polling.sleepFor;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.io.Closer;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.ClusterMap;
@@ -21,6 +20,7 @@ import io.pinlog.cli.JsonOutput;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.PinlogClient;
+import io.pinlog.client.internal.routing.MessagePacer;
 import io.pinlog.local.cluster.Polling;
 import io.pinlog.local.load.ClusterAudit;
 import io.pinlog.local.load.LoadGenerator;

@@ -31,6 +31,7 @@ import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.ProjectionServiceGrpc;
 import io.pinlog.api.v1.ReadStreamRequest;
+import io.pinlog.api.v1.ReadStreamResponse;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.Response;
@@ -45,10 +46,17 @@ import io.pinlog.api.v1.SubscriptionPage;
 import io.pinlog.api.v1.WorkflowServiceGrpc;
 import io.pinlog.client.Addresses;
 import io.pinlog.client.DeployClient;
+import io.pinlog.client.PinlogClient;
+import io.pinlog.client.StoreClient;
 import io.pinlog.local.cluster.Examples;
+import io.pinlog.local.cluster.Polling;
 import io.pinlog.systemtests.ClusterExtension;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
@@ -94,6 +102,27 @@ class GrpcApiTest {
                 .getHeadsList())
         .extracting(StreamHead::getNextPosition)
         .containsExactly(1L);
+  }
+
+  @Test
+  void pacedClientsResponsesDoNotWaitForALongPoll() {
+    long epoch = acquireStream("paced/a");
+    appendRecord("paced/a", epoch, 0, SMALL_DATA);
+    String address = CLUSTER.getCluster().getNode(1).getAddress();
+    try (PinlogClient client = PinlogClient.newBuilder(address).setMessageRate(1).build()) {
+      StoreClient store = new StoreClient(client);
+      var poll = ReadStreamRequest.newBuilder().setStreamId("paced/a").setFromPosition(1);
+      var pollResponse = store.readStream(poll.setWaitMs(5_000).build());
+      List<CompletableFuture<ReadStreamResponse>> reads = new ArrayList<>();
+      while (reads.size() < 60) {
+        reads.add(store.readStream("paced/a", 0));
+        Polling.sleepFor(Duration.ofMillis(10));
+      }
+      assertThat(reads).allMatch(read -> read.join().getRecordsCount() == 1);
+
+      appendRecord("paced/a", epoch, 1, SMALL_DATA);
+      assertThat(pollResponse.join().getRecordsCount()).isEqualTo(1);
+    }
   }
 
   @Test
