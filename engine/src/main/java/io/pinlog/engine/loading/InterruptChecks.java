@@ -27,7 +27,11 @@ public final class InterruptChecks {
 
   /** Called by instrumented code only. */
   public static void checkInterrupt() {
-    if (Thread.currentThread().isInterrupted() && canAbortCaller()) {
+    Thread thread = Thread.currentThread();
+    if (thread instanceof PausableThread pausable) {
+      pausable.runPendingPause();
+    }
+    if (thread.isInterrupted() && canAbortCaller()) {
       throw new DeadlineExceededError();
     }
   }
@@ -36,7 +40,7 @@ public final class InterruptChecks {
    * Effect handlers and their libraries keep Java's usual interrupt semantics. A static initializer
    * is never aborted, because its class would stay unusable for every other stream.
    */
-  private static boolean canAbortCaller() {
+  static boolean canAbortCaller() {
     List<StackWalker.StackFrame> frames = StackWalker.getInstance().walk(Stream::toList);
     return frames.stream()
             .anyMatch(

@@ -1,11 +1,15 @@
 package io.pinlog.worker.environment;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.management.ThreadMXBean;
 import io.pinlog.api.ClockLimits;
 import io.pinlog.api.v1.ClusterTime;
 import io.pinlog.engine.Release;
+import io.pinlog.engine.loading.PausableThread;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -20,6 +24,11 @@ import org.jspecify.annotations.Nullable;
 public final class SystemEnvironment implements WorkerEnvironment {
   private final VirtualThreadSchedulerMXBean scheduler =
       ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
+  // A concurrent collector reports its cycles separately from their pauses.
+  private final List<GarbageCollectorMXBean> collectors =
+      ManagementFactory.getGarbageCollectorMXBeans().stream()
+          .filter(collector -> !collector.getName().endsWith("Cycles"))
+          .toList();
   private volatile @Nullable ClusterTime clusterTime;
 
   /**
@@ -105,7 +114,17 @@ public final class SystemEnvironment implements WorkerEnvironment {
 
   @Override
   public void startPlatformThread(String name, Runnable task) {
-    Thread.ofPlatform().name(name).daemon().start(task);
+    new PausableThread(name, task).start();
+  }
+
+  @Override
+  public long getCollectionPauseMs() {
+    return collectors.stream().mapToLong(GarbageCollectorMXBean::getCollectionTime).sum();
+  }
+
+  @Override
+  public long getAllocatedBytes() {
+    return ManagementFactory.getPlatformMXBean(ThreadMXBean.class).getTotalThreadAllocatedBytes();
   }
 
   @Override

@@ -43,6 +43,16 @@ public interface WorkerEnvironment {
   /** Returns the value of a monotonic clock. */
   long getNanoTime();
 
+  /** Returns how long garbage collections have paused this process in all. */
+  default long getCollectionPauseMs() {
+    return 0;
+  }
+
+  /** Returns the bytes that this process has allocated on its heap in all. */
+  default long getAllocatedBytes() {
+    return 0;
+  }
+
   /** Returns an ID that no other call, in any process, returns. */
   UUID createUniqueId();
 

@@ -1,9 +1,11 @@
 package io.pinlog.worker.logic;
 
+import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
+import io.pinlog.engine.loading.PausableThread;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import java.lang.management.ManagementFactory;
 import java.util.function.Consumer;
@@ -26,11 +28,16 @@ final class LogicCall {
 
   static final long NO_DEADLINE = Long.MAX_VALUE;
 
+  private static final int EARLY_REPEAT_DIVISOR = 8;
+
   /** The heap grew during a call on a virtual thread, whose allocations the JVM does not count. */
   static final class HeapGrowthException extends RuntimeException {}
 
   /** The call was interrupted because its application had no free long-call permit. */
   static final class PreemptionException extends RuntimeException {}
+
+  /** Empty if the call cannot be repeated on another thread, or has no single release. */
+  final ByteString release;
 
   private final Thread caller = Thread.currentThread();
   private final long maxTickCount;
@@ -49,16 +56,24 @@ final class LogicCall {
   private boolean heapExceeded;
   private boolean finished;
 
+  private CollectorShares.@Nullable Share collectorShare;
+  private long initialAllocatedBytes;
+  private long reportedAllocatedBytes;
+  private boolean hasSeenLongPause;
+  private volatile boolean paused;
+
   /**
    * Without an {@code abandonmentHandler}, the call is only interrupted. It releases {@code
    * heldPermit}.
    */
   LogicCall(
+      ByteString release,
       long maxTickCount,
       long maxHeapGrowthBytes,
       @Nullable Consumer<PinlogException> abandonmentHandler,
       @Nullable CpuShare share,
       CpuShare.@Nullable Permits heldPermit) {
+    this.release = release;
     this.share = share;
     this.heldPermit = heldPermit;
     this.maxTickCount = maxTickCount;
@@ -68,7 +83,7 @@ final class LogicCall {
 
   /** Returns whether the call has occupied a carrier thread for several ticks. */
   synchronized boolean countTick(Supplier<Long> usedHeapBytes, long nowNanos) {
-    if (finished) {
+    if (finished || paused) {
       return false;
     }
     long heapBytes = ++tickCount < BUSY_TICK_COUNT ? 0 : usedHeapBytes.get();
@@ -76,9 +91,12 @@ final class LogicCall {
     if (tickCount <= BUSY_TICK_COUNT || heapBytes < initialHeapBytes) {
       initialHeapBytes = heapBytes;
     }
+    // Only the repetition can be measured and paused, so it starts early.
+    long growthLimitBytes =
+        maxHeapGrowthBytes / (hasSeenLongPause && caller.isVirtual() ? EARLY_REPEAT_DIVISOR : 1);
     heapExceeded |=
         maxTickCount != NO_DEADLINE
-            && heapBytes - initialHeapBytes > maxHeapGrowthBytes
+            && heapBytes - initialHeapBytes > growthLimitBytes
             && (caller.isVirtual() || getAllocatedBytes() > maxHeapGrowthBytes);
     if (tickCount > maxTickCount || heapExceeded) {
       caller.interrupt();
@@ -125,6 +143,43 @@ final class LogicCall {
     }
   }
 
+  /** Reports the allocations of this call, which is on a platform thread, to {@code account}. */
+  synchronized void startMeasurement(CollectorShares.Share account) {
+    collectorShare = account;
+    initialAllocatedBytes = getAllocatedBytes();
+    reportedAllocatedBytes = initialAllocatedBytes;
+  }
+
+  synchronized void reportAllocations() {
+    if (collectorShare != null) {
+      long allocatedBytes = getAllocatedBytes();
+      collectorShare.addAllocatedBytes(allocatedBytes - reportedAllocatedBytes);
+      reportedAllocatedBytes = allocatedBytes;
+    }
+  }
+
+  /** Returns whether this call may have caused the long garbage collection that has just ended. */
+  synchronized boolean recordLongPause() {
+    hasSeenLongPause |= !release.isEmpty() && caller.getState() == Thread.State.RUNNABLE;
+    return hasSeenLongPause;
+  }
+
+  /** Makes a measured call wait for its release's share. The wait does not count as its time. */
+  synchronized void requestPause() {
+    CollectorShares.Share account = collectorShare;
+    if (account != null && account.getWaitNanos() > 0 && caller instanceof PausableThread thread) {
+      thread.setPendingPause(
+          () -> {
+            paused = true;
+            try {
+              account.awaitResumption();
+            } finally {
+              paused = false;
+            }
+          });
+    }
+  }
+
   private void releasePermit() {
     if (heldPermit != null) {
       heldPermit.releasePermit();
@@ -151,6 +206,12 @@ final class LogicCall {
   synchronized void finishCall(WorkerEnvironment environment) {
     finished = true;
     releasePermit();
+    if (collectorShare != null && caller instanceof PausableThread thread) {
+      thread.setPendingPause(null);
+      reportAllocations();
+      collectorShare.recordCall(reportedAllocatedBytes - initialAllocatedBytes);
+      collectorShare = null;
+    }
     if (tickCount > 0
         && runnableTickCount > 0
         && share != null

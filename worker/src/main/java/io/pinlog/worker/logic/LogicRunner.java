@@ -153,13 +153,18 @@ public final class LogicRunner {
           abandonmentHandler.accept(error);
         };
     if (share == null) {
-      return watchdog.runRepeatable(code, handler);
+      return watchdog.runRepeatable(key.release(), code, handler);
     }
     timeout = null;
     CpuShare.Permits permits =
         isLong ? share.longCallPermits : share.isThrottled() ? share.shortCallPermits : null;
     return watchdog.runInShare(
-        call -> runTimed(code, call), handler, share, permits, failure -> timeout = failure);
+        key.release(),
+        call -> runTimed(code, call),
+        handler,
+        share,
+        permits,
+        failure -> timeout = failure);
   }
 
   private <T> T runTimed(Function<LogicCall, T> code, LogicCall call) {

@@ -4,10 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
+import com.google.protobuf.ByteString;
 import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
+import io.pinlog.engine.loading.PausableThread;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -65,6 +67,7 @@ public final class LogicWatchdog implements AutoCloseable {
   private final WorkerEnvironment environment;
   private final long stepTickCount;
   private final HeapLimit heapLimit;
+  private final CollectorShares collectorShares;
   private final Executor platformThreads;
   private final StepExecutor stepExecutor;
   private final CompletableFuture<?> tickerEnd;
@@ -85,6 +88,7 @@ public final class LogicWatchdog implements AutoCloseable {
   LogicWatchdog(Duration stepTimeout, HeapLimit heapLimit, WorkerEnvironment environment) {
     this.environment = environment;
     this.heapLimit = heapLimit;
+    collectorShares = new CollectorShares(environment);
     stepTickCount = Math.max(LogicCall.BUSY_TICK_COUNT, stepTimeout.toMillis() / LogicCall.TICK_MS);
     platformThreads = task -> environment.startPlatformThread("user-code", task);
     stepExecutor = new StepExecutor(environment, this::wakeTicker);
@@ -98,7 +102,8 @@ public final class LogicWatchdog implements AutoCloseable {
    */
   public <T> T runLogic(Supplier<T> logic) {
     return runOnThread(
-        Thread::startVirtualThread, handler -> runRepeatable(_ -> logic.get(), handler));
+        Thread::startVirtualThread,
+        handler -> runRepeatable(ByteString.EMPTY, _ -> logic.get(), handler));
   }
 
   /**
@@ -198,17 +203,17 @@ public final class LogicWatchdog implements AutoCloseable {
   }
 
   /**
-   * Calls {@code code} on the current thread.
+   * Calls {@code code} on the current thread, unless {@link CollectorShares} measures {@code
+   * release}.
    *
    * @param abandonmentHandler continues the caller's work elsewhere, without blocking. If {@code
    *     code} returns after that, this method throws {@link CallAbandonedError}.
    */
-  <T> T runRepeatable(Function<LogicCall, T> code, Consumer<PinlogException> abandonmentHandler) {
-    try {
-      return runCall(stepTickCount, code, abandonmentHandler);
-    } catch (LogicCall.HeapGrowthException e) {
-      return runOnThread(platformThreads, handler -> runCall(stepTickCount, code, handler));
-    }
+  <T> T runRepeatable(
+      ByteString release,
+      Function<LogicCall, T> code,
+      Consumer<PinlogException> abandonmentHandler) {
+    return runInShare(release, code, abandonmentHandler, null, null, _ -> {});
   }
 
   private <T> T runCall(
@@ -216,7 +221,13 @@ public final class LogicWatchdog implements AutoCloseable {
       Function<LogicCall, T> code,
       @Nullable Consumer<PinlogException> abandonmentHandler) {
     return runCall(
-        new LogicCall(maxTickCount, heapLimit.maxGrowthBytes(), abandonmentHandler, null, null),
+        new LogicCall(
+            ByteString.EMPTY,
+            maxTickCount,
+            heapLimit.maxGrowthBytes(),
+            abandonmentHandler,
+            null,
+            null),
         code);
   }
 
@@ -228,17 +239,28 @@ public final class LogicWatchdog implements AutoCloseable {
    * @throws LogicCall.PreemptionException if the call must be repeated with a long-call permit
    */
   <T> T runInShare(
+      ByteString release,
       Function<LogicCall, T> code,
       Consumer<PinlogException> abandonmentHandler,
-      CpuShare share,
+      @Nullable CpuShare share,
       CpuShare.@Nullable Permits permits,
       Consumer<Failure> timeoutListener) {
+    CollectorShares.Share collectorShare = collectorShares.findShare(release);
+    if (collectorShare != null) {
+      if (!(Thread.currentThread() instanceof PausableThread)) {
+        return runOnPlatformThread(release, code, share, permits, timeoutListener);
+      }
+      collectorShare.awaitResumption();
+    }
     if (permits != null) {
       permits.acquirePermit();
     }
     LogicCall call =
         new LogicCall(
-            stepTickCount, heapLimit.maxGrowthBytes(), abandonmentHandler, share, permits);
+            release, stepTickCount, heapLimit.maxGrowthBytes(), abandonmentHandler, share, permits);
+    if (collectorShare != null) {
+      call.startMeasurement(collectorShare);
+    }
     try {
       T result = runCall(call, code);
       if (call.hasTimedOut()) {
@@ -250,9 +272,19 @@ public final class LogicWatchdog implements AutoCloseable {
       }
       return result;
     } catch (LogicCall.HeapGrowthException e) {
-      return runOnThread(
-          platformThreads, handler -> runInShare(code, handler, share, permits, timeoutListener));
+      return runOnPlatformThread(release, code, share, permits, timeoutListener);
     }
+  }
+
+  private <T> T runOnPlatformThread(
+      ByteString release,
+      Function<LogicCall, T> code,
+      @Nullable CpuShare share,
+      CpuShare.@Nullable Permits permits,
+      Consumer<Failure> timeoutListener) {
+    return runOnThread(
+        platformThreads,
+        handler -> runInShare(release, code, handler, share, permits, timeoutListener));
   }
 
   private <T> T runCall(LogicCall call, Function<LogicCall, T> code) {
@@ -290,6 +322,7 @@ public final class LogicWatchdog implements AutoCloseable {
       int busyCallCount = 0;
       tickNumber.incrementAndGet();
       stepExecutor.checkBacklog();
+      collectorShares.countTick(calls, sharesByApplication.size() > 1);
       Supplier<Long> heapBytes = Suppliers.memoize(heapLimit.usedBytes()::getAsLong);
       for (LogicCall call : calls) {
         busyCallCount += call.countTick(heapBytes, environment.getNanoTime()) ? 1 : 0;
