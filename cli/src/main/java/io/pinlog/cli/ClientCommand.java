@@ -35,6 +35,8 @@ public abstract class ClientCommand implements Callable<Integer> {
     try (PinlogClient client =
         PinlogClient.newBuilder(address)
             .setConnectTimeout(Duration.ofSeconds(2))
+            // An importer's pacing would lengthen its fences.
+            .setMessageRate(Integer.MAX_VALUE)
             .setCredentials(credentials.loadCredentials())
             .build()) {
       runCommand(client);

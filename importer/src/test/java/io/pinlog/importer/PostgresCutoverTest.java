@@ -8,6 +8,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ImportCommand;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
@@ -24,8 +25,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** No claim is ever writable in both systems, and none stays writable in neither. */
@@ -205,6 +209,76 @@ final class PostgresCutoverTest extends PostgresTestBase {
       fence.reopenBuckets(owner, firstAttempt);
       assertThat(queryLong("SELECT count(*) FROM pinlog_test.fence WHERE closed")).isOne();
     }
+  }
+
+  @Test
+  void reopeningsThatWaitTogetherShareOneCommit() throws Exception {
+    startStreaming().stopImporter();
+    List<BucketState> attempts =
+        IntStream.range(0, 64)
+            .mapToObj(bucket -> BucketState.newBuilder().setBucket(bucket).setAttempt(1).build())
+            .toList();
+    try (ChangeSource source = ChangeSources.createSource(readConfiguration().mapping())) {
+      Fence.Automatic fence = (Fence.Automatic) source.getFence();
+      SourceOwner owner = new SourceOwner(cluster.getClusterId(), 256);
+      fence.closeBuckets(owner, attempts);
+      // Each transaction takes 50 ms, like a commit on a busy disk.
+      executeSql(
+          """
+          CREATE FUNCTION delay_once() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+            IF current_setting('test.delayed', true) IS DISTINCT FROM 'yes' THEN
+              PERFORM pg_sleep(0.05), set_config('test.delayed', 'yes', true);
+            END IF;
+            RETURN NULL;
+          END $$;
+          CREATE TRIGGER delay AFTER UPDATE ON pinlog_test.fence EXECUTE FUNCTION delay_once()
+          """);
+
+      attempts.stream()
+          .map(
+              attempt ->
+                  CompletableFuture.runAsync(
+                      () -> fence.reopenBuckets(owner, List.of(attempt)),
+                      task -> new Thread(task).start()))
+          .toList()
+          .forEach(CompletableFuture::join);
+    }
+    assertThat(queryLong("SELECT count(*) FROM pinlog_test.fence WHERE closed")).isZero();
+    assertThat(queryLong("SELECT count(DISTINCT xmin::text) FROM pinlog_test.fence"))
+        .isLessThan(attempts.size() / 2);
+  }
+
+  @Test
+  void importerEndsAnAttemptWhoseArmingWasLateWithoutAWatchdog() throws Exception {
+    AtomicBoolean isDelayed = new AtomicBoolean();
+    AtomicLong settledFenceMs = new AtomicLong(-1);
+    RunningImporter importer =
+        startImporter(
+            request -> {
+              ImportCommand command = request.getImportCommand();
+              if (command.getBucket() != 0) {
+                return cluster.execute(request);
+              } else if (command.hasArm() && !isDelayed.getAndSet(true)) {
+                return CompletableFuture.runAsync(
+                        () -> {}, CompletableFuture.delayedExecutor(500, TimeUnit.MILLISECONDS))
+                    .thenCompose(_ -> cluster.execute(request));
+              }
+              return cluster
+                  .execute(request)
+                  .thenApply(
+                      response -> {
+                        if (command.getSettle().getAttempt() == 1) {
+                          settledFenceMs.set(
+                              response.getImportResponse().getBuckets(0).getMaxFenceMs());
+                        }
+                        return response;
+                      });
+            });
+    administrator.requestCutover(256);
+    importer.awaitExit();
+
+    assertThat(settledFenceMs).hasValue(0);
+    assertVerified();
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.pinlog.importer.cutover;
 
+import com.google.common.collect.Maps;
 import io.pinlog.api.Imports;
 import io.pinlog.api.v1.BucketPhase;
 import io.pinlog.api.v1.BucketState;
@@ -9,12 +10,16 @@ import io.pinlog.client.Futures;
 import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.verify.MappingException;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Cuts one bucket over: catch up, fold the recent changes, arm, fence, fold the last changes,
@@ -26,6 +31,8 @@ import java.util.stream.Stream;
  * the bucket. So until the approval, the fence can reopen without an answer from the partition.
  */
 final class BucketCutover {
+  private static final Logger LOG = LoggerFactory.getLogger(BucketCutover.class);
+
   /**
    * Counts from the request to close the fence. After the approval, a writer still waits for three
    * commits: the marker, the handoff and its step. A partition that misses this is too slow for
@@ -36,6 +43,12 @@ final class BucketCutover {
   /** For a bucket that keeps missing the former. It leaves time to reopen within a second. */
   private static final Duration MAX_APPROVAL_TIMEOUT = Duration.ofMillis(800);
 
+  /** A watchdog would have to load a driver and log in to the source, on a node that is slow. */
+  private static final Duration LATE_ARMING_TIMEOUT = Duration.ofSeconds(2);
+
+  /** An attempt that takes longer is logged. */
+  private static final Duration SLOW_ATTEMPT_DURATION = Duration.ofSeconds(1);
+
   private static final int SHORT_APPROVAL_COUNT = 2;
 
   /** After this many timeouts of its fence, a bucket's transactions are presumed to overlap. */
@@ -44,10 +57,12 @@ final class BucketCutover {
   private final CutoverRun run;
   private final CutoverParts parts;
   private final ImportEnvironment environment;
+  private final Map<String, Long> stageTimesMs = new LinkedHashMap<>();
   private BucketState state;
   private int fenceTimeoutCount;
   private int approvalTimeoutCount;
   private boolean wasFast;
+  private boolean missedApproval;
   private OptionalLong reopenTimeMs = OptionalLong.empty();
 
   BucketCutover(CutoverRun run, CutoverParts parts, BucketState state) {
@@ -68,12 +83,13 @@ final class BucketCutover {
 
   /** Returns whether the last try missed only the shorter timeout for its approval. */
   boolean missedShortTimeout() {
-    return reopenTimeMs.isPresent() && approvalTimeoutCount <= SHORT_APPROVAL_COUNT;
+    return missedApproval && approvalTimeoutCount <= SHORT_APPROVAL_COUNT;
   }
 
   /** Returns what the bucket waits for, unless it is live. It leaves no fence closed otherwise. */
   Optional<String> tryCutover() throws InterruptedException {
     wasFast = false;
+    missedApproval = false;
     reopenTimeMs = OptionalLong.empty();
     Optional<String> blocker = run.watchdogGate.findBlocker(state.getBucket());
     if (blocker.isEmpty()) {
@@ -118,6 +134,7 @@ final class BucketCutover {
 
   private void runAttempt() throws InterruptedException {
     long startTimeMs = environment.getTimeMs();
+    stageTimesMs.clear();
     // The wait for long transactions precedes the attempt, which the nodes abort after a second.
     boolean drains = fenceTimeoutCount >= SHORT_ATTEMPT_COUNT;
     if (drains && !run.drainPermit.tryAcquire()) {
@@ -138,6 +155,15 @@ final class BucketCutover {
       }
     }
     resolveAttempt();
+    long durationMs = environment.getTimeMs() - startTimeMs;
+    if (durationMs > SLOW_ATTEMPT_DURATION.toMillis()) {
+      LOG.info(
+          "Bucket {} is in phase {} after an attempt of {} ms, whose stages were at {} ms",
+          state.getBucket(),
+          state.getPhase(),
+          durationMs,
+          Maps.transformValues(stageTimesMs, timeMs -> timeMs - startTimeMs));
+    }
   }
 
   private void armAndActivate(long startTimeMs) throws InterruptedException {
@@ -148,8 +174,16 @@ final class BucketCutover {
             .setAwaitsStandbys(true);
     CompletableFuture<BucketState> response =
         parts.buckets().updateBucket(state.getBucket(), ImportCommand.newBuilder().setArm(attempt));
-    // If a late command arms the bucket, the watchdog or the next attempt ends that.
     parts.resolver().collectResponses(Stream.of(response)).forEach(result -> state = result);
+    if (!response.isDone()) {
+      // The fence stays open. The watchdog or the next attempt ends an even later arming.
+      awaitResult(response, LATE_ARMING_TIMEOUT).ifPresent(result -> state = result);
+      if (state.getPhase() == BucketPhase.BUCKET_ARMED
+          && state.getFenceStartTimeMs() == startTimeMs) {
+        reopenTimeMs = OptionalLong.of(startTimeMs);
+      }
+      return;
+    }
     // A cancellation that this read misses lists the buckets later, and so finds this one armed.
     if (state.getBucket() >= parts.readRequestedBucketCount()) {
       run.stopRun();
@@ -159,6 +193,7 @@ final class BucketCutover {
   }
 
   private void activateBucket() throws InterruptedException {
+    stageTimesMs.put("armed", environment.getTimeMs());
     long startNanos = environment.getNanoTime();
     Supplier<Duration> elapsed = () -> Duration.ofNanos(environment.getNanoTime() - startNanos);
     Duration limit =
@@ -171,6 +206,7 @@ final class BucketCutover {
         fenceTimeoutCount++;
         return;
       }
+      stageTimesMs.put("fence closed", environment.getTimeMs());
       CompletableFuture<Optional<String>> laggingStandby = run.standbyFlush.requestResult();
       approved =
           awaitResult(marker.arrival(), timeout.get()).isPresent()
@@ -179,6 +215,7 @@ final class BucketCutover {
     } finally {
       marker.approval().complete(approved);
     }
+    stageTimesMs.put(approved ? "marker sent" : "approval timed out", environment.getTimeMs());
     if (approved) {
       wasFast =
           approvalTimeoutCount == 0 && elapsed.get().compareTo(APPROVAL_TIMEOUT.dividedBy(2)) < 0;
@@ -186,8 +223,10 @@ final class BucketCutover {
           .ifPresent(result -> state = result);
     } else {
       approvalTimeoutCount++;
+      missedApproval = true;
       run.fence.reopenBuckets(parts.owner(), List.of(state));
       reopenTimeMs = OptionalLong.of(environment.getTimeMs());
+      stageTimesMs.put("fence reopened", environment.getTimeMs());
     }
   }
 

@@ -10,13 +10,17 @@ import io.pinlog.importer.source.FeedTarget;
 import io.pinlog.importer.source.Fence;
 import io.pinlog.importer.source.SourceOwner;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +40,11 @@ final class PostgresFence implements Fence.Automatic {
   /** {@code session} holds the lock of {@code bucket}. */
   private record Drain(int bucket, Database.Session session) {}
 
+  private record Reopening(SourceOwner owner, List<BucketState> buckets, AtomicBoolean committed) {}
+
   private final Database database;
+  private final Queue<Reopening> waitingReopenings = new ConcurrentLinkedQueue<>();
+  private final Object reopeningLock = new Object();
   private final Database.Session reopeningSession;
 
   /** The last one that was used goes first, so the others connect only under contention. */
@@ -110,7 +118,33 @@ final class PostgresFence implements Fence.Automatic {
 
   @Override
   public void reopenBuckets(SourceOwner owner, List<BucketState> buckets) {
+    Reopening own = new Reopening(owner, buckets, new AtomicBoolean());
+    waitingReopenings.add(own);
+    synchronized (reopeningLock) {
+      try {
+        if (!own.committed().get()) {
+          commitReopenings(owner);
+        }
+      } finally {
+        waitingReopenings.remove(own);
+      }
+    }
+  }
+
+  /** A stall of the feed ends all attempts at once, and their commits must not add up. */
+  private void commitReopenings(SourceOwner owner) {
+    List<Reopening> batch =
+        waitingReopenings.stream()
+            .filter(reopening -> reopening.owner().equals(owner) && !reopening.committed().get())
+            .toList();
+    // Every process locks the rows in the same order.
+    List<BucketState> buckets =
+        batch.stream()
+            .flatMap(reopening -> reopening.buckets().stream())
+            .sorted(Comparator.comparingInt(BucketState::getBucket))
+            .toList();
     callFunction(reopeningSession, "reopen_fences", owner, buckets);
+    batch.forEach(reopening -> reopening.committed().set(true));
   }
 
   @Override
