@@ -249,3 +249,35 @@ Two audits ran three nodes without C2, and their clients, on four cores that oth
 |---|---|
 | 470101, 22a90de4, 33 | P6: 9.0 s with a slow node, and up to 4.3 s in nine other kinds of fault |
 | 470102, 06b5ae15, 22 | P6: up to 6.1 s. P13: one check of timers beside large states, with a delay of 1.1 s. P1: only the scrub, which could not repair a damaged JAR. The nodes' logs were deleted by mistake, so that this JAR was unused is inferred from a reproduction |
+
+## The features of 0.4.0 in the audit
+
+A model that wrote none of the product's code compared the promises with the audit's checks.
+
+| Promise | Before | Now |
+|---|---|---|
+| A remote effect has one lease at a time, one outcome, and a stable key | Unchecked | `LeaseChecker` |
+| A time of a schedule starts at most one workflow; the overlap and missed-run rules | Unchecked | `ScheduleChecker`, for five of the six overlap rules |
+| A consumer group gets every record until it acknowledges it, in order | One consumer that sent the partitions' commands itself, and did not require every record | `ConsumerGroupChecker`: three competing HTTP consumers |
+| A migration's timers take effect once | Unchecked | `MigrationTimerChecker` |
+| Every retry gets a signal's one reply | Checked without waits | Also HTTP waits that span faults |
+| A consistent search has every earlier record | Compared only after the drain | Also during faults and takeovers |
+| Server-sent events arrive once, in order | Unchecked | Checked across reconnections to other nodes |
+| A parent gets each child's outcome once; a final refusal is the only outcome | Checked | The same |
+
+Still only in other tests: revocation, bindings, business keys, rate limits, triggers and cron expressions, erasure, the fence of a failed-over source, and the new clients' checks in a restored cluster.
+
+`FindingsTest` damages a record for each check. In addition, these changes were compiled in front of the class path of three nodes, in one run of 25 s without faults:
+
+| Change | Violations |
+|---|---|
+| Any token passes `Leases.checkLease` | 15 of 38 successions of leases, and 40 of 245 outcomes |
+| A late acknowledgement counts for the current batch | 8 records never acknowledged, 4 early batches, 12 repeated records |
+| A run does not wait for the previous one | 31 of 33 runs |
+| A skipped run is not counted | 4 of 60 statuses |
+| A run gets a second start signal | 48 of 48 runs |
+| `MigrationContext.cancelTimer` does nothing | 5 of 20 migrated workflows |
+| A search ignores `consistent` | 16 of 18 searches |
+| `Last-Event-ID` repeats its event | 12 of 106 events |
+
+The checks of completions and of awaited replies have failed only in `FindingsTest`.

@@ -73,8 +73,8 @@ record Report(AuditRecord record, Findings findings) {
         .sorted(Comparator.comparingLong(Operation::startNanos))
         .forEach(items::add);
     for (String streamId : subjects) {
-      record
-          .getHistory(streamId)
+      Stream.concat(
+              record.getHistory(streamId).stream(), record.orders.getHistory(streamId).stream())
           .forEach(stored -> items.add("Record of " + streamId + ": " + stored));
     }
     items.addFirst("nanoTime " + System.nanoTime() + " is " + Instant.now());

@@ -36,6 +36,10 @@ public final class Findings {
     TaskChecker.checkRecord(record, findings);
     FeedChecker.checkRecord(record, model, findings);
     ImportChecker.checkRecord(record, findings);
+    LeaseChecker.checkRecord(record.orders, findings);
+    ScheduleChecker.checkRecord(record.orders, findings);
+    ConsumerGroupChecker.checkRecord(record.orders, findings);
+    MigrationTimerChecker.checkRecord(record.orders, findings);
     OutcomeChecker.checkRecord(record, findings);
     return findings;
   }

@@ -2,6 +2,7 @@ package io.pinlog.audit.checks;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.HandoffRequest;
@@ -78,6 +79,11 @@ final class OutcomeChecker {
 
   private static boolean fitsRequest(Operation<?, ?> call) {
     Object request = call.request();
+    if (request instanceof JsonNode body) {
+      return body.has("leaseToken")
+          ? requireNonNull(call.failure()).getReason().equals("LEASE_LOST")
+          : body.has("receipt") && call.hasCode(ErrorCode.STALE_EPOCH);
+    }
     Payload signal =
         request instanceof SignalRequest signalRequest
             ? signalRequest.getPayload()

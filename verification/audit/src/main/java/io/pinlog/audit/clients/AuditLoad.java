@@ -7,7 +7,6 @@ import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ListDueTasksRequest;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.RecordKind;
-import io.pinlog.api.v1.StreamHead;
 import io.pinlog.audit.record.AuditRecord;
 import io.pinlog.audit.record.Check;
 import io.pinlog.audit.record.Operation;
@@ -20,7 +19,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Gatherers;
 
 /** All clients of one audit. Its stream types are new, so any cluster can be audited repeatedly. */
 public final class AuditLoad implements AutoCloseable {
@@ -45,6 +43,7 @@ public final class AuditLoad implements AutoCloseable {
   private final AccountClient accounts;
   private final Subscribers subscribers;
   private final TransferLoad transfers;
+  private final OrderLoad orders;
   private final BackupScript backups;
 
   /** See {@link BackupScript#checkApplications} for {@code allowsOtherApplications}. */
@@ -62,7 +61,10 @@ public final class AuditLoad implements AutoCloseable {
     this.subscribers =
         new Subscribers(client, record, List.of(accountType, parkingType, ledgerType));
     this.transfers = new TransferLoad(client.getClient(), record, runId);
-    List<String> streamTypes = new ArrayList<>(List.of(accountType, parkingType, ledgerType));
+    String orderType = "order-" + runId;
+    this.orders = new OrderLoad(client, record, orderType, seed);
+    List<String> streamTypes =
+        new ArrayList<>(List.of(accountType, parkingType, ledgerType, orderType));
     streamTypes.addAll(transfers.listStreamTypes());
     this.backups = new BackupScript(client, record, streamTypes, allowsOtherApplications);
   }
@@ -71,7 +73,8 @@ public final class AuditLoad implements AutoCloseable {
   public void startClients(
       Path directory, String sinkUrl, String archiveUrl, boolean usesPostgres) {
     backups.checkApplications();
-    Releases releases = new Releases(directory.resolve("releases"), sinkUrl, record);
+    Releases releases =
+        new Releases("AccountLogic", directory.resolve("releases"), sinkUrl, record);
     UpgradeScript upgrades = new UpgradeScript(client, record, releases, accountType);
     ParkingScript parking = new ParkingScript(client, record, releases, parkingType);
     ImportScript imports = new ImportScript(client, record, accountType, directory, usesPostgres);
@@ -79,6 +82,7 @@ public final class AuditLoad implements AutoCloseable {
     accounts.createStreams();
     transfers.deployApplications(archiveUrl);
 
+    orders.startClients(scheduler, directory.resolve("releases"));
     transfers.startClients(scheduler);
     scheduler.repeatAction(
         "backups",
@@ -119,18 +123,12 @@ public final class AuditLoad implements AutoCloseable {
   /** Stops the clients, lets the cluster finish its own work, and records the final histories. */
   public void finishRecord(Path directory) {
     scheduler.stopActions();
+    orders.finishRecord(DRAIN_TIMEOUT);
     transfers.finishRun();
     // After a timeout, the checkers report what is unfinished.
     waitUntil(this::isIdle, DRAIN_TIMEOUT);
-    StoreClient store = new StoreClient(client.getClient());
     for (String streamType : List.of(accountType, parkingType, ledgerType)) {
-      store
-          .scanStreams(ListStreamsRequest.newBuilder().setStreamType(streamType).build())
-          .map(StreamHead::getStreamId)
-          .gather(
-              Gatherers.mapConcurrent(
-                  32, streamId -> Map.entry(streamId, store.scanRecords(streamId, 0).toList())))
-          .forEach(history -> record.histories.put(history.getKey(), history.getValue()));
+      record.histories.putAll(client.readHistories(streamType));
     }
     long recordCount = record.histories.values().stream().mapToLong(List::size).sum();
     waitUntil(() -> subscribers.getReceivedCount() >= recordCount, DRAIN_TIMEOUT);

@@ -33,7 +33,7 @@ final class BackupScript {
   /** The applications of this and earlier audits. Each name ends in a time in base 36. */
   private static final Pattern AUDIT_APPLICATION =
       Pattern.compile(
-          "(account|parking|bank|shop|ticket|invoice|family|faulty|healthy)-[0-9a-z]{8,9}");
+          "(account|parking|order|bank|shop|ticket|invoice|family|faulty|healthy)-[0-9a-z]{8,9}");
 
   private final RecordingClient client;
   private final AuditRecord record;

@@ -1,5 +1,7 @@
 package io.pinlog.audit.clients;
 
+import static io.pinlog.local.cluster.Polling.sleepFor;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -31,6 +33,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -63,11 +66,40 @@ record HttpExecutor(HttpClient http, String address, Duration timeout) implement
 
   /** Sends a POST if there is a body, and otherwise a GET. */
   JsonNode sendRequest(String path, @Nullable JsonNode body) {
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create("http://" + address + "/v1/" + path));
-    if (body != null) {
-      request.POST(HttpRequest.BodyPublishers.ofString(body.toString()));
+    return sendRequest(body == null ? "GET" : "POST", path, body);
+  }
+
+  /** Returns the data of the server-sent events that arrive within {@code duration}. */
+  List<String> readEvents(String path, long lastEventId, Duration duration) {
+    HttpRequest.Builder request = createRequest(path).header("Accept", "text/event-stream");
+    if (lastEventId >= 0) {
+      request.header("Last-Event-ID", Long.toString(lastEventId));
     }
+    ByteString.Output output = ByteString.newOutput();
+    CompletableFuture<HttpResponse<Void>> exchange =
+        http.sendAsync(
+            request.build(),
+            HttpResponse.BodyHandlers.ofByteArrayConsumer(
+                bytes -> bytes.ifPresent(chunk -> output.write(chunk, 0, chunk.length))));
+    sleepFor(duration);
+    exchange.cancel(true);
+    String text = output.toByteString().toStringUtf8();
+    // An empty line ends an event.
+    return text.substring(0, text.lastIndexOf("\n\n") + 1)
+        .lines()
+        .filter(line -> line.startsWith("data: "))
+        .map(line -> line.substring("data: ".length()))
+        .toList();
+  }
+
+  JsonNode sendRequest(String method, String path, @Nullable JsonNode body) {
+    HttpRequest.Builder request =
+        createRequest(path)
+            .method(
+                method,
+                body == null
+                    ? HttpRequest.BodyPublishers.noBody()
+                    : HttpRequest.BodyPublishers.ofString(body.toString()));
     CompletableFuture<HttpResponse<byte[]>> exchange =
         http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofByteArray());
     HttpResponse<byte[]> response;
@@ -123,6 +155,10 @@ record HttpExecutor(HttpClient http, String address, Duration timeout) implement
                     ByteString.copyFromUtf8(
                         json.hasNonNull("data") ? json.path("data").toString() : "")))
         .build();
+  }
+
+  private HttpRequest.Builder createRequest(String path) {
+    return HttpRequest.newBuilder(URI.create("http://" + address + "/v1/" + path));
   }
 
   private SignalResponse sendSignal(SignalRequest signal) {

@@ -3,28 +3,38 @@ package io.pinlog.audit.clients;
 import static io.pinlog.client.Futures.await;
 import static io.pinlog.local.cluster.Polling.sleepFor;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.audit.record.AuditRecord;
 import io.pinlog.audit.record.Operation;
 import io.pinlog.client.Addresses;
 import io.pinlog.client.PinlogClient;
+import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.local.cluster.NodeHttp;
 import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /** Sends requests over every route, and records each invocation. Thread-safe; methods block. */
 final class RecordingClient implements AutoCloseable {
@@ -91,10 +101,8 @@ final class RecordingClient implements AutoCloseable {
     return new Connection(Operation.Route.JAVA, client);
   }
 
-  /** One connection in ten times out within milliseconds, which makes outcomes indeterminate. */
   Connection drawConnection(RandomGenerator random) {
-    Duration timeout =
-        random.nextInt(10) == 0 ? Duration.ofMillis(random.nextInt(1, 20)) : ATTEMPT_TIMEOUT;
+    Duration timeout = drawTimeout(random);
     String address = drawAddress(random);
     List<Operation.Route> routes = List.of(Operation.Route.values());
     Operation.Route route = routes.get(random.nextInt(routes.size()));
@@ -109,6 +117,50 @@ final class RecordingClient implements AutoCloseable {
 
   HttpExecutor drawHttpExecutor(RandomGenerator random) {
     return new HttpExecutor(http, drawAddress(random), ATTEMPT_TIMEOUT);
+  }
+
+  /** Makes one attempt on a random node: a POST if there is a body, and otherwise a GET. */
+  Operation<JsonNode, JsonNode> recordHttpCall(
+      List<Operation<JsonNode, JsonNode>> operations,
+      String subject,
+      RandomGenerator random,
+      String path,
+      @Nullable JsonNode body) {
+    HttpExecutor executor = new HttpExecutor(http, drawAddress(random), drawTimeout(random));
+    return recordCall(
+        operations,
+        subject,
+        new Connection(Operation.Route.HTTP, executor),
+        body == null ? NullNode.getInstance() : body,
+        _ -> CompletableFuture.completedFuture(executor.sendRequest(path, body)));
+  }
+
+  /** Tries random nodes until one answers, and records nothing. */
+  JsonNode retryHttpRequest(
+      RandomGenerator random, String method, String path, @Nullable JsonNode body) {
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        return drawHttpExecutor(random).sendRequest(method, path, body);
+      } catch (PinlogException e) {
+        if (!e.isRetryable() || System.nanoTime() - startNanos > RETRY_TIMEOUT.toNanos()) {
+          throw e;
+        }
+        sleepFor(Duration.ofMillis(100));
+      }
+    }
+  }
+
+  /** Returns the records of each stream of {@code streamType}. */
+  Map<String, List<StreamRecord>> readHistories(String streamType) {
+    StoreClient store = new StoreClient(client);
+    return store
+        .scanStreams(ListStreamsRequest.newBuilder().setStreamType(streamType).build())
+        .map(StreamHead::getStreamId)
+        .gather(
+            Gatherers.mapConcurrent(
+                32, streamId -> Map.entry(streamId, store.scanRecords(streamId, 0).toList())))
+        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
   }
 
   Operation<SignalRequest, SignalResponse> sendSignal(Connection connection, SignalRequest signal) {
@@ -155,6 +207,11 @@ final class RecordingClient implements AutoCloseable {
   public void close() {
     client.close();
     http.shutdownNow();
+  }
+
+  /** One attempt in ten times out within milliseconds, which makes outcomes indeterminate. */
+  private static Duration drawTimeout(RandomGenerator random) {
+    return random.nextInt(10) == 0 ? Duration.ofMillis(random.nextInt(1, 20)) : ATTEMPT_TIMEOUT;
   }
 
   private String drawAddress(RandomGenerator random) {

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.spi.ToolProvider;
 
-/** Compiles the audit's workflow into releases, each on first use. Thread-safe. */
+/** Compiles one of the audit's workflows into releases, each on first use. Thread-safe. */
 final class Releases {
   enum Variant {
     ORIGINAL("false"),
@@ -34,12 +34,14 @@ final class Releases {
 
   record Release(Path jar, ByteString hash) {}
 
+  private final String className;
   private final Path directory;
   private final String sinkUrl;
   private final AuditRecord record;
   private final Map<String, Release> releasesByName = new ConcurrentHashMap<>();
 
-  Releases(Path directory, String sinkUrl, AuditRecord record) {
+  Releases(String className, Path directory, String sinkUrl, AuditRecord record) {
+    this.className = className;
     this.directory = directory;
     this.sinkUrl = sinkUrl;
     this.record = record;
@@ -52,7 +54,7 @@ final class Releases {
           try {
             String source =
                 Resources.toString(
-                        Resources.getResource(Releases.class, "AccountLogic.java.template"), UTF_8)
+                        Resources.getResource(Releases.class, className + ".java.template"), UTF_8)
                     .replace("$TYPE", streamType)
                     .replace("$VERSION", Integer.toString(logicVersion))
                     .replace("$RELEASE", variant + "-" + logicVersion)
@@ -75,7 +77,7 @@ final class Releases {
 
   private Path buildJar(String name, String source) throws IOException {
     Path classDirectory = Files.createDirectories(directory.resolve(name));
-    Path sourceFile = Files.writeString(classDirectory.resolve("AccountLogic.java"), source);
+    Path sourceFile = Files.writeString(classDirectory.resolve(className + ".java"), source);
     Path jar = directory.resolve(name + ".jar");
     runTool(
         "javac", "-proc:none", "-cp", System.getProperty("java.class.path"), sourceFile.toString());

@@ -60,6 +60,7 @@ public final class AuditRecord {
   public final List<WriteDelay> importWriteDelays = createList();
 
   public final List<FaultRecord> faults = createList();
+  public final OrderRecord orders = new OrderRecord();
 
   /** The last revision that the source committed, for each stream of a completed import. */
   public final Map<String, Long> legacyRevisions = new ConcurrentHashMap<>();
@@ -96,10 +97,11 @@ public final class AuditRecord {
             snapshotWrites,
             projectionReads)
         .forEach(operations::addAll);
+    orders.listOperations().forEach(operations::addAll);
     return operations;
   }
 
-  private static <T> List<T> createList() {
+  static <T> List<T> createList() {
     return Collections.synchronizedList(new ArrayList<>());
   }
 }

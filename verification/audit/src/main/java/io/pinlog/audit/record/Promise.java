@@ -19,7 +19,8 @@ public enum Promise {
       "Isolation: one application's code, backlog or clients delay another's steps by at most 2 s."),
   BACKUPS("A backup under load and faults restores every record that preceded it."),
   RETENTION("A deleted stream never returns, its consumers learn of it, and nothing else is lost."),
-  SUBSCRIPTIONS("A subscription delivers every record once, in each stream's order."),
+  SUBSCRIPTIONS(
+      "A cursor gets every record once, and a group until it acknowledges it, each stream's in order."),
   OPERATIONS(
       "Rollouts finish despite faults, and each error is one that the docs give for its cause.");
 

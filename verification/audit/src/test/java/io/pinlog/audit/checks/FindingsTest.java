@@ -1,5 +1,7 @@
 package io.pinlog.audit.checks;
 
+import static io.pinlog.audit.checks.ValidOrders.ORDER;
+import static io.pinlog.audit.checks.ValidOrders.SECOND_RUN;
 import static io.pinlog.audit.checks.ValidRecord.ACCOUNT;
 import static io.pinlog.audit.checks.ValidRecord.LEDGER;
 import static io.pinlog.audit.checks.ValidRecord.LEGACY;
@@ -40,6 +42,7 @@ final class FindingsTest {
 
   private final ValidRecord fixture = new ValidRecord();
   private final AuditRecord record = fixture.record;
+  private final ValidOrders orders = fixture.orders;
 
   @Test
   void validRecordKeepsEveryPromise() {
@@ -131,6 +134,30 @@ final class FindingsTest {
   void duplicatedLegacyChangeIsFound() {
     record.getHistory(LEGACY).add(1, record.getHistory(LEGACY).get(1));
     assertViolated(Check.LEGACY_CHANGES_ARE_STORED_ONCE_IN_ORDER);
+  }
+
+  @Test
+  void leaseCannotEndBeforeItsHeartbeatHasExpired() {
+    orders.addSuccess(record.orders.leaseRequests, 1_500, "{'leaseToken':'first'}", "{}");
+    assertViolated(Check.REMOTE_EFFECT_HAS_ONE_LEASE);
+  }
+
+  @Test
+  void refusedCompletionCannotBeTheOutcome() {
+    orders.addRefusedCompletion(2_800, "second");
+    assertViolated(Check.ACKNOWLEDGED_COMPLETION_IS_THE_OUTCOME);
+  }
+
+  @Test
+  void replacedTimerCannotFireWithItsOldEvent() {
+    orders.replaceRecord(ORDER, 2, ValidOrders.createDeadline(1_500, 1));
+    assertViolated(Check.MIGRATED_TIMER_FIRES_AS_CHANGED);
+  }
+
+  @Test
+  void scheduleCannotCountATimeTwice() {
+    orders.addSuccess(record.orders.scheduleReads, 5_000, "{}", ValidOrders.formatSchedule(3));
+    assertViolated(Check.SCHEDULE_ACCOUNTS_FOR_EACH_TIME);
   }
 
   @Test
@@ -229,6 +256,20 @@ final class FindingsTest {
                   Operation.Route.JAVA,
                   List.of(),
                   List.of(new Subscription.Watermark(Slots.ALL, 101))));
+      case REMOTE_EFFECT_HAS_ONE_LEASE -> orders.addLease(2_550, "third", 2);
+      case REMOTE_EFFECT_ENDS_ONCE -> orders.addRecord(ORDER, ValidOrders.createOutcome(""));
+      case ACKNOWLEDGED_COMPLETION_IS_THE_OUTCOME -> orders.addCompletion(2_800, "first");
+      case AWAITED_REPLY_IS_THE_STORED_ONE -> orders.addReply("first");
+      case MIGRATED_TIMER_FIRES_AS_CHANGED ->
+          orders.replaceRecord(ORDER, 2, ValidOrders.createDeadline(1_000, 2));
+      case SCHEDULED_TIME_STARTS_ONE_WORKFLOW ->
+          orders.addRecord(SECOND_RUN, ValidOrders.createRun(SECOND_RUN, 6_000));
+      case SCHEDULE_ACCOUNTS_FOR_EACH_TIME -> record.orders.histories.remove(SECOND_RUN);
+      case RUNS_FOLLOW_THE_OVERLAP_RULE ->
+          orders.replaceRecord(ValidOrders.FIRST_RUN, 1, ValidOrders.createDeadline(5_000, 0));
+      case CONSUMERS_GET_EACH_RECORD -> record.orders.groupPolls.removeLast();
+      case NEXT_BATCH_WAITS_FOR_THE_ACKNOWLEDGEMENT -> orders.addBatch(3_500, ORDER, 2, 3, false);
+      case ACKNOWLEDGED_RECORD_IS_NOT_DELIVERED_AGAIN -> orders.addBatch(6_000, ORDER, 3, 4, false);
       default -> {
         assertThat(ValidRecord.PROBED_CHECKS).contains(check);
         record.addProbe(check, "action", Probe.OK, ErrorCode.INTERNAL);

@@ -47,6 +47,8 @@ final class ValidRecord {
   static final Set<Check> PROBED_CHECKS =
       Set.of(
           Check.REPLICAS_ARE_EQUAL,
+          Check.CONSISTENT_SEARCH_HAS_EARLIER_STEPS,
+          Check.EVENTS_ARRIVE_ONCE_IN_ORDER,
           Check.DELETED_STREAM_STAYS_DELETED,
           Check.RETAINED_HISTORY_IS_COMPLETE,
           Check.DELETION_REFUSES_NO_APPLIED_SIGNAL,
@@ -92,6 +94,7 @@ final class ValidRecord {
           Check.AUDIT_CLIENT_FINISHES);
 
   final AuditRecord record = new AuditRecord();
+  final ValidOrders orders = new ValidOrders(record.orders);
   private long nanos;
   private long logIndex = 100;
   private long epoch = 10;
