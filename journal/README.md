@@ -149,6 +149,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A newer backup failed halfway in an older cluster](bugs/backup-newer-than-cluster.md)
 - [A backup omitted the refusal of a concurrent `cancel-task`](bugs/backup-omits-cancelled-signal-refusal.md)
 - [A backup succeeded on a damaged chain](bugs/backup-on-damaged-chain.md)
+- [`backup create` locked other users out of a shared directory](bugs/backup-restricts-shared-directory.md)
 - [A failed backup truncated the JAR of an earlier one](bugs/backup-truncates-earlier-jar.md)
 - [A slow backup had neither a stream nor its tombstone](bugs/backup-without-stream-and-tombstone.md)
 - [`cancel-task` refused its own retry, and an unserved version](bugs/cancel-task-false-refusals.md)
@@ -317,6 +318,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [One large state refused a rollback and every takeover](bugs/large-state-blocks-rollback.md)
 - [A large state could not be reset](bugs/large-state-cannot-be-reset.md)
 - [One application delays another on few cores](bugs/large-states-pause-other-applications.md)
+- [A paused `import start` left a replication slot](bugs/late-slot-after-completed-import.md)
 - [An upload was stored after its stream's deletion](bugs/late-upload-survives-deletion.md)
 - [A library's class prevented the return to 0.1.0](bugs/library-data-type-prevented-return.md)
 - [A node's locale changed replicated state](bugs/locale-diverges-metadata.md)
@@ -376,6 +378,10 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [An owner on 0.2.0 replaced kept rows, and no error said so](bugs/previous-owner-replaces-kept-rows.md)
 - [A worker of 0.2.0 ran a paused ramp's handler for an older version](bugs/previous-release-ran-limited-handler.md)
 - [A JDBC projection trusted its memory after its database went back in time](bugs/projection-database-goes-back-in-time.md)
+- [A purge missed the stream IDs in a gate's refusal](bugs/purge-misses-unnamed-streams.md)
+- [A pause or a replacement dropped the times that were due](bugs/schedule-edit-drops-due-times.md)
+- [A corrupt JAR that nothing used failed every scrub](bugs/scrub-fails-on-unused-release.md)
+- [`unpark` did not run a step that had timed out](bugs/unpark-keeps-cached-timeout.md)
 - [`projection wait` trusted a checkpoint that it had read before a failover](bugs/wait-trusts-a-hung-database.md)
 - [Callers that had timed out kept every client from connecting](bugs/abandoned-connections-fill-the-accept-queue.md)
 - [A trailing slash turned a lookup into a listing](bugs/trailing-slash-changes-the-route.md)

@@ -43,6 +43,12 @@ public final class PrivateFiles {
     }
   }
 
+  /** Returns false if the mode of {@code path} gives a user other than its owner any access. */
+  public static boolean isPrivate(Path path) throws IOException {
+    return !supportsPermissions(path)
+        || PosixFilePermissions.toString(Files.getPosixFilePermissions(path)).endsWith("------");
+  }
+
   private static FileAttribute<?>[] createAttributes(Path path, String permissions) {
     return supportsPermissions(path)
         ? new FileAttribute<?>[] {

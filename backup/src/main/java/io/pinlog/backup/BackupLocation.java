@@ -1,5 +1,6 @@
 package io.pinlog.backup;
 
+import com.google.common.io.MoreFiles;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.PrivateFiles;
@@ -96,7 +97,11 @@ public final class BackupLocation {
       return () -> {};
     }
     DiskDirectory.open(directory.get());
-    PrivateFiles.restrictDirectory(directory.get());
+    // New files are private, and other users may need the other files of a shared directory.
+    List<Path> paths = MoreFiles.listFiles(directory.get());
+    if (paths.isEmpty() || exposesManifest(paths)) {
+      PrivateFiles.restrictDirectory(directory.get());
+    }
     FileChannel channel =
         PrivateFiles.openChannel(
             directory.get().resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
@@ -105,6 +110,17 @@ public final class BackupLocation {
       throw createConflict();
     }
     return channel;
+  }
+
+  /** The first releases wrote their backups with the default mode. */
+  private static boolean exposesManifest(List<Path> paths) throws IOException {
+    for (Path path : paths) {
+      if (MANIFEST_NAME.matcher(String.valueOf(path.getFileName())).matches()
+          && !PrivateFiles.isPrivate(path)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns 0 if no backup is complete. */

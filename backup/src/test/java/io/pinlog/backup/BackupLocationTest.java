@@ -10,10 +10,12 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class BackupLocationTest {
@@ -29,6 +31,20 @@ class BackupLocationTest {
 
     assertThat(Files.isSameFile(earlier, directory.resolve(file.getName()))).isFalse();
     assertThat(earlier).hasBinaryContent(location.readFile(file));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"report.pdf, rwxr-xr-x", "000001.manifest, rwx------"})
+  void directoryWithOtherFilesKeepsItsModeUnlessItExposesABackup(String name, String expectedMode)
+      throws IOException {
+    Files.setPosixFilePermissions(directory, PosixFilePermissions.fromString("rwxr-xr-x"));
+    Files.setPosixFilePermissions(
+        Files.createFile(directory.resolve(name)), PosixFilePermissions.fromString("rw-r--r--"));
+
+    new BackupLocation(directory).lockLocation().close();
+
+    assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(directory)))
+        .isEqualTo(expectedMode);
   }
 
   @Test

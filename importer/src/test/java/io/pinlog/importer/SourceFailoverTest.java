@@ -203,6 +203,21 @@ final class SourceFailoverTest extends PostgresTestBase {
   }
 
   @Test
+  void slotThatAPausedStartCreatesAfterTheCompletionIsDropped() throws Exception {
+    RunningImporter importer = startStreaming();
+    administrator.requestCutover(256);
+    importer.awaitExit();
+    // The paused process had installed the publication, which the completion has dropped since.
+    executeSql("SELECT pg_create_logical_replication_slot('pinlog_test', 'pgoutput')");
+
+    startImporter().awaitExit();
+
+    assertThat(
+            queryLong("SELECT count(*) FROM pg_replication_slots WHERE slot_name = 'pinlog_test'"))
+        .isZero();
+  }
+
+  @Test
   void writeBeforeTheNodesCloseALostFenceIsReported() throws Exception {
     RunningImporter importer = startStreaming();
     createSnapshot();

@@ -89,6 +89,21 @@ class LogicIsolationTest extends WorkerTestBase {
   }
 
   @Test
+  void inputThatTimedOutIsExecutedAgainAfterAnUnpark() {
+    worker.sendDeposit(STREAM, 1);
+    shortenStepTimeout();
+    assertFailure(worker.startSignal(STREAM, "r", "Fail", LOOPING_INPUT), ErrorCode.LOGIC_FAILED);
+
+    Futures.await(worker.client.unparkWorkflow(STREAM));
+
+    assertThat(
+            assertFailure(
+                    worker.startSignal(STREAM, "r", "Fail", LOOPING_INPUT), ErrorCode.LOGIC_FAILED)
+                .getMessage())
+        .doesNotContain("an earlier attempt");
+  }
+
+  @Test
   void loopsBeyondTheApplicationsShareAreRefusedAndParkNothing() {
     int coreCount = Runtime.getRuntime().availableProcessors();
     List<String> streamIds =

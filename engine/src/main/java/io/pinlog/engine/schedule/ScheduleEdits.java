@@ -30,20 +30,44 @@ public final class ScheduleEdits {
     if (request.hasPut()) {
       return putSchedule(stored, request.getPut(), timeMs);
     } else if (request.hasDelete()) {
-      return stored.toBuilder().clearStatus().build();
+      return stored.toBuilder().clearStatus().clearEarlierTimes().build();
     } else if (!stored.hasStatus()) {
       throw Schedules.createNotFoundException(Schedules.getName(request));
     }
     StoredSchedule.Builder next = stored.toBuilder();
     if (request.hasPause()) {
+      keepDueTimes(next, timeMs);
       next.getStatusBuilder().setPaused(true).setPauseReason(request.getPause().getReason());
     } else if (request.hasTrigger()) {
       triggerRun(next, request.getTrigger().getTimeMs() / 1_000 * 1_000, timeMs);
     } else if (stored.getStatus().getPaused()) {
-      next.setCursorMs(Math.max(stored.getCursorMs(), timeMs));
+      next.setActiveSinceMs(Math.max(stored.getActiveSinceMs(), timeMs));
       next.getStatusBuilder().setPaused(false).clearPauseReason();
     }
-    return new ScheduleTimes(stored.getStatus().getSchedule()).buildSchedule(next);
+    return new ScheduleTimes(next).buildSchedule(next);
+  }
+
+  /**
+   * Precedes a pause or a change of the times. A stuck start, an outage or the limit on waiting
+   * runs may have kept the cursor from reaching times that were due.
+   */
+  private static void keepDueTimes(StoredSchedule.Builder next, long timeMs) {
+    if (!next.hasStatus() || next.getStatus().getPaused()) {
+      return;
+    }
+    Schedule schedule = next.getStatus().getSchedule();
+    ScheduleTimes times = new ScheduleTimes(schedule);
+    long firstMs = times.findNextTime(Math.max(next.getCursorMs(), next.getActiveSinceMs()));
+    if (firstMs <= timeMs) {
+      long lastMs = times.findLastTime(firstMs, timeMs);
+      next.setActiveSinceMs(lastMs)
+          .addEarlierTimesBuilder()
+          .setCron(schedule.getCron())
+          .setIntervalMs(schedule.getIntervalMs())
+          .setTimeZone(schedule.getTimeZone())
+          .setStartTimeMs(firstMs)
+          .setEndTimeMs(lastMs);
+    }
   }
 
   private static StoredSchedule putSchedule(
@@ -68,15 +92,19 @@ public final class ScheduleEdits {
               .formatted(Instant.ofEpochMilli(timeMs)));
     }
     StoredSchedule.Builder next = stored.toBuilder();
+    boolean changesTimes = !hasSameTimes(schedule, previous);
+    if (pauses || changesTimes) {
+      keepDueTimes(next, timeMs);
+    }
     if (pauses) {
       next.getStatusBuilder().setPaused(true);
     }
     // A change must not start runs for times that only the new definition has had.
-    if (times.findNextTime(stored.getCursorMs()) <= timeMs && !hasSameTimes(schedule, previous)) {
-      next.setCursorMs(timeMs);
+    if (changesTimes) {
+      next.setActiveSinceMs(Math.max(next.getActiveSinceMs(), timeMs));
     }
     next.getStatusBuilder().setSchedule(schedule);
-    return times.buildSchedule(next);
+    return new ScheduleTimes(next).buildSchedule(next);
   }
 
   private static boolean hasSameTimes(Schedule first, Schedule second) {

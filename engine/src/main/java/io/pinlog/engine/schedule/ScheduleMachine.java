@@ -80,7 +80,7 @@ public final class ScheduleMachine {
     stored = current.toBuilder();
     status = stored.getStatusBuilder();
     schedule = status.getSchedule();
-    times = new ScheduleTimes(schedule);
+    times = new ScheduleTimes(current);
     this.host = host;
     nowMs = host.getTimeMs();
   }

@@ -5,10 +5,12 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Schedule;
 import io.pinlog.api.v1.ScheduleStatus;
 import io.pinlog.api.v1.StoredSchedule;
+import io.pinlog.api.v1.StoredScheduleOrBuilder;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.zone.ZoneRules;
 import java.time.zone.ZoneRulesProvider;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -20,10 +22,23 @@ final class ScheduleTimes {
 
   private final Schedule schedule;
   private final @Nullable CronExpression cron;
+  private final long activeSinceMs;
+  private final List<ScheduleTimes> earlierTimes;
 
   /** Throws {@code INVALID_ARGUMENT} for the cron expression or zone of a normalized schedule. */
   ScheduleTimes(Schedule schedule) {
+    this(schedule, 0, List.of());
+  }
+
+  /** Omits the times of pauses, and has those that earlier definitions have left. */
+  ScheduleTimes(StoredScheduleOrBuilder stored) {
+    this(stored.getStatus().getSchedule(), stored.getActiveSinceMs(), stored.getEarlierTimesList());
+  }
+
+  private ScheduleTimes(Schedule schedule, long activeSinceMs, List<Schedule> earlierTimes) {
     this.schedule = schedule;
+    this.activeSinceMs = activeSinceMs;
+    this.earlierTimes = earlierTimes.stream().map(ScheduleTimes::new).toList();
     try {
       cron =
           schedule.getCron().isEmpty()
@@ -56,7 +71,12 @@ final class ScheduleTimes {
     if (timeMs >= Tasks.NEVER_DUE_TIME_MS) {
       return NEVER;
     }
-    long afterMs = Math.max(timeMs, schedule.getStartTimeMs() - 1);
+    for (ScheduleTimes earlier : earlierTimes) {
+      if (timeMs < earlier.schedule.getEndTimeMs()) {
+        return earlier.findNextTime(timeMs);
+      }
+    }
+    long afterMs = Math.max(Math.max(timeMs, activeSinceMs), schedule.getStartTimeMs() - 1);
     long nextMs =
         cron == null
             ? (afterMs / schedule.getIntervalMs() + 1) * schedule.getIntervalMs()
@@ -82,8 +102,12 @@ final class ScheduleTimes {
     return lastMs;
   }
 
-  /** Sets the next times that the status shows. */
+  /** Drops the earlier times that the cursor has passed, and sets the next ones in the status. */
   StoredSchedule buildSchedule(StoredSchedule.Builder stored) {
+    while (stored.getEarlierTimesCount() > 0
+        && stored.getEarlierTimes(0).getEndTimeMs() <= stored.getCursorMs()) {
+      stored.removeEarlierTimes(0);
+    }
     ScheduleStatus.Builder status = stored.getStatusBuilder().clearNextTimesMs();
     for (long timeMs = status.getPaused() ? NEVER : findNextTime(stored.getCursorMs());
         timeMs != NEVER && status.getNextTimesMsCount() < 3;

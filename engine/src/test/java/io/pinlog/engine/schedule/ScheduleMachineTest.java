@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The rules for overlap and missed runs, on an hourly schedule. Hours count from its creation. */
 class ScheduleMachineTest implements ScheduleMachine.Host {
@@ -122,6 +123,49 @@ class ScheduleMachineTest implements ScheduleMachine.Host {
     runUntil(6.5);
     assertThat(formatStartedHours()).isEqualTo("1 3 5 6");
     assertThat(stored.getStatus().getMissedCount()).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {4, 1_500})
+  void pauseKeepsTheTimesThatWereDueBeforeIt(int dueCount) {
+    createSchedule("BUFFER_ALL", "ALL");
+    failure = Failures.createFailure(ErrorCode.LOGIC_FAILED, "bug");
+    runUntil(1.5);
+    ScheduleName name = Schedules.createName("job", "hourly");
+    var pause = PauseScheduleRequest.newBuilder().setSchedule(name);
+    // The stuck start keeps the schedule from reaching the later times.
+    for (int hour : List.of(dueCount, dueCount + 4)) {
+      timeMs = toTimeMs(hour + 0.5);
+      applyRequest(ScheduleRequest.newBuilder().setPause(pause));
+      timeMs = toTimeMs(hour + 3.5);
+      applyRequest(ScheduleRequest.newBuilder().setResume(name));
+    }
+    failure = null;
+    runUntil(dueCount + 8.5);
+
+    assertThat(startedHours)
+        .isEqualTo(
+            LongStream.concat(
+                    LongStream.rangeClosed(1, dueCount), LongStream.of(dueCount + 4, dueCount + 8))
+                .boxed()
+                .toList());
+    assertThat(stored.getEarlierTimesList()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ALL, 1 2 3 4 5 6 8, 0", "LATEST, 1 5 6 8, 3", "SKIP, 1 6 8, 4"})
+  void replacementKeepsTheTimesThatWereDueBeforeIt(
+      String rule, String expectedHours, long expectedMissedCount) {
+    createSchedule("BUFFER_ALL", rule);
+    runUntil(1.5);
+    timeMs = toTimeMs(5.5);
+    var request = PutScheduleRequest.newBuilder().setReplace(true);
+    request.setSchedule(stored.getStatus().getSchedule().toBuilder().setCron("0 */2 * * *"));
+    applyRequest(ScheduleRequest.newBuilder().setPut(request));
+    runUntil(8.5);
+
+    assertThat(formatStartedHours()).isEqualTo(expectedHours);
+    assertThat(stored.getStatus().getMissedCount()).isEqualTo(expectedMissedCount);
   }
 
   @Test

@@ -3,7 +3,6 @@ package io.pinlog.server.http;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Splitter;
-import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.QueryStringDecoder;
@@ -12,7 +11,9 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.server.forward.Forwarder;
 import io.pinlog.server.forward.ReleaseUpload;
 import java.net.URLDecoder;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.regex.MatchResult;
 import org.jspecify.annotations.Nullable;
@@ -58,11 +59,14 @@ record HttpCall(
       }
     }
     try {
-      return InputFields.parseQuery(
-          Maps.transformValues(
-              new QueryStringDecoder("?" + query, ISO_8859_1).parameters(),
-              values -> values.stream().map(HttpCall::decodeUtf8).toList()),
-          names);
+      Map<String, List<String>> parameters = new LinkedHashMap<>();
+      new QueryStringDecoder("?" + query, ISO_8859_1)
+          .parameters()
+          .forEach(
+              (name, values) ->
+                  parameters.put(
+                      decodeUtf8(name), values.stream().map(HttpCall::decodeUtf8).toList()));
+      return InputFields.parseQuery(parameters, names);
     } catch (IllegalArgumentException e) {
       throw createEncodingError(target.rawQuery(), e);
     }

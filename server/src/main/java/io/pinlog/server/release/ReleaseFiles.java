@@ -118,8 +118,12 @@ final class ReleaseFiles {
     }
   }
 
-  synchronized void deleteRelease(ByteString release) throws IOException {
+  synchronized void deleteCorruptCopy(ByteString release) throws IOException {
     Files.deleteIfExists(getPath(release, ".corrupt"));
+  }
+
+  synchronized void deleteRelease(ByteString release) throws IOException {
+    deleteCorruptCopy(release);
     Files.deleteIfExists(getPath(release, ".jar"));
   }
 

@@ -190,8 +190,25 @@ public final class ReleaseStore implements ScrubTarget, ReleaseMonitor, AutoClos
         throttle.awaitResult(fetchRelease(release, ""));
         report.addRepairs(problem);
       } catch (PinlogException e) {
-        report.addUnrepairedProblems(problem + ": " + e.getMessage());
+        if (isUnused(release)) {
+          files.deleteCorruptCopy(release);
+          report.addRepairs(problem + ", and is deleted because no application uses it");
+        } else {
+          report.addUnrepairedProblems(problem + ": " + e.getMessage());
+        }
       }
+    }
+  }
+
+  /** Returns false if that is unknown. A later deploy verifies its JAR, and uploads it again. */
+  private boolean isUnused(ByteString release) throws IOException {
+    try {
+      Set<ByteString> retained = retainedReleases.listReleases();
+      // Metadata that lacks a release in use is not evidence that any other release is unused.
+      return !retained.contains(release) && retained.containsAll(node.getReferencedReleases());
+    } catch (PinlogException e) {
+      LOG.warn("Cannot list the retained releases: {}", e.getMessage());
+      return false;
     }
   }
 

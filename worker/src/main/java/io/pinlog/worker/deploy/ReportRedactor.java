@@ -1,9 +1,11 @@
 package io.pinlog.worker.deploy;
 
+import com.google.common.base.Splitter;
 import com.google.common.collect.Streams;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.JobProgress;
@@ -12,6 +14,7 @@ import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.ShadowMismatch;
 import io.pinlog.api.v1.StreamFailure;
+import io.pinlog.api.v1.VersionChange;
 import io.pinlog.client.Futures;
 import io.pinlog.worker.deploy.plan.RolloutTransitions;
 import io.pinlog.worker.deploy.plan.Transition;
@@ -101,14 +104,19 @@ public final class ReportRedactor {
     // If the handoff was unfinished, a message about that precedes the reversal's.
     boolean quotesDeletedStream =
         rollout.getFailure().getMessage().contains(RolloutTransitions.REVERSAL_MESSAGE_PREFIX);
+    if (rollout.getPreparation().getFailuresCount() + rollout.getVerification().getFailuresCount()
+        == 0) {
+      // The error of a whole job names no stream.
+      quotesDeletedStream |= countStreamIds(rollout, rollout.getFailure()) > 0;
+    }
     if (rollout.hasPreparation()) {
-      quotesDeletedStream |= redactProgress(redacted.getPreparationBuilder());
+      quotesDeletedStream |= redactProgress(rollout, redacted.getPreparationBuilder());
     }
     if (rollout.hasVerification()) {
-      quotesDeletedStream |= redactProgress(redacted.getVerificationBuilder());
+      quotesDeletedStream |= redactProgress(rollout, redacted.getVerificationBuilder());
     }
     if (rollout.hasParking()) {
-      redactProgress(redacted.getParkingBuilder());
+      redactProgress(rollout, redacted.getParkingBuilder());
     }
     if (quotesDeletedStream && rollout.hasFailure()) {
       redacted.getFailureBuilder().setMessage(REPLACEMENT);
@@ -127,14 +135,26 @@ public final class ReportRedactor {
         .build();
   }
 
-  /** Drops the examples if one is of a deleted stream, and returns whether it has. */
-  private boolean redactProgress(JobProgress.Builder progress) {
-    if (Streams.concat(
-            progress.getFailuresList().stream().map(StreamFailure::getStreamId),
-            progress.getFieldChangesList().stream().map(FieldChange::getStreamId),
-            progress.getUnreplayableStreamIdsList().stream(),
-            progress.getDivergedStreamIdsList().stream())
-        .noneMatch(isDeleted)) {
+  /** A key may contain any character, so only the start of an ID can be recognized. */
+  private static long countStreamIds(Rollout rollout, Failure failure) {
+    return rollout.getChangesList().stream()
+        .map(VersionChange::getStreamType)
+        .distinct()
+        .mapToLong(type -> Splitter.on(type + "/").splitToStream(failure.getMessage()).count() - 1)
+        .sum();
+  }
+
+  /** Drops the examples if one may be of a deleted stream, and returns whether it has. */
+  private boolean redactProgress(Rollout rollout, JobProgress.Builder progress) {
+    // The failure of a gate quotes several streams, and names only the first.
+    if (progress.getFailuresList().stream()
+            .allMatch(failure -> countStreamIds(rollout, failure.getFailure()) <= 1)
+        && Streams.concat(
+                progress.getFailuresList().stream().map(StreamFailure::getStreamId),
+                progress.getFieldChangesList().stream().map(FieldChange::getStreamId),
+                progress.getUnreplayableStreamIdsList().stream(),
+                progress.getDivergedStreamIdsList().stream())
+            .noneMatch(isDeleted)) {
       return false;
     }
     progress.clearFailures().clearUnreplayableStreamIds().clearDivergedStreamIds();

@@ -105,6 +105,14 @@ public final class CpuShare {
     hasLongInputs = true;
   }
 
+  /** Lets the stream's inputs that have timed out run again, as long calls. */
+  public synchronized void forgetTimeouts(String streamId) {
+    longInputs.asMap().keySet().stream()
+        .filter(key -> key.streamId().equals(streamId))
+        .toList()
+        .forEach(key -> longInputs.put(key, Optional.empty()));
+  }
+
   /** Returns whether the input has been preempted. Throws its failure if it has timed out. */
   synchronized boolean checkInput(InputKey key) {
     Optional<Failure> timeout = longInputs.getIfPresent(key);

@@ -169,6 +169,12 @@ final class StreamActions {
 
   static GetWorkflowResponse unparkWorkflow(StreamSession session) {
     requireRecords(session);
+    // A timer that timed out on an overloaded node would park the stream again without running.
+    session
+        .services
+        .watchdog()
+        .getCpuShare(session.getDeployment().getApplication())
+        .forgetTimeouts(session.streamId);
     if (session.getHead().hasParking()) {
       try {
         StepExecution.begin(session);

@@ -26,6 +26,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ApplicationRepositoryTest {
   private final MetadataStateMachine machine = new MetadataStateMachine(new InMemoryHistoryStore());
@@ -125,6 +127,35 @@ class ApplicationRepositoryTest {
         .singleElement()
         .asString()
         .doesNotContain("claim/alice");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "claim/bob, claim/bob differs, false",
+    "claim/bob, claim/bob and claim/alice are behind, true",
+    "'', Stream claim/alice exceeds a limit, true"
+  })
+  void purgeRedactsAFailureThatQuotesAStreamWithoutNamingIt(
+      String namedStreamId, String message, boolean isRedacted) {
+    ApplicationState.Builder state = RolloutTransitions.createInitialState("a").toBuilder();
+    Rollout.Builder rollout = state.getRolloutBuilder();
+    rollout.getRequestBuilder().setApplication("a").setRequestId("takeover");
+    rollout.addChangesBuilder().setStreamType("claim");
+    Failure failure = Failure.newBuilder().setMessage(message).build();
+    if (!namedStreamId.isEmpty()) {
+      rollout
+          .getPreparationBuilder()
+          .addFailuresBuilder()
+          .setStreamId(namedStreamId)
+          .setFailure(failure);
+    }
+    repository.writeTransition(
+        repository.readState("a"), RolloutTransitions.failRollout(state.build(), failure));
+
+    new ReportRedactor(this::executeRequest, "claim/alice"::equals).redactReports();
+
+    assertThat(repository.findFinishedRollout(rollout.getRequest()).toString().contains(message))
+        .isEqualTo(!isRedacted);
   }
 
   @Test

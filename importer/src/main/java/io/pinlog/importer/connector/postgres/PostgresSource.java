@@ -202,7 +202,7 @@ public final class PostgresSource implements ChangeSource {
 
   @Override
   public boolean hasFeed(SourceOwner owner) {
-    return fence.readOpenFences(owner).isPresent() && hasPublication();
+    return fence.readOpenFences(owner).isPresent() && (hasPublication() || slot.isPresent());
   }
 
   @Override

@@ -45,6 +45,10 @@ final class ReplicationSlot {
     return "SELECT pg_create_logical_replication_slot('" + name + "', 'pgoutput');";
   }
 
+  boolean isPresent() {
+    return findState().isPresent();
+  }
+
   /** Waits for the running write transactions, and returns the LSN at which the feed starts. */
   long createIfAbsent() {
     if (findState().isEmpty()) {

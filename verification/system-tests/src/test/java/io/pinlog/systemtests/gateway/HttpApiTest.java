@@ -304,6 +304,7 @@ class HttpApiTest {
         .expectError(413, "LIMIT_EXCEEDED", "body");
     http.sendGet("/v1/streams/counter/a?from=-1").expectError(400, "INVALID_ARGUMENT", "from");
     http.sendGet("/v1/streams/counter/%FF").expectError(400, "INVALID_ARGUMENT", "UTF-8");
+    http.sendGet("/v1/streams/counter/a?%C3%A9=1").expectError(400, "INVALID_ARGUMENT", "é");
     http.sendGet("/v1/workflows/counter").expectError(400, "INVALID_ARGUMENT", "TYPE/KEY");
     http.sendGet("/v2/streams").expectError(404, "NOT_FOUND", "/v2/streams");
     assertThat(http.sendRawText("not an HTTP request\r\n\r\n")).startsWith("HTTP/1.1 400");

@@ -1,12 +1,14 @@
-package io.pinlog.systemtests.knownissues;
+package io.pinlog.systemtests.disk;
 
 import static io.pinlog.client.Futures.await;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
+import io.pinlog.client.DeployClient;
 import io.pinlog.client.ReleaseClient;
+import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.systemtests.ClusterExtension;
-import io.pinlog.systemtests.KnownIssue;
 import io.pinlog.testkit.ReleaseCompiler;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,7 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** No node fetches a JAR that was uploaded but never deployed, so its last copy can be damaged. */
-class UnusedReleaseIssueTest {
+class ReleaseScrubTest {
   private static final String SOURCE =
       """
       import io.pinlog.sdk.*;
@@ -31,18 +33,30 @@ class UnusedReleaseIssueTest {
       new ClusterExtension(options -> options.setNodeCount(1).setPartitionCount(1));
 
   @Test
-  @KnownIssue(symptom = "is not stored on any node")
-  void scrubSucceedsAfterTheLastCopyOfAnUnusedReleaseIsDamaged() throws IOException {
-    ByteString release =
-        await(
-            new ReleaseClient(CLUSTER.getClient())
-                .uploadRelease(ReleaseCompiler.compileRelease(SOURCE)));
+  void lossOfTheLastCopyFailsAScrubOnlyIfTheReleaseIsDeployed() throws IOException {
+    byte[] content = ReleaseCompiler.compileRelease(SOURCE);
+    ReleaseClient releases = new ReleaseClient(CLUSTER.getClient());
+    corruptRelease(await(releases.uploadRelease(content)));
+
+    assertThat(CLUSTER.runCommand("cluster", "scrub").requireSuccess().output())
+        .contains("no application uses it");
+    assertThat(CLUSTER.runCommand("cluster", "scrub").requireSuccess().output())
+        .contains(": 0 repaired");
+
+    Path jar = Files.write(CLUSTER.getCluster().getDirectory().resolve("unused.jar"), content);
+    await(new DeployClient(CLUSTER.getClient()).deployRelease(jar));
+    corruptRelease(Hashes.computeSha256(content));
+
+    CliProcess.Result result = CLUSTER.runCommand("cluster", "scrub");
+    assertThat(result.exitCode()).isNotZero();
+    assertThat(result.toString()).contains("is not stored on any node");
+  }
+
+  private static void corruptRelease(ByteString release) throws IOException {
     Path dataDirectory = CLUSTER.getCluster().getNodes().getFirst().getDataDirectory();
     Path jar = dataDirectory.resolve("releases", Hashes.formatHex(release) + ".jar");
     byte[] content = Files.readAllBytes(jar);
     content[0] ^= 1;
     Files.write(jar, content);
-
-    CLUSTER.runCommand("cluster", "scrub").requireSuccess();
   }
 }
