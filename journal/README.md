@@ -101,6 +101,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [Deploys that a pipeline can trust](pipeline-deploys.md) | Holds |
 | [Migrations name what they change](named-migrations.md) | Holds |
 | [Standby execution for takeovers](standby.md) | Holds |
+| [The long tail of a takeover](takeover-tail.md) | Holds |
 | [Rollbacks that stay, and checks of the state](rollback.md) | Holds |
 | [Schema registry and suppliers](schema-registry.md) | The suppliers are replaced by [bindings](bindings.md) |
 | [A table of bindings](bindings.md) | Holds |

@@ -10,11 +10,13 @@ import io.pinlog.api.Slots;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.HistoryStart;
+import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.VersionRelease;
 import io.pinlog.client.Futures;
+import io.pinlog.client.StoreClient;
 import io.pinlog.engine.MigrationDiff;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.WorkflowInstance;
@@ -40,6 +42,7 @@ import io.pinlog.worker.logic.ReleaseCache;
 import io.pinlog.worker.logic.VersionReleases;
 import io.pinlog.worker.ownership.OwnedApplication;
 import io.pinlog.worker.ownership.OwnedPartition;
+import io.pinlog.worker.stream.SnapshotAdvancer;
 import io.pinlog.worker.stream.Standby;
 import io.pinlog.worker.stream.StreamService;
 import java.util.List;
@@ -66,6 +69,7 @@ final class RuntimeContext implements WorkerContext {
   private final HistoryReplayer replayer;
   private final ComparingReplayer comparingReplayer;
   private final HistoryReplayer foregroundReplayer;
+  private final SnapshotAdvancer advancer;
 
   RuntimeContext(
       WorkerEnvironment environment,
@@ -78,7 +82,9 @@ final class RuntimeContext implements WorkerContext {
       HandlerExecutors handlers,
       StreamService streams,
       HistoryReplayer replayer,
-      HistoryReplayer foregroundReplayer) {
+      HistoryReplayer foregroundReplayer,
+      SnapshotAdvancer advancer) {
+    this.advancer = advancer;
     this.environment = environment;
     this.executor = executor;
     this.link = link;
@@ -292,8 +298,40 @@ final class RuntimeContext implements WorkerContext {
                 stream -> HistoryReplayer.createStart(stream.streamId(), stream.release())),
             (index, page, runner) -> startPreparation(preparations.get(index), page, runner),
             baselinesByHead);
-    return watchdog.runCalls(
+    return replayer.runCalls(
         runner -> results.stream().map(result -> createSummary(result, runner)).toList());
+  }
+
+  @Override
+  public SnapshotAdvancer getSnapshotAdvancer() {
+    return advancer;
+  }
+
+  @Override
+  public WorkerContext withLocalReplica(int groupId, long minAppliedIndex) {
+    RequestExecutor replica =
+        request -> {
+          if (!request.getStoreQuery().hasListStreams()
+              && !request.getStoreQuery().hasReadHistories()) {
+            return executor.execute(request);
+          }
+          Request.Builder query = request.toBuilder();
+          query.getStoreQueryBuilder().setMinAppliedIndex(minAppliedIndex);
+          return link.queryReplica(groupId, query.build());
+        };
+    return new RuntimeContext(
+        environment,
+        replica,
+        link,
+        owner,
+        partitions,
+        releases,
+        watchdog,
+        handlers,
+        streams,
+        replayer.withStore(new StoreClient(replica)),
+        foregroundReplayer,
+        advancer);
   }
 
   @Override

@@ -44,6 +44,7 @@ import io.pinlog.worker.standby.FailoverPreparation;
 import io.pinlog.worker.standby.StandbyService;
 import io.pinlog.worker.standby.StandbyStates;
 import io.pinlog.worker.stream.ShadowMismatch;
+import io.pinlog.worker.stream.SnapshotAdvancer;
 import io.pinlog.worker.stream.StreamListener;
 import io.pinlog.worker.stream.StreamService;
 import io.pinlog.worker.task.DeliveryReceiver;
@@ -129,7 +130,7 @@ public final class WorkerRuntime implements AutoCloseable {
     int coreCount = Runtime.getRuntime().availableProcessors();
     int backgroundCoreCount =
         Math.max(Math.min(2, coreCount), coreCount / CORES_PER_BACKGROUND_CORE);
-    throttle = new ReplayThrottle(environment);
+    throttle = new ReplayThrottle(environment, coreCount);
     HistoryReplayer backgroundReplayer =
         new HistoryReplayer(store, releases, watchdog, maxPageCount, backgroundCoreCount, throttle);
     StandbyStates standbyStates = new StandbyStates(environment, config.memoryBytes() / 6);
@@ -144,6 +145,9 @@ public final class WorkerRuntime implements AutoCloseable {
     HistoryReplayer foregroundReplayer =
         new HistoryReplayer(
             linkedStore, releases, watchdog, maxPageCount, maxPageCount, Runnable::run);
+    SnapshotAdvancer advancer =
+        new SnapshotAdvancer(
+            backgroundReplayer, link, cluster.executor(), config.nodeAddress(), environment);
     streams =
         new StreamService(
             link,
@@ -152,6 +156,7 @@ public final class WorkerRuntime implements AutoCloseable {
             watchdog,
             foregroundReplayer,
             backgroundReplayer,
+            advancer,
             throttle,
             standbyStates,
             new StreamEvents(),
@@ -172,7 +177,8 @@ public final class WorkerRuntime implements AutoCloseable {
             handlers,
             streams,
             backgroundReplayer,
-            foregroundReplayer);
+            foregroundReplayer,
+            advancer);
     workflowHandler =
         new WorkflowRequestHandler(
             partitions,

@@ -50,6 +50,10 @@ public final class JobPoller {
     return sumProgress();
   }
 
+  public long countUnfinishedPartitions() {
+    return progressByGroup.values().stream().filter(progress -> !progress.getFinished()).count();
+  }
+
   /** Asks unfinished partitions to stop. If a request is lost, its job expires instead. */
   public void cancelJob() {
     sendRequests(job.toBuilder().setCancel(Empty.getDefaultInstance()).build());

@@ -424,6 +424,16 @@ public final class PartitionStateMachine extends HistoryStateMachine {
 
   private StoreResponse.Builder answerStoreQuery(HistoryView view, Request request) {
     StoreQuery query = request.getStoreQuery();
+    if (query.getMinAppliedIndex() > 0) {
+      long appliedIndex = loadCatalog(view).toLogIndex(view.getAppliedIndex());
+      if (appliedIndex < query.getMinAppliedIndex()) {
+        throw createRefusal(
+            ErrorCode.UNAVAILABLE,
+            "Expected an applied index of at least %d, found %d",
+            query.getMinAppliedIndex(),
+            appliedIndex);
+      }
+    }
     SlotRange slots = readSlots(view);
     StoreResponse.Builder response = StoreResponse.newBuilder();
     return switch (query.getOperationCase()) {

@@ -67,7 +67,8 @@ final class StreamListing {
 
   private boolean matchesFilter(StoredStream stream) {
     StreamHead head = stream.getHead();
-    return head.getStreamId().startsWith(typePrefix)
+    return head.getNextPosition() >= request.getMinRecordCount()
+        && head.getStreamId().startsWith(typePrefix)
         && head.getStreamId().startsWith(request.getStreamIdPrefix())
         && (logicVersions.isEmpty() || logicVersions.contains(head.getPin().getLogicVersion()))
         && (statuses.isEmpty() || statuses.contains(head.getStatusValue()))

@@ -14,6 +14,7 @@ import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.VersionCounts;
 import io.pinlog.client.internal.JobPoller;
+import io.pinlog.worker.deploy.job.Waits;
 import io.pinlog.worker.deploy.plan.RolloutJobs;
 import io.pinlog.worker.deploy.plan.RolloutTransitions;
 import io.pinlog.worker.deploy.plan.Transition;
@@ -37,6 +38,12 @@ final class RolloutDriver implements AutoCloseable {
   private static final Duration UPGRADE_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
   private static final Duration FINALIZATION_RETRY_INTERVAL = Duration.ofHours(1);
+
+  /** Polling thousands of partitions five times a second would saturate a one-core coordinator. */
+  private static final long POLL_NANOS_PER_PARTITION = 500_000;
+
+  /** Between polls, the stored state is read this often, so that a rollback does not wait. */
+  private static final Duration STATE_READ_INTERVAL = Duration.ofMillis(200);
 
   private final WorkerEnvironment environment;
   private final String application;
@@ -122,6 +129,7 @@ final class RolloutDriver implements AutoCloseable {
         new JobPoller(executor, job, await(new ClusterClient(executor).listPartitions()));
     JobProgress progress = JobProgress.getDefaultInstance();
     CompletableFuture<VersionCounts> counts = null;
+    long nextPollNanos = environment.getNanoTime();
     while (true) {
       ApplicationRepository.StoredState stored = repository.readState(application);
       ApplicationState state = stored.state();
@@ -135,6 +143,8 @@ final class RolloutDriver implements AutoCloseable {
         if (RolloutJobs.isDecided(job, progress)) {
           writeTransition(
               stored, RolloutTransitions.completeJob(state, progress, environment.getTimeMs()));
+        } else if (nextPollNanos - environment.getNanoTime() > STATE_READ_INTERVAL.toNanos()) {
+          Waits.awaitCompletion(environment, new CompletableFuture<>(), STATE_READ_INTERVAL);
         } else {
           Rollout rollout = state.getRollout();
           if (counts == null && RolloutStarter.affectsStreams(rollout)) {
@@ -142,6 +152,10 @@ final class RolloutDriver implements AutoCloseable {
             counts = VersionCounts.fetchCounts(executor);
           }
           progress = poller.pollPartitions();
+          nextPollNanos =
+              environment.getNanoTime()
+                  + (job.hasReplay() ? poller.countUnfinishedPartitions() : 0)
+                      * POLL_NANOS_PER_PARTITION;
           if (counts != null && counts.state() == Future.State.SUCCESS) {
             rollout = RolloutStarter.addOpenCounts(rollout, counts.resultNow());
           }

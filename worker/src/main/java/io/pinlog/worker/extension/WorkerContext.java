@@ -17,6 +17,7 @@ import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.ReleaseCache;
 import io.pinlog.worker.logic.VersionReleases;
 import io.pinlog.worker.ownership.OwnedApplication;
+import io.pinlog.worker.stream.SnapshotAdvancer;
 import io.pinlog.worker.stream.Standby;
 import java.util.List;
 import java.util.Set;
@@ -157,6 +158,15 @@ public interface WorkerContext {
    */
   List<ReplaySummary> prepareStreams(
       List<Preparation> preparations, Function<StreamHead, List<ByteString>> baselinesByHead);
+
+  SnapshotAdvancer getSnapshotAdvancer();
+
+  /**
+   * Returns a context that lists and reads histories in this node's replica of {@code groupId}.
+   * Those reads fail with {@code UNAVAILABLE} until the replica has applied {@code
+   * minAppliedIndex}.
+   */
+  WorkerContext withLocalReplica(int groupId, long minAppliedIndex);
 
   /** Parks or unparks a stream that this worker owns, and returns whether it can run. */
   boolean resumeStream(String streamId);

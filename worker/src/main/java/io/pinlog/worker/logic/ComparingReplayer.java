@@ -111,7 +111,7 @@ public final class ComparingReplayer {
         replays.stream()
             .map(replay -> alignHeads(replay, baselines.get(replay.getHead().getStreamId())))
             .toList();
-    return watchdog.runCalls(
+    return replayer.runCalls(
         runner ->
             alignedReplays.stream()
                 .map(

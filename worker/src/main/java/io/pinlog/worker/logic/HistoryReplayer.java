@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +74,21 @@ public final class HistoryReplayer {
         Math.clamp(Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_FIRST_PAGE, 64, 4096);
     this.firstPageLimiter = new RequestLimiter(maxFirstPageCount);
     this.pagePermits = new Semaphore(maxPageCount, true);
+  }
+
+  private HistoryReplayer(HistoryReplayer original, StoreClient store) {
+    this.store = store;
+    releases = original.releases;
+    watchdog = original.watchdog;
+    firstPageLimiter = original.firstPageLimiter;
+    pagePermits = original.pagePermits;
+    corePermits = original.corePermits;
+    throttle = original.throttle;
+  }
+
+  /** Returns a replayer that reads from {@code otherStore}, and shares this one's limits. */
+  public HistoryReplayer withStore(StoreClient otherStore) {
+    return new HistoryReplayer(this, otherStore);
   }
 
   /** Returns whether {@code error} means that a release cannot reproduce a history. */
@@ -153,7 +169,7 @@ public final class HistoryReplayer {
   }
 
   /** Runs {@link LogicWatchdog#runCalls} on one of this replayer's cores. */
-  private <T> T runCalls(Function<LogicRunner, T> caller) {
+  public <T> T runCalls(Function<LogicRunner, T> caller) {
     corePermits.acquireUninterruptibly();
     try {
       CompletableFuture<T> result = new CompletableFuture<>();
@@ -285,6 +301,10 @@ public final class HistoryReplayer {
       return head;
     }
 
+    public long getRemainingRecordCount() {
+      return endPosition - state.getInstance().getNextPosition();
+    }
+
     /** Returns the approximate JSON size of the state so far. */
     long measureStateBytes(LogicRunner runner) {
       return runner
@@ -295,10 +315,15 @@ public final class HistoryReplayer {
 
     /** Replays the remaining pages. Records that were appended after the head are not read. */
     public HydratedState replayToHead() {
-      while (state.getInstance().getNextPosition() < endPosition) {
+      return replayWhile(() -> true);
+    }
+
+    /** Like {@link #replayToHead}, but reads no further page once {@code condition} is false. */
+    public HydratedState replayWhile(BooleanSupplier condition) {
+      while (getRemainingRecordCount() > 0 && condition.getAsBoolean()) {
         pagePermits.acquireUninterruptibly();
         try {
-          replayPages();
+          replayPages(condition);
         } finally {
           pagePermits.release();
         }
@@ -307,13 +332,15 @@ public final class HistoryReplayer {
     }
 
     /** Reads each page while the one before it replays, until another history needs the permit. */
-    private void replayPages() {
+    private void replayPages(BooleanSupplier condition) {
       long position = state.getInstance().getNextPosition();
       for (var next = startPage(position); next != null; ) {
         List<ByteString> page = Futures.await(next);
         position += page.size();
         next =
-            position < endPosition && !pagePermits.hasQueuedThreads() ? startPage(position) : null;
+            position < endPosition && !pagePermits.hasQueuedThreads() && condition.getAsBoolean()
+                ? startPage(position)
+                : null;
         runCalls(runner -> applyRecords(FirstPage.parseRecords(page), runner));
       }
     }

@@ -20,7 +20,7 @@ public final class ReplayThrottle implements Executor {
   private static final long NOMINAL_PAGE_NANOS = 2_000_000;
 
   /** A longer page has probably waited, for a download or for logic that timed out. */
-  private static final long MAX_PAGE_NANOS = 50_000_000;
+  private static final long MAX_PAGE_NANOS = 100_000_000;
 
   /** Leaves replay a tenth of the time, so jobs advance on a saturated machine too. */
   static final long MAX_INTERVAL_NANOS = 10 * NOMINAL_PAGE_NANOS;
@@ -34,11 +34,21 @@ public final class ReplayThrottle implements Executor {
   /** Below this mean latency of appends, the interval is at most the moderate one. */
   private static final long MAX_MODERATE_LATENCY_NANOS = 100_000_000;
 
+  /** Leaves replay a thirtieth of the time. Other replicas then finish this node's jobs. */
+  static final long SEVERE_INTERVAL_NANOS = 30 * NOMINAL_PAGE_NANOS;
+
+  /** From this mean latency of appends, the interval is at least the maximum one. */
+  private static final long MIN_SEVERE_LATENCY_NANOS = 300_000_000;
+
   /** Requests wait this long in the store only if the worker has a full window. */
   private static final long MAX_QUEUE_DELAY_NANOS = 20_000_000;
 
   private static final long INITIAL_INTERVAL_NANOS = 4_000_000;
   private static final double MIN_TOLERANCE_NANOS = 4e6;
+
+  /** On few cores, steps wait for whole pages even if replay uses only idle time. */
+  private static final double ONE_CORE_TOLERANCE_NANOS = 32e6;
+
   private static final double INTERVAL_DECAY = 0.85;
   private static final double PAGE_WEIGHT = 0.25;
   private static final double BASELINE_WEIGHT = 0.05;
@@ -46,9 +56,11 @@ public final class ReplayThrottle implements Executor {
   /** Small, so that the JIT compilation at the start of a job does not become the baseline. */
   private static final double CONGESTED_BASELINE_WEIGHT = 0.01;
 
+  private static final long MIN_ACTIVITY_NANOS = 250_000_000;
   private static final long IDLE_NANOS = 1_000_000_000;
 
   private final WorkerEnvironment environment;
+  private final double toleranceNanos;
   private long windowStartNanos;
   private long latencySumNanos;
   private int appendCount;
@@ -57,13 +69,16 @@ public final class ReplayThrottle implements Executor {
   private double meanPageNanos;
   private long intervalNanos;
   private long nextPageNanos;
+  private long activityEndNanos;
   private volatile long queueDelayNanos;
   private long queueDelaySumNanos;
 
-  public ReplayThrottle(WorkerEnvironment environment) {
+  public ReplayThrottle(WorkerEnvironment environment, int coreCount) {
     this.environment = environment;
+    toleranceNanos = Math.max(MIN_TOLERANCE_NANOS, ONE_CORE_TOLERANCE_NANOS / coreCount);
     windowStartNanos = environment.getNanoTime();
     nextPageNanos = windowStartNanos - IDLE_NANOS;
+    activityEndNanos = windowStartNanos;
   }
 
   public void setQueueDelay(long delayNanos) {
@@ -72,6 +87,8 @@ public final class ReplayThrottle implements Executor {
 
   public synchronized void recordAppend(long startNanos, long nowNanos) {
     closeWindow(nowNanos);
+    // Slow appends end in bursts, so a window without one does not show that the node is idle.
+    activityEndNanos = nowNanos + Math.max(MIN_ACTIVITY_NANOS, 4 * (nowNanos - startNanos));
     latencySumNanos += nowNanos - startNanos;
     queueDelaySumNanos += queueDelayNanos;
     appendCount++;
@@ -114,7 +131,11 @@ public final class ReplayThrottle implements Executor {
     if (nowNanos - windowStartNanos < WINDOW_NANOS) {
       return;
     }
-    intervalNanos = appendCount == 0 ? 0 : computeInterval((double) latencySumNanos / appendCount);
+    if (appendCount > 0) {
+      intervalNanos = computeInterval((double) latencySumNanos / appendCount);
+    } else if (nowNanos - activityEndNanos >= 0) {
+      intervalNanos = 0;
+    }
     windowStartNanos = nowNanos;
     latencySumNanos = 0;
     queueDelaySumNanos = 0;
@@ -132,7 +153,10 @@ public final class ReplayThrottle implements Executor {
     } else if (pageCount == 0 || intervalNanos >= maxIntervalNanos) {
       baselineNanos += CONGESTED_BASELINE_WEIGHT * (meanNanos - baselineNanos);
     }
-    if (queueDelaySumNanos / appendCount > MAX_QUEUE_DELAY_NANOS) {
+    boolean isCongested = meanNanos > baselineNanos + Math.max(toleranceNanos, baselineNanos / 2);
+    if (meanNanos >= MIN_SEVERE_LATENCY_NANOS) {
+      return isCongested ? SEVERE_INTERVAL_NANOS : MAX_INTERVAL_NANOS;
+    } else if (queueDelaySumNanos / appendCount > MAX_QUEUE_DELAY_NANOS) {
       return MAX_INTERVAL_NANOS;
     } else if (pageCount == 0 && windowStartNanos - nextPageNanos > 0) {
       return INITIAL_INTERVAL_NANOS;
@@ -141,7 +165,7 @@ public final class ReplayThrottle implements Executor {
     long effectiveIntervalNanos =
         Math.max(
             intervalNanos, (long) (WINDOW_NANOS / computePageFactor() / Math.max(1, pageCount)));
-    return meanNanos > baselineNanos + Math.max(MIN_TOLERANCE_NANOS, baselineNanos / 2)
+    return isCongested
         ? Math.min(2 * effectiveIntervalNanos, maxIntervalNanos)
         : (long) (INTERVAL_DECAY * intervalNanos);
   }

@@ -116,8 +116,12 @@ public final class Standby {
     return lags;
   }
 
+  public boolean followsStream(StreamHead head) {
+    return isRunning() && !head.hasParking() && !targets.getRelease(head).isEmpty();
+  }
+
   /** Queues a stream that has advanced to {@code head} without a standby state. Does not block. */
-  void queueStream(StreamHead head) {
+  public void queueStream(StreamHead head) {
     if (!unreplayableStreamIds.contains(head.getStreamId())) {
       synchronized (queuedStreams) {
         if (queuedStreams.size() < MAX_TRACKED_STREAM_COUNT) {

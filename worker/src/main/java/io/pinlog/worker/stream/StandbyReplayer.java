@@ -30,9 +30,12 @@ final class StandbyReplayer {
   private final StreamScheduler scheduler;
   private final StreamServices services;
   private final HistoryReplayer backgroundReplayer;
+  private final SnapshotAdvancer advancer;
   private final Semaphore unthrottledPermit = new Semaphore(1, true);
 
-  StandbyReplayer(StreamScheduler scheduler, HistoryReplayer backgroundReplayer) {
+  StandbyReplayer(
+      StreamScheduler scheduler, HistoryReplayer backgroundReplayer, SnapshotAdvancer advancer) {
+    this.advancer = advancer;
     this.scheduler = scheduler;
     this.services = scheduler.services;
     this.backgroundReplayer = backgroundReplayer;
@@ -47,12 +50,14 @@ final class StandbyReplayer {
       OwnedPartition partition, List<HistoryStart> streams, Consumer<String> unstorableIds) {
     List<HistoryStart> starts = listUnfollowedStreams(partition, streams);
     List<CompletableFuture<?>> writes = new ArrayList<>();
-    for (HistoryReplayer.Replay replay :
-        backgroundReplayer.startReplays(
-            starts,
-            (index, page, runner) ->
-                backgroundReplayer.startRehydration(
-                    page, starts.get(index).getRelease(), runner))) {
+    List<HistoryReplayer.Replay> replays = startReplays(starts);
+    for (int index = 0; index < replays.size(); index++) {
+      HistoryReplayer.Replay replay = replays.get(index);
+      if (replay.getRemainingRecordCount() > SnapshotAdvancer.MAX_TAIL_RECORD_COUNT) {
+        HistoryStart start = starts.get(index);
+        advancer.advanceSnapshot(partition.getGroupId(), replay.getHead(), start.getRelease());
+        replay = startReplays(List.of(start)).getFirst();
+      }
       HydratedState state = replay.replayToHead();
       replayTail(state);
       boolean isUnstorable = false;
@@ -81,6 +86,13 @@ final class StandbyReplayer {
       }
     }
     writes.forEach(Futures::await);
+  }
+
+  private List<HistoryReplayer.Replay> startReplays(List<HistoryStart> starts) {
+    return backgroundReplayer.startReplays(
+        starts,
+        (index, page, runner) ->
+            backgroundReplayer.startRehydration(page, starts.get(index).getRelease(), runner));
   }
 
   /**

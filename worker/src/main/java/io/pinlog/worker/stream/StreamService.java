@@ -64,6 +64,7 @@ public final class StreamService {
       LogicWatchdog watchdog,
       HistoryReplayer replayer,
       HistoryReplayer backgroundReplayer,
+      SnapshotAdvancer advancer,
       ReplayThrottle throttle,
       StandbyStates standbyStates,
       StreamListener listener,
@@ -87,7 +88,7 @@ public final class StreamService {
     StreamCache cache = new StreamCache(memoryBytes / 3);
     releases.setEvictionListener(cache::removeStreamsOfRelease);
     scheduler = new StreamScheduler(services, cache);
-    standbyReplayer = new StandbyReplayer(scheduler, backgroundReplayer);
+    standbyReplayer = new StandbyReplayer(scheduler, backgroundReplayer, advancer);
   }
 
   /** Returns whether {@code deployment} is newer than any parking, and the stream can run in it. */

@@ -6,7 +6,7 @@ import io.pinlog.worker.environment.SystemEnvironment;
 import org.junit.jupiter.api.Test;
 
 class ReplayThrottleTest {
-  private final ReplayThrottle throttle = new ReplayThrottle(new SystemEnvironment());
+  private final ReplayThrottle throttle = new ReplayThrottle(new SystemEnvironment(), 8);
   private long nowNanos = System.nanoTime();
 
   @Test
@@ -62,14 +62,36 @@ class ReplayThrottleTest {
     assertThat(runWindows(10, 20)).isEqualTo(ReplayThrottle.MODERATE_INTERVAL_NANOS);
   }
 
+  @Test
+  void windowWithoutAnAppendKeepsTheIntervalWhileSlowAppendsMayBeInFlight() {
+    runWindows(10, 5);
+    runWindows(10, 200);
+
+    nowNanos += 10 * ReplayThrottle.WINDOW_NANOS;
+    assertThat(measureInterval()).isEqualTo(ReplayThrottle.MAX_INTERVAL_NANOS);
+    nowNanos += 10 * ReplayThrottle.WINDOW_NANOS;
+    assertThat(measureInterval()).isZero();
+  }
+
+  @Test
+  void verySlowAppendsLimitReplayEvenAsTheBaseline() {
+    runWindows(10, 5);
+    assertThat(runWindows(3, 600)).isEqualTo(ReplayThrottle.SEVERE_INTERVAL_NANOS);
+    assertThat(runWindows(1_000, 600)).isEqualTo(ReplayThrottle.MAX_INTERVAL_NANOS);
+  }
+
+  private long measureInterval() {
+    long delayNanos = throttle.reservePage(nowNanos);
+    return throttle.reservePage(nowNanos) - delayNanos;
+  }
+
   /** Returns the last interval between two pages. */
   private long runWindows(int windowCount, long appendLatencyMs) {
     long intervalNanos = 0;
     for (int window = 0; window < windowCount; window++) {
       nowNanos += ReplayThrottle.WINDOW_NANOS;
       throttle.recordAppend(nowNanos - appendLatencyMs * 1_000_000, nowNanos);
-      throttle.reservePage(nowNanos);
-      intervalNanos = throttle.reservePage(nowNanos);
+      intervalNanos = measureInterval();
     }
     return intervalNanos;
   }

@@ -30,7 +30,12 @@ final class HandoffGate implements StreamTask {
       return Optional.empty();
     }
     scan.processStreams(
-        standby.getTargets().createFilter().addStatuses(StreamStatus.STREAM_OPEN).build(),
+        standby
+            .getTargets()
+            .createFilter()
+            .addStatuses(StreamStatus.STREAM_OPEN)
+            .setMinRecordCount(Standby.TARGET_LAG_RECORD_COUNT)
+            .build(),
         new HandoffGate(standby));
     if (!standby.isRunning()) {
       throw new PinlogException(
@@ -45,10 +50,7 @@ final class HandoffGate implements StreamTask {
 
   @Override
   public boolean selectsStream(StreamHead head) {
-    return standby.isRunning()
-        && head.getNextPosition() > Standby.TARGET_LAG_RECORD_COUNT
-        && !head.hasParking()
-        && !standby.getTargets().getRelease(head).isEmpty();
+    return head.getNextPosition() > Standby.TARGET_LAG_RECORD_COUNT && standby.followsStream(head);
   }
 
   @Override

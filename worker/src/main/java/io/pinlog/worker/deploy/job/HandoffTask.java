@@ -100,6 +100,11 @@ final class HandoffTask implements StreamTask {
 
   /** The withdrawn release wrote until the handoff, so a preparation's result is outdated. */
   private List<StreamResult> replayStreams(List<StreamHead> heads) {
+    heads.forEach(
+        head ->
+            context
+                .getSnapshotAdvancer()
+                .advanceSnapshot(groupId, head, restoredTargets.getRelease(head)));
     List<ReplaySummary> summaries =
         context.prepareStreams(
             WorkerContext.Preparation.createAll(heads, restoredTargets), this::listBaselines);

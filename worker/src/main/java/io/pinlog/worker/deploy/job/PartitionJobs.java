@@ -1,5 +1,7 @@
 package io.pinlog.worker.deploy.job;
 
+import static io.pinlog.client.Futures.await;
+
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.Slots;
@@ -8,14 +10,21 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.HandoffJob;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.JobRequest;
+import io.pinlog.api.v1.ListStreamsRequest;
+import io.pinlog.api.v1.ListStreamsResponse;
 import io.pinlog.api.v1.ReplayJob;
+import io.pinlog.api.v1.ReplicaReplayJob;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StreamFailure;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.internal.Partitions;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.stream.Standby;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +52,9 @@ public final class PartitionJobs {
   /** A replay task is a batch of streams. */
   private static final int MAX_REPLAY_CONCURRENCY = 16;
 
+  private static final int MIN_EARLY_RECORD_COUNT = 16_384;
+  private static final int MAX_EARLY_STREAM_COUNT = 8;
+
   private record JobKey(int groupId, SlotRange slots, String jobId) {}
 
   private static final class RunningJob {
@@ -51,6 +63,7 @@ public final class PartitionJobs {
     final AtomicBoolean polled = new AtomicBoolean(true);
     volatile Supplier<JobProgress> progress = JobProgress::getDefaultInstance;
     volatile @Nullable PinlogException error;
+    boolean isOwnReplay;
   }
 
   private final WorkerContext context;
@@ -91,6 +104,9 @@ public final class PartitionJobs {
       cancelJob(key);
       return JobProgress.getDefaultInstance();
     }
+    if (request.hasReplicaReplay() && isBusyWithOwnReplay(key)) {
+      return JobProgress.getDefaultInstance();
+    }
     RunningJob job = findOrStartJob(key, request);
     job.polled.set(true);
     Waits.awaitCompletion(context.getEnvironment(), job.end, POLL_DURATION);
@@ -100,6 +116,12 @@ public final class PartitionJobs {
       throw error;
     }
     return job.progress.get();
+  }
+
+  /** Returns false once the job {@code key} has started. */
+  private synchronized boolean isBusyWithOwnReplay(JobKey key) {
+    return !jobs.containsKey(key)
+        && jobs.values().stream().anyMatch(job -> job.isOwnReplay && !job.end.isDone());
   }
 
   private synchronized RunningJob findOrStartJob(JobKey key, JobRequest request) {
@@ -119,6 +141,7 @@ public final class PartitionJobs {
           ErrorCode.OVERLOADED, "This worker already runs " + MAX_RUNNING_JOB_COUNT + " jobs");
     }
     RunningJob job = new RunningJob();
+    job.isOwnReplay = request.hasReplay();
     job.progress = () -> StreamScan.markUncounted(request.getCheckpoint());
     jobs.put(key, job);
     job.threads.execute(() -> runJob(key, job, request));
@@ -130,25 +153,9 @@ public final class PartitionJobs {
     long startNanos = context.getEnvironment().getNanoTime();
     try {
       context.yieldToFailoverBacklog();
-      boolean replays = request.hasReplay() || request.getHandoff().getRestoredTargetsCount() > 0;
-      StreamScan scan =
-          createScan(key, job, replays ? replayPermits : writePermits, request.getCheckpoint());
-      job.progress = scan::getLiveProgress;
-      switch (request.getJobCase()) {
-        case REPLAY -> runReplay(key, job, request.getReplay(), scan);
-        case MIGRATION ->
-            new MigrationTask(context, key.jobId(), request.getMigration()).migrateStreams(scan);
-        case HANDOFF -> runHandoff(key, job, request.getHandoff(), scan);
-        case COLLECT_SNAPSHOTS ->
-            scan.setRecordCount(
-                SnapshotCollector.collectSnapshots(
-                    context, scan.getPartitionStore(), key.groupId(), applications));
-        case CANCEL, JOB_NOT_SET ->
-            throw new PinlogException(
-                ErrorCode.INVALID_ARGUMENT, "Job " + key.jobId() + " has no known operation");
-      }
       JobProgress outcome =
-          scan.getProgress().toBuilder().setFinished(true).clearEstimatedRemainingMs().build();
+          (request.hasReplay() ? runReplay(key, job, request) : runScan(key, job, request))
+              .toBuilder().setFinished(true).clearEstimatedRemainingMs().build();
       job.progress = () -> outcome;
       if (outcome.getStreamCount() > 0) {
         LOG.info(
@@ -173,23 +180,98 @@ public final class PartitionJobs {
     }
   }
 
+  private JobProgress runScan(JobKey key, RunningJob job, JobRequest request) {
+    if (request.hasReplicaReplay()) {
+      return runReplicaReplay(job, request.getReplicaReplay(), request.getCheckpoint());
+    }
+    Semaphore permits =
+        request.getHandoff().getRestoredTargetsCount() > 0 ? replayPermits : writePermits;
+    StreamScan scan = createScan(context, key, job.threads, permits, request.getCheckpoint());
+    job.progress = scan::getLiveProgress;
+    switch (request.getJobCase()) {
+      case MIGRATION ->
+          new MigrationTask(context, key.jobId(), request.getMigration()).migrateStreams(scan);
+      case HANDOFF -> runHandoff(key, job, request.getHandoff(), scan);
+      case COLLECT_SNAPSHOTS ->
+          scan.setRecordCount(
+              SnapshotCollector.collectSnapshots(
+                  context, scan.getPartitionStore(), key.groupId(), applications));
+      case ADVANCE_SNAPSHOT -> context.getSnapshotAdvancer().runJob(request.getAdvanceSnapshot());
+      case REPLAY, REPLICA_REPLAY, CANCEL, JOB_NOT_SET ->
+          throw new PinlogException(
+              ErrorCode.INVALID_ARGUMENT, "Job " + key.jobId() + " has no known operation");
+    }
+    return scan.getProgress();
+  }
+
+  private JobProgress runReplicaReplay(
+      RunningJob job, ReplicaReplayJob copy, JobProgress checkpoint) {
+    WorkerContext replica = context.withLocalReplica(copy.getGroupId(), copy.getMinAppliedIndex());
+    JobKey source = new JobKey(copy.getGroupId(), copy.getSlots(), "");
+    StreamScan scan = createScan(replica, source, job.threads, replayPermits, checkpoint);
+    job.progress = scan::getLiveProgress;
+    new ReplayTask(replica, copy.getGroupId(), copy.getReplay()).replayStreams(scan);
+    return scan.getProgress();
+  }
+
   /** A preparation leaves a standby running until the handoff, and ends with the gate. */
-  private void runReplay(JobKey key, RunningJob job, ReplayJob replay, StreamScan scan) {
+  private JobProgress runReplay(JobKey key, RunningJob job, JobRequest request) {
+    ReplayJob replay = request.getReplay();
     Standby standby =
         replay.getWriteSnapshots() && !replay.getDryRun() && replay.getTargetsCount() > 0
             ? standbys.findOrStartStandby(key.groupId(), replay.getTargetsList())
             : null;
-    new ReplayTask(context, key.groupId(), replay).replayStreams(scan);
+    RedundantReplay scans =
+        new RedundantReplay(
+            context,
+            key.jobId(),
+            ReplicaReplayJob.newBuilder()
+                .setGroupId(key.groupId())
+                .setSlots(key.slots())
+                .setReplay(replay)
+                .build(),
+            request.getCheckpoint(),
+            (threads, checkpoint) -> createScan(context, key, threads, replayPermits, checkpoint));
+    job.progress = scans::getLiveProgress;
+    if (standby != null) {
+      job.threads.execute(() -> queueLongestStreams(key, standby));
+    }
+    JobProgress.Builder outcome = scans.replayStreams().toBuilder();
     if (standby == null) {
-      return;
+      return outcome.build();
     }
     // Nothing refuses a rollback, so its handoff runs the gate.
-    if (scan.getProgress().getFailureCount() == 0 && !replay.getReportOnly()) {
-      runGate(key, job, standby).ifPresent(scan::addFailure);
+    if (outcome.getFailureCount() == 0 && !replay.getReportOnly()) {
+      runGate(key, job, standby).ifPresent(lag -> outcome.setFailureCount(1).addFailures(lag));
     }
-    if (scan.getProgress().getFailureCount() > 0) {
+    if (outcome.getFailureCount() > 0) {
       standby.stopFollowing();
     }
+    return outcome.build();
+  }
+
+  /** One history is replayed in order, so the longest ones must not wait for the scan. */
+  private void queueLongestStreams(JobKey key, Standby standby) {
+    ListStreamsRequest.Builder request =
+        standby
+            .getTargets()
+            .createFilter()
+            .addStatuses(StreamStatus.STREAM_OPEN)
+            .setMinRecordCount(MIN_EARLY_RECORD_COUNT);
+    StoreClient store = new StoreClient(context.getExecutor());
+    List<StreamHead> heads = new ArrayList<>();
+    try {
+      do {
+        ListStreamsResponse page = await(store.listStreams(key.groupId(), request.build()));
+        page.getHeadsList().stream().filter(standby::followsStream).forEach(heads::add);
+        heads.sort(Comparator.comparingLong(StreamHead::getNextPosition).reversed());
+        heads.subList(Math.min(heads.size(), MAX_EARLY_STREAM_COUNT), heads.size()).clear();
+        request.setCursor(page.getCursor());
+      } while (!request.getCursor().isEmpty());
+    } catch (PinlogException e) {
+      LOG.debug("Job {}: cannot list the longest histories", key, e);
+    }
+    heads.forEach(standby::queueStream);
   }
 
   /** The generation is committed, so the gate can delay the handoff but not refuse it. */
@@ -209,17 +291,22 @@ public final class PartitionJobs {
   private Optional<StreamFailure> runGate(JobKey key, RunningJob job, Standby standby) {
     standby.drainQueue();
     return HandoffGate.measurePartition(
-        standby, createScan(key, job, replayPermits, JobProgress.getDefaultInstance()));
+        standby,
+        createScan(context, key, job.threads, replayPermits, JobProgress.getDefaultInstance()));
   }
 
-  private StreamScan createScan(
-      JobKey key, RunningJob job, Semaphore batchPermits, JobProgress checkpoint) {
+  private static StreamScan createScan(
+      WorkerContext context,
+      JobKey key,
+      ExecutorService threads,
+      Semaphore batchPermits,
+      JobProgress checkpoint) {
     return new StreamScan(
         context.getEnvironment(),
         new StoreClient(Partitions.requireSlots(context.getExecutor(), key.slots())),
         key.groupId(),
         batchPermits,
-        job.threads,
+        threads,
         checkpoint);
   }
 

@@ -185,6 +185,13 @@ final class ReplayTask implements StreamTask {
   }
 
   private List<ReplaySummary> prepareStreams(List<StreamHead> heads) {
+    if (!job.getDryRun()) {
+      heads.forEach(
+          head ->
+              context
+                  .getSnapshotAdvancer()
+                  .advanceSnapshot(groupId, head, targets.getRelease(head)));
+    }
     List<ReplaySummary> summaries =
         context.prepareStreams(
             WorkerContext.Preparation.createAll(heads, targets), this::listBaselines);

@@ -12,7 +12,6 @@ import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.ListStreamsResponse;
 import io.pinlog.api.v1.PartitionState;
-import io.pinlog.api.v1.StreamFailure;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.internal.JobPoller;
@@ -125,11 +124,6 @@ public final class StreamScan {
 
   void setMinDuration(Duration duration) {
     minDuration = duration;
-  }
-
-  /** Adds the failure of a stream that has already been counted. */
-  void addFailure(StreamFailure failure) {
-    progress.setFailureCount(progress.getFailureCount() + 1).addFailures(failure);
   }
 
   void setRecordCount(long recordCount) {

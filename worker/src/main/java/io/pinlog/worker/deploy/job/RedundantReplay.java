@@ -1,0 +1,173 @@
+package io.pinlog.worker.deploy.job;
+
+import static io.pinlog.client.Futures.await;
+
+import io.pinlog.api.v1.JobProgress;
+import io.pinlog.api.v1.JobRequest;
+import io.pinlog.api.v1.ReplicaReplayJob;
+import io.pinlog.client.StoreClient;
+import io.pinlog.worker.environment.WorkerEnvironment;
+import io.pinlog.worker.extension.WorkerContext;
+import io.pinlog.worker.replay.ReplicaJobs;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Replays a partition's streams on its leader and, if that is slow, on the other replicas that have
+ * finished their own partitions. The leader stops while a replica is ahead, which leaves its CPU
+ * time to steps, and takes the first result (journal/takeover-tail.md).
+ *
+ * <p>A replica's failures are ignored, so only the leader can refuse a rollout.
+ */
+final class RedundantReplay {
+  private static final Logger LOG = LoggerFactory.getLogger(RedundantReplay.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** Earlier estimates include the loading of the release. */
+  private static final Duration MIN_LOCAL_DURATION = Duration.ofSeconds(2);
+
+  /** With less remaining, a replica would finish no sooner. */
+  private static final Duration MIN_REMAINING_DURATION = Duration.ofSeconds(3);
+
+  /** The leader continues from a replica's checkpoint if that has not advanced for this long. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
+
+  private record LocalScan(
+      StreamScan scan, ExecutorService threads, CompletableFuture<JobProgress> result) {}
+
+  private final WorkerContext context;
+  private final WorkerEnvironment environment;
+  private final String jobId;
+  private final BiFunction<ExecutorService, JobProgress, StreamScan> scanFactory;
+  private ReplicaReplayJob job;
+
+  /** Null while a replica is ahead. */
+  private volatile @Nullable LocalScan local;
+
+  /** Where the next local scan starts. */
+  private volatile JobProgress checkpoint;
+
+  private long checkpointNanos;
+
+  /** {@code job} needs no {@code min_applied_index}. */
+  RedundantReplay(
+      WorkerContext context,
+      String jobId,
+      ReplicaReplayJob job,
+      JobProgress checkpoint,
+      BiFunction<ExecutorService, JobProgress, StreamScan> scanFactory) {
+    this.context = context;
+    this.jobId = jobId;
+    this.job = job;
+    this.checkpoint = StreamScan.markUncounted(checkpoint);
+    this.scanFactory = scanFactory;
+    environment = context.getEnvironment();
+  }
+
+  /** Any thread may call it. */
+  JobProgress getLiveProgress() {
+    LocalScan current = local;
+    return current == null ? checkpoint : current.scan().getLiveProgress();
+  }
+
+  /** Blocks until every stream has been replayed, and returns the outcome. */
+  JobProgress replayStreams() {
+    long startNanos = environment.getNanoTime();
+    startLocalScan();
+    try (ReplicaJobs replicas =
+        context.getSnapshotAdvancer().createReplicaJobs(job.getGroupId(), jobId)) {
+      while (true) {
+        LocalScan current = local;
+        CompletableFuture<JobProgress> result =
+            current == null ? new CompletableFuture<>() : current.result();
+        Waits.awaitCompletion(environment, result, POLL_INTERVAL);
+        if (result.isDone()) {
+          return await(result);
+        }
+        if (job.getMinAppliedIndex() == 0 && isSlow(environment.getNanoTime() - startNanos)) {
+          job = job.toBuilder().setMinAppliedIndex(readAppliedIndex()).build();
+          replicas.startJobs(createRequest());
+        }
+        for (JobProgress report : replicas.pollJobs(createRequest())) {
+          if (report.getFailureCount() == 0 && report.getFinished()) {
+            LOG.info("Partition {}: another replica has completed {}", job.getGroupId(), jobId);
+            return report;
+          } else if (report.getFailureCount() == 0) {
+            adoptIfAhead(report);
+          }
+        }
+        if (local == null
+            && (!replicas.hasRunningJob()
+                || environment.getNanoTime() - checkpointNanos > STALL_TIMEOUT.toNanos())) {
+          startLocalScan();
+        }
+      }
+    } finally {
+      checkpoint = getLiveProgress();
+      stopLocalScan();
+    }
+  }
+
+  /** Only the jobs of rollouts are copied, unless their operator has slowed them down. */
+  private boolean isSlow(long elapsedNanos) {
+    return (job.getReplay().getWriteSnapshots() || job.getReplay().getFromSnapshots())
+        && job.getReplay().getStreamId().isEmpty()
+        && job.getReplay().getMinDurationMs() == 0
+        && elapsedNanos >= MIN_LOCAL_DURATION.toNanos()
+        && getLiveProgress().getEstimatedRemainingMs() >= MIN_REMAINING_DURATION.toMillis();
+  }
+
+  /** A replica at this index has every record that the job must verify. */
+  private long readAppliedIndex() {
+    StoreClient store = new StoreClient(context.getExecutor());
+    return Waits.retryOperation(
+            environment, () -> await(store.getPartitionConfiguration(job.getGroupId())))
+        .getAppliedIndex();
+  }
+
+  private JobRequest createRequest() {
+    return JobRequest.newBuilder().setReplicaReplay(job).setCheckpoint(getLiveProgress()).build();
+  }
+
+  private void adoptIfAhead(JobProgress report) {
+    if (countStreams(report) > countStreams(getLiveProgress())) {
+      checkpoint = report;
+      checkpointNanos = environment.getNanoTime();
+      stopLocalScan();
+    }
+  }
+
+  private static long countStreams(JobProgress progress) {
+    return progress.getScannedCount() + progress.getUncheckpointedStreamCount();
+  }
+
+  private void startLocalScan() {
+    ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
+    StreamScan scan = scanFactory.apply(threads, checkpoint);
+    ReplayTask task = new ReplayTask(context, job.getGroupId(), job.getReplay());
+    local =
+        new LocalScan(
+            scan,
+            threads,
+            CompletableFuture.supplyAsync(
+                () -> {
+                  task.replayStreams(scan);
+                  return scan.getProgress();
+                },
+                threads));
+  }
+
+  private void stopLocalScan() {
+    LocalScan current = local;
+    local = null;
+    if (current != null) {
+      current.threads().shutdownNow();
+    }
+  }
+}

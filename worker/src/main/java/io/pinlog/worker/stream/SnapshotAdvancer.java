@@ -1,0 +1,261 @@
+package io.pinlog.worker.stream;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.RequestValidator;
+import io.pinlog.api.v1.AdvanceSnapshotJob;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.JobRequest;
+import io.pinlog.api.v1.Snapshot;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.client.Futures;
+import io.pinlog.client.StoreClient;
+import io.pinlog.worker.environment.WorkerEnvironment;
+import io.pinlog.worker.link.StoreLink;
+import io.pinlog.worker.logic.FirstPage;
+import io.pinlog.worker.logic.HistoryReplayer;
+import io.pinlog.worker.logic.HydratedState;
+import io.pinlog.worker.replay.ReplicaJobs;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Moves a release's stored snapshot of a long history close to its head, so that the caller's own
+ * replay is short. Thread-safe; blocks.
+ *
+ * <p>It stores a snapshot after each round, from which a retry, a new leader or another replica
+ * continues. A slow leader asks the other replicas to replay too. Whoever finds the stored snapshot
+ * ahead of its own state waits, so only the fastest node continues (journal/takeover-tail.md).
+ *
+ * <p>It reads the local replica without a barrier: records never change, and the store accepts a
+ * snapshot only with the digest of its record.
+ */
+public final class SnapshotAdvancer {
+  /** A tail of at most this many records is left to the caller. */
+  static final int MAX_TAIL_RECORD_COUNT = 4_096;
+
+  private static final Logger LOG = LoggerFactory.getLogger(SnapshotAdvancer.class);
+  private static final Duration ROUND_DURATION = Duration.ofSeconds(1);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
+
+  /** A waiting node continues if the stored snapshot has not advanced for this long. */
+  private static final Duration STALL_TIMEOUT = Duration.ofSeconds(5);
+
+  /** A leader that would need more rounds asks the other replicas. */
+  private static final int MAX_UNASSISTED_ROUND_COUNT = 5;
+
+  /** Shorter histories are many, so their replay would only compete with other replicas' own. */
+  private static final int MIN_ASSISTED_RECORD_COUNT = 16_384;
+
+  private final HistoryReplayer backgroundReplayer;
+  private final StoreLink link;
+  private final RequestExecutor cluster;
+  private final String nodeAddress;
+  private final WorkerEnvironment environment;
+  private final SnapshotWriter snapshots;
+  private final Map<AdvanceSnapshotJob, CompletableFuture<Boolean>> endsByJob =
+      new ConcurrentHashMap<>();
+
+  public SnapshotAdvancer(
+      HistoryReplayer backgroundReplayer,
+      StoreLink link,
+      RequestExecutor cluster,
+      String nodeAddress,
+      WorkerEnvironment environment) {
+    this.backgroundReplayer = backgroundReplayer;
+    this.link = link;
+    this.cluster = cluster;
+    this.nodeAddress = nodeAddress;
+    this.environment = environment;
+    snapshots = new SnapshotWriter(new StoreClient(cluster));
+  }
+
+  /**
+   * Advances the snapshot of a stream in the local replica of {@code groupId}. Throws only if
+   * {@code release} cannot reproduce the history. It may return early, for example if the state can
+   * have no snapshot, or the stream grows faster than it replays.
+   */
+  public void advanceSnapshot(int groupId, StreamHead head, ByteString release) {
+    if (head.getNextPosition() <= MAX_TAIL_RECORD_COUNT) {
+      return;
+    }
+    AdvanceSnapshotJob job =
+        AdvanceSnapshotJob.newBuilder()
+            .setGroupId(groupId)
+            .setStreamId(head.getStreamId())
+            .setLogicVersion(head.getPin().getLogicVersion())
+            .setRelease(release)
+            .build();
+    String name = Hashes.formatHex(release) + "/" + head.getStreamId();
+    try (ReplicaJobs replicas = createReplicaJobs(groupId, name)) {
+      runExclusively(job, replicas);
+    } catch (PinlogException e) {
+      if (HistoryReplayer.isReplayFailure(e)) {
+        throw e;
+      }
+      LOG.debug("Stream {}: cannot advance its snapshot", head.getStreamId(), e);
+    }
+  }
+
+  public ReplicaJobs createReplicaJobs(int groupId, String name) {
+    return new ReplicaJobs(cluster, nodeAddress, groupId, name);
+  }
+
+  /** Runs the job of another node, which leads the stream's partition. */
+  public void runJob(AdvanceSnapshotJob job) {
+    runExclusively(job, null);
+  }
+
+  /** A preparation and its standby need the same snapshot, so the second waits for the first. */
+  private void runExclusively(AdvanceSnapshotJob job, @Nullable ReplicaJobs replicas) {
+    CompletableFuture<Boolean> end = new CompletableFuture<>();
+    for (var other = endsByJob.putIfAbsent(job, end);
+        other != null;
+        other = endsByJob.putIfAbsent(job, end)) {
+      Futures.await(other.copy());
+    }
+    try {
+      new Advance(job, replicas).runRounds();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE, "The replay of " + job.getStreamId() + " was stopped", e);
+    } finally {
+      endsByJob.remove(job);
+      end.complete(true);
+    }
+  }
+
+  /** One node's replay of one stream. Positions are those of the next record. */
+  private final class Advance {
+    private final AdvanceSnapshotJob job;
+    private final @Nullable ReplicaJobs replicas;
+    private final HistoryReplayer replayer;
+    private @Nullable HydratedState state;
+    private CompletableFuture<?> write = CompletableFuture.completedFuture(true);
+
+    // A pass ends at the head that it found at its start.
+    private long passEndPosition;
+    private long passRecordCount = Long.MAX_VALUE;
+
+    private long restoredPosition = -1;
+    private long observedPosition;
+    private long observationNanos;
+
+    Advance(AdvanceSnapshotJob job, @Nullable ReplicaJobs replicas) {
+      this.job = job;
+      this.replicas = replicas;
+      replayer =
+          backgroundReplayer.withStore(
+              new StoreClient(query -> link.queryReplica(job.getGroupId(), query)));
+    }
+
+    void runRounds() throws InterruptedException {
+      while (true) {
+        FirstPage page = replayer.loadStream(job.getStreamId(), job.getRelease());
+        StreamHead head = page.head();
+        long storedPosition = head.getNextPosition() - page.getTailRecordCount();
+        long position = Math.max(storedPosition, getOwnPosition());
+        if (head.getPin().getLogicVersion() != job.getLogicVersion()
+            || !isCatchingUp(position, head.getNextPosition())) {
+          break;
+        }
+        if (replicas != null) {
+          var _ = replicas.pollJobs(createRequest());
+        }
+        if (isAnotherNodeFaster(storedPosition)) {
+          environment.sleepFor(POLL_INTERVAL);
+        } else if (!tryStoreSnapshot(replayRound(page, storedPosition))) {
+          break;
+        }
+      }
+      Futures.await(write);
+    }
+
+    private JobRequest createRequest() {
+      return JobRequest.newBuilder().setAdvanceSnapshot(job).build();
+    }
+
+    private long getOwnPosition() {
+      return state == null ? 0 : state.getInstance().getNextPosition();
+    }
+
+    /** Returns whether a long tail remains, and each pass so far has been shorter than the last. */
+    private boolean isCatchingUp(long position, long headPosition) {
+      long lag = headPosition - position;
+      if (position >= passEndPosition) {
+        if (lag >= passRecordCount) {
+          return false;
+        }
+        passEndPosition = headPosition;
+        passRecordCount = lag;
+      }
+      return lag > MAX_TAIL_RECORD_COUNT;
+    }
+
+    private boolean isAnotherNodeFaster(long storedPosition) {
+      long nowNanos = environment.getNanoTime();
+      if (storedPosition > observedPosition) {
+        observedPosition = storedPosition;
+        observationNanos = nowNanos;
+      }
+      return storedPosition > Math.max(getOwnPosition(), restoredPosition)
+          && state != null
+          && nowNanos - observationNanos < STALL_TIMEOUT.toNanos()
+          && (replicas == null || replicas.hasRunningJob());
+    }
+
+    private HydratedState replayRound(FirstPage page, long storedPosition) {
+      HydratedState current = state;
+      if (current == null || storedPosition > Math.max(getOwnPosition(), restoredPosition)) {
+        restoredPosition = storedPosition;
+        HydratedState restored =
+            replayer
+                .runCalls(runner -> replayer.startRehydration(page, job.getRelease(), runner))
+                .replayWhile(() -> false);
+        // An unreadable snapshot gives an empty state.
+        if (current == null || restored.getInstance().getNextPosition() > getOwnPosition()) {
+          current = restored;
+        }
+      }
+      state = current;
+      long startPosition = getOwnPosition();
+      long endNanos = environment.getNanoTime() + ROUND_DURATION.toNanos();
+      HistoryReplayer.Replay replay = replayer.resumeRehydration(current, page.head());
+      replay.replayWhile(() -> environment.getNanoTime() - endNanos < 0);
+      long maxUnassistedCount = MAX_UNASSISTED_ROUND_COUNT * (getOwnPosition() - startPosition);
+      if (replicas != null
+          && replay.getRemainingRecordCount()
+              > Math.max(MIN_ASSISTED_RECORD_COUNT, maxUnassistedCount)) {
+        replicas.startJobs(createRequest());
+      }
+      return current;
+    }
+
+    /** Returns false if a snapshot is due, but cannot be stored. */
+    private boolean tryStoreSnapshot(HydratedState current) {
+      if (!current.getInstance().hasDefinition() || !SnapshotWriter.isDue(current, 0)) {
+        return true;
+      }
+      Futures.await(write);
+      Optional<Snapshot> snapshot =
+          replayer
+              .runCalls(
+                  runner ->
+                      Optional.ofNullable(
+                          snapshots.createIfDue(current, current.getInstance(), 0, runner)))
+              .filter(
+                  created -> created.getSerializedSize() <= RequestValidator.MAX_SNAPSHOT_BYTES);
+      snapshot.ifPresent(created -> write = snapshots.startWrite(current, created));
+      return snapshot.isPresent();
+    }
+  }
+}
