@@ -60,6 +60,9 @@ final class ShardCommand implements Callable<Integer> {
   /** Includes the formation of a large cluster. */
   private static final Duration DEPLOYMENT_TIMEOUT = Duration.ofMinutes(10);
 
+  /** Saves the generator a wakeup for each step, and counts as latency. */
+  private static final Duration SENDER_LINGER = Duration.ofMillis(1);
+
   private static final Duration POLL_INTERVAL_PER_SHARD = Duration.ofMillis(25);
 
   /** The audit's record of a request, and a margin for the garbage collector. */
@@ -342,7 +345,8 @@ final class ShardCommand implements Callable<Integer> {
     if (inFlightCount > 0) {
       generator.startClosedLoop(Math.ceilDiv(inFlightCount, shardCount));
     } else {
-      generator.startOpenLoop((double) loadOptions.rate / shardCount);
+      generator.setSenderCount(Runtime.getRuntime().availableProcessors() >= 8 ? 2 : 1);
+      generator.startOpenLoop((double) loadOptions.rate / shardCount, SENDER_LINGER);
     }
     long maxRequestCount = Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_REQUEST;
     long second = Instant.now().getEpochSecond();
