@@ -40,6 +40,13 @@ public final class RoundScheduler {
    * never waits, and callers who await each response lose little throughput.
    */
   public record Pacing(long unitNanos, long maxIntervalNanos) {
+    private static final Pacing SATURATED = new Pacing(12_000_000, 48_000_000);
+    private static final int SATURATED_CPU_PERCENT = 75;
+    private static final int UNSATURATED_CPU_PERCENT = 55;
+
+    /** Excludes the cluster of a warm-up, whose closed loop would slow down. */
+    private static final int MIN_SATURATED_PEER_COUNT = 4;
+
     /**
      * One core overlaps none of a round's fixed costs, so it needs far longer intervals. Those
      * costs grow with the peers that get a frame.
@@ -48,6 +55,17 @@ public final class RoundScheduler {
       return coreCount == 1
           ? new Pacing(12_000_000, Math.min(24_000_000, 8_000_000 + 2_000_000L * peerCount))
           : new Pacing(1_250_000, 5_000_000);
+    }
+
+    /**
+     * Returns the pacing that follows this one. A single core that runs short gets longer rounds,
+     * which save it a sixth of its CPU time at 1,000 steps/s (journal/fleet.md).
+     */
+    public Pacing adaptToLoad(int coreCount, int peerCount, int cpuPercent) {
+      int minPercent = equals(SATURATED) ? UNSATURATED_CPU_PERCENT : SATURATED_CPU_PERCENT;
+      return coreCount == 1 && peerCount >= MIN_SATURATED_PEER_COUNT && cpuPercent >= minPercent
+          ? SATURATED
+          : forNode(coreCount, peerCount);
     }
 
     long computeIntervalNanos(int callCount) {
@@ -81,8 +99,8 @@ public final class RoundScheduler {
     longIntervalsEndNanos = intervalEndNanos;
   }
 
-  public void setPacing(Pacing pacing) {
-    this.pacing = pacing;
+  public void adaptPacing(int coreCount, int peerCount, int cpuPercent) {
+    pacing = pacing.adaptToLoad(coreCount, peerCount, cpuPercent);
   }
 
   /** {@code dispatcher} sends a round's batch to the worker, and returns its number of calls. */

@@ -35,6 +35,20 @@ class RoundSchedulerTest implements RoundScheduler.Loop {
   }
 
   @Test
+  void singleCoreLengthensItsRoundsUntilItsCpuUseHasFallenWell() {
+    RoundScheduler.Pacing idle = RoundScheduler.Pacing.forNode(1, 8);
+    RoundScheduler.Pacing busy = idle.adaptToLoad(1, 8, 80);
+
+    assertThat(busy.computeIntervalNanos(50)).isEqualTo(2 * idle.computeIntervalNanos(50));
+    assertThat(busy.computeIntervalNanos(1)).isZero();
+    assertThat(idle.adaptToLoad(1, 8, 65)).isEqualTo(idle);
+    assertThat(busy.adaptToLoad(1, 8, 65)).isEqualTo(busy);
+    assertThat(busy.adaptToLoad(1, 8, 50)).isEqualTo(idle);
+    assertThat(idle.adaptToLoad(1, 2, 100)).isEqualTo(RoundScheduler.Pacing.forNode(1, 2));
+    assertThat(idle.adaptToLoad(2, 8, 100)).isEqualTo(RoundScheduler.Pacing.forNode(2, 8));
+  }
+
+  @Test
   void loneCallerNeverWaits() {
     for (int index = 0; index < 3; index++) {
       runRound(1);

@@ -486,7 +486,9 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     host.setPaced(threads.getLoop().getRounds().hasLongIntervals());
     host.tick();
     threads.maybeAddThreads();
-    threads.getLoop().setPeerCount(transport.getConnectionCount());
+    threads
+        .getLoop()
+        .adaptPacing(transport.getConnectionCount(), leadership.getReport().getCpuPercent());
     long indexSum = 0;
     boolean leaderMissing = false;
     for (GroupRuntime group : groups.getGroups()) {

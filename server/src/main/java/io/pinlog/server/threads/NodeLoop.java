@@ -46,8 +46,8 @@ public final class NodeLoop implements RoundScheduler.Loop {
   }
 
   /** Only the loop may call this. */
-  public void setPeerCount(int peerCount) {
-    rounds.setPacing(RoundScheduler.Pacing.forNode(CORE_COUNT, peerCount));
+  public void adaptPacing(int peerCount, int cpuPercent) {
+    rounds.adaptPacing(CORE_COUNT, peerCount, cpuPercent);
   }
 
   @Override
