@@ -25,7 +25,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [A late upload has no key](archive-keys.md) | Holds |
 | [Backup and restore](backup.md) | Amended by [backup-layers](backup-layers.md) |
 | [Nodes write and restore backups](backup-layers.md) | Holds |
-| [A standby region](standby-region.md) | Design; not built |
+| [A standby region](standby-region.md) | Holds |
 | [A build implements two feature levels](feature-levels.md) | Holds |
 
 ## Cluster

@@ -11,6 +11,7 @@
   <description>The store process: event loops, peer transport, gRPC and HTTP.</description>
   <dependencies>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-api</artifactId></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-backup</artifactId></dependency>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-client</artifactId></dependency>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-core</artifactId></dependency>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-raft</artifactId></dependency>

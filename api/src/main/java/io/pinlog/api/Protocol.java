@@ -40,6 +40,15 @@ public final class Protocol {
   /** Exists from before a restore's activation until that restore has written all token entries. */
   public static final String PENDING_TOKEN_RESTORE_KEY = "restore/pending-tokens";
 
+  /** Exists in a standby until its promotion has restored the metadata. The value is its URL. */
+  public static final String STANDBY_KEY = "restore/standby";
+
+  /** Replaces {@link #STANDBY_KEY}. The value is a {@code Promotion}. */
+  public static final String PROMOTION_KEY = "restore/promotion";
+
+  /** The backup ID of a standby's partitions, until a promotion has chosen a cut. */
+  public static final String STANDBY_BACKUP_ID = "standby";
+
   public static final String IMPORT_KEY_PREFIX = "import/";
   public static final String IMPORT_PROGRESS_KEY_PREFIX = IMPORT_KEY_PREFIX + "progress/";
   public static final String IMPORT_DEFINITION_KEY_PREFIX = IMPORT_KEY_PREFIX + "definition/";

@@ -43,7 +43,8 @@ public final class BackupLocation {
   private static final int THIRD_LEVEL_FORMAT_VERSION = 2;
   private static final int FORMAT_VERSION = 3;
   private static final int MAX_UPLOAD_COUNT = 3;
-  private static final Pattern MANIFEST_NAME = Pattern.compile("(\\d{6,9})\\.manifest");
+  static final String CUT_DIRECTORY = "cuts";
+  private static final Pattern MANIFEST_NAME = Pattern.compile("(?:cuts/)?(\\d{6,9})\\.manifest");
   private static final Pattern FILE_NAME =
       Pattern.compile("([a-z][0-9a-z-]*/)?[0-9a-z][0-9a-z.-]*");
 
@@ -55,15 +56,38 @@ public final class BackupLocation {
   private final String url;
   private final Optional<Path> directory;
 
+  /** Empty for the root. */
+  private final String manifestDirectory;
+
   public BackupLocation(Path directory) {
     this(directory.toAbsolutePath().toUri().toString(), Map.of());
   }
 
   /** {@code variables} are the process's environment variables. */
   public BackupLocation(String url, Map<String, String> variables) {
+    this(url, ObjectStores.openStore(url, variables), "");
+  }
+
+  private BackupLocation(String url, ObjectStore store, String manifestDirectory) {
     this.url = url;
-    store = ObjectStores.openStore(url, variables);
+    this.store = store;
+    this.manifestDirectory = manifestDirectory;
     directory = ObjectStores.findDirectory(url);
+  }
+
+  /** Returns this location, with the cuts of a continuous backup as its manifests. */
+  BackupLocation selectCuts() {
+    return new BackupLocation(url, store, CUT_DIRECTORY);
+  }
+
+  /** Returns {@link #selectCuts} if there are any, or else this. */
+  public BackupLocation selectManifests() throws IOException {
+    return selectCuts().findLatestNumber() > 0 ? selectCuts() : this;
+  }
+
+  String formatManifestName(int number) {
+    return (manifestDirectory.isEmpty() ? "" : manifestDirectory + "/")
+        + formatFileName(number, "manifest");
   }
 
   static String formatFileName(int number, String suffix) {
@@ -125,7 +149,7 @@ public final class BackupLocation {
 
   /** Returns 0 if no backup is complete. */
   int findLatestNumber() throws IOException {
-    return describeObjects("").stream()
+    return describeObjects(manifestDirectory).stream()
         .map(object -> MANIFEST_NAME.matcher(object.name()))
         .filter(Matcher::matches)
         .mapToInt(matcher -> Integer.parseInt(matcher.group(1)))
@@ -134,8 +158,8 @@ public final class BackupLocation {
   }
 
   Instant readManifestTime(int number) throws IOException {
-    return describeObjects("").stream()
-        .filter(object -> object.name().equals(formatFileName(number, "manifest")))
+    return describeObjects(manifestDirectory).stream()
+        .filter(object -> object.name().equals(formatManifestName(number)))
         .map(ObjectInfo::modificationTime)
         .findAny()
         .orElse(Instant.EPOCH);
@@ -143,7 +167,7 @@ public final class BackupLocation {
 
   /** A {@code number} of 0 selects the latest backup. */
   public BackupManifest readManifest(int number) throws IOException {
-    String name = formatFileName(number == 0 ? findLatestNumber() : number, "manifest");
+    String name = formatManifestName(number == 0 ? findLatestNumber() : number);
     try {
       byte[] bytes =
           findObject(name)
@@ -171,7 +195,7 @@ public final class BackupLocation {
 
   /** Every file that {@code manifest} names must be durable. */
   void writeManifest(BackupManifest manifest) throws IOException {
-    String name = formatFileName(manifest.getNumber(), "manifest");
+    String name = formatManifestName(manifest.getNumber());
     byte[] content =
         ChecksummedFile.encodeContent(
             manifest.toByteArray(),
@@ -251,12 +275,12 @@ public final class BackupLocation {
     return name;
   }
 
-  private interface StoreCall<T> {
+  interface StoreCall<T> {
     T call() throws IOException;
   }
 
   /** A directory's errors name their file, and a bucket's do not. */
-  private <T> T callStore(StoreCall<T> call) throws IOException {
+  <T> T callStore(StoreCall<T> call) throws IOException {
     try {
       return call.call();
     } catch (IOException e) {
@@ -294,7 +318,7 @@ public final class BackupLocation {
     return toString().replaceFirst("/?$", "/") + name;
   }
 
-  private PinlogException createConflict() {
+  PinlogException createConflict() {
     return new PinlogException(ErrorCode.CONFLICT, "Another backup is writing to " + this);
   }
 }

@@ -106,12 +106,20 @@ public final class BackupRestorer {
     }
     // After the records, which can take longer than a node keeps an unreferenced JAR.
     progress.accept("Restoring releases");
-    ReleaseClient releases = new ReleaseClient(client);
     for (BackupFile file : manifest.getReleaseFilesList()) {
-      Futures.<@Nullable Void>await(
-          releases.replicateRelease(await(releases.uploadRelease(location.readFile(file)))));
+      restoreRelease(file);
     }
-    restoreMetadata();
+    restoreMetadata(/* requiresStandby= */ false);
+    activatePartitions(partitions, progress);
+  }
+
+  void restoreRelease(BackupFile file) throws IOException {
+    ReleaseClient releases = new ReleaseClient(client);
+    Futures.<@Nullable Void>await(
+        releases.replicateRelease(await(releases.uploadRelease(location.readFile(file)))));
+  }
+
+  void activatePartitions(List<PartitionBackup> partitions, Consumer<String> progress) {
     TokenRevocations.spreadRevocations(client);
     progress.accept("Activating partitions");
     Parallel.runAll(partitions, this::activatePartition);
@@ -156,7 +164,7 @@ public final class BackupRestorer {
   }
 
   /** Returns the catalog and the log index of the partition's cut. */
-  private BackupResponse readActivation(PartitionBackup partition) throws IOException {
+  BackupResponse readActivation(PartitionBackup partition) throws IOException {
     if (partition.hasIndexFile()) {
       return verifier.readIndex(partition).getActivation();
     }
@@ -168,7 +176,7 @@ public final class BackupRestorer {
     return activation.build();
   }
 
-  private void checkTargetLevel() {
+  void checkTargetLevel() {
     int targetLevel = FeatureLevels.getActiveLevel(await(client.getClusterMap()));
     if (targetLevel < manifest.getFeatureLevel()) {
       throw new PinlogException(
@@ -244,14 +252,18 @@ public final class BackupRestorer {
           "Expected an empty cluster, found %s; restore into a new cluster"
               .formatted(
                   unfinishedBackupId
-                      .map(id -> "an unfinished restore of backup " + id)
+                      .map(
+                          id ->
+                              id.equals(Protocol.STANDBY_BACKUP_ID)
+                                  ? "a standby"
+                                  : "an unfinished restore of backup " + id)
                       .orElse("releases, deployments or stream types")));
     }
     return backups;
   }
 
   /** A partition can take its slots from a larger one. Two partitions' log indexes cannot merge. */
-  private PartitionBackup selectBackup(GroupInfo partition, int partitionCount) {
+  PartitionBackup selectBackup(GroupInfo partition, int partitionCount) {
     int minSlotCount = Slots.COUNT;
     for (PartitionBackup backup : manifest.getPartitionsList()) {
       if (Slots.containsRange(backup.getSlots(), partition.getSlots())) {
@@ -284,7 +296,7 @@ public final class BackupRestorer {
    * Nodes that keep their key file accept the old tokens, so they need the old revocations. Omits
    * the revocation of the caller's token, which would stop the restore.
    */
-  private void restoreTokens(Consumer<String> progress) throws IOException {
+  void restoreTokens(Consumer<String> progress) throws IOException {
     if (!hasTokenEntries()) {
       TokenRevocations.listCaller(client);
       TokenRevocations.restoreNames(client, manifest, progress);
@@ -293,7 +305,9 @@ public final class BackupRestorer {
     List<MetadataEntry> entries = listMissingTokenEntries();
     String callerSuffix = "/revoked/" + TokenRevocations.findCallerName(client).orElse("");
     Predicate<MetadataEntry> isCaller = entry -> entry.getKey().endsWith(callerSuffix);
-    Parallel.runAll(entries.stream().filter(isCaller.negate()).toList(), this::writeMetadataEntry);
+    Parallel.runAll(
+        entries.stream().filter(isCaller.negate()).toList(),
+        entry -> writeMetadataEntry(entry, /* requiresStandby= */ false));
     TokenRevocations.listCaller(client);
   }
 
@@ -313,7 +327,7 @@ public final class BackupRestorer {
    * complete restore below feature level 3 writes none. Uses one command, because the caller may be
    * unable to send a second.
    */
-  private boolean restoreCallerToken(Consumer<String> progress) {
+  boolean restoreCallerToken(Consumer<String> progress) {
     Optional<MetadataEntry> marker =
         reader.readMetadata().stream()
             .filter(entry -> entry.getKey().equals(Protocol.PENDING_TOKEN_RESTORE_KEY))
@@ -328,7 +342,7 @@ public final class BackupRestorer {
       progress.accept("Restoring the remaining token");
     }
     entries.add(marker.get().toBuilder().clearValue().build());
-    writeMetadata(entries);
+    writeMetadata(entries, /* requiresStandby= */ false);
     return true;
   }
 
@@ -338,7 +352,7 @@ public final class BackupRestorer {
         .collect(Collectors.toUnmodifiableSet());
   }
 
-  private void restoreMetadata() throws IOException {
+  void restoreMetadata(boolean requiresStandby) throws IOException {
     List<MetadataEntry> entries = new ArrayList<>();
     CommandFiles.readCommands(
         location,
@@ -347,6 +361,7 @@ public final class BackupRestorer {
     entries.removeIf(
         entry ->
             entry.getKey().equals(Protocol.RESTORE_ID_KEY)
+                || entry.getKey().equals(Protocol.PROMOTION_KEY)
                 || entry.getKey().equals(Protocol.PENDING_TOKEN_RESTORE_KEY));
     entries.add(
         MetadataEntry.newBuilder()
@@ -371,17 +386,20 @@ public final class BackupRestorer {
     // The rollout coordinator acts on an application's state as soon as it exists.
     Predicate<MetadataEntry> isState =
         entry -> entry.getKey().startsWith(Protocol.APPLICATION_STATE_KEY_PREFIX);
-    Parallel.runAll(entries.stream().filter(isState.negate()).toList(), this::writeMetadataEntry);
-    Parallel.runAll(entries.stream().filter(isState).toList(), this::writeMetadataEntry);
+    for (Predicate<MetadataEntry> filter : List.of(isState.negate(), isState)) {
+      Parallel.runAll(
+          entries.stream().filter(filter).toList(),
+          entry -> writeMetadataEntry(entry, requiresStandby));
+    }
   }
 
-  private void writeMetadataEntry(MetadataEntry entry) throws IOException {
+  private void writeMetadataEntry(MetadataEntry entry, boolean requiresStandby) throws IOException {
     MetadataEntry.Builder write = entry.toBuilder().clearRevision();
     if (entry.getKey().startsWith(Protocol.IMPORT_PROGRESS_KEY_PREFIX)) {
       write.setValue(
           abandonUnfinishedImport(ImportProgress.parseFrom(entry.getValue())).toByteString());
     }
-    writeMetadata(List.of(write.build()));
+    writeMetadata(List.of(write.build()), requiresStandby);
   }
 
   static ImportProgress abandonUnfinishedImport(ImportProgress progress) {
@@ -393,10 +411,11 @@ public final class BackupRestorer {
     return Imports.clearFailuresIfAbandoned(restored).build();
   }
 
-  private void writeMetadata(List<MetadataEntry> entries) {
+  void writeMetadata(List<MetadataEntry> entries, boolean requiresStandby) {
     executeCommand(
         Request.newBuilder().setGroupId(Protocol.METADATA_GROUP_ID),
         RestoreCommand.newBuilder()
+            .setRequiresStandby(requiresStandby)
             .setWriteMetadata(
                 MetadataCommand.newBuilder()
                     .setRequestId(UUID.randomUUID().toString())
@@ -408,7 +427,7 @@ public final class BackupRestorer {
     CommandFiles.readCommands(location, file, command -> executeCommand(partition, command));
   }
 
-  private void executeCommand(PartitionBackup partition, RestoreCommand command) {
+  void executeCommand(PartitionBackup partition, RestoreCommand command) {
     executeCommand(
         Request.newBuilder()
             .setSlot(partition.getSlots().getStart())

@@ -29,31 +29,48 @@ public record BackupWriter(PinlogClient client, BackupLocation location) {
       throws IOException, InterruptedException {
     ClusterMap map = await(new ClusterClient(client).getClusterMap());
     try (Closeable _ = location.lockLocation()) {
-      int latestNumber = location.findLatestNumber();
-      BackupManifest previous =
-          latestNumber == 0
-              ? BackupManifest.getDefaultInstance()
-              : location.readManifest(latestNumber);
-      if (latestNumber > 0 && !previous.getClusterId().equals(map.getClusterId())) {
+      if (location.selectCuts().findLatestNumber() > 0) {
         throw new PinlogException(
             ErrorCode.CONFLICT,
-            "%s has backups of cluster %s, not of cluster %s; use a new directory"
-                .formatted(location, previous.getClusterId(), map.getClusterId()));
+            location + " has a continuous backup; add --continuous, or use another location");
       }
-      BackupManifest.Builder manifest =
-          BackupManifest.newBuilder()
-              .setBackupId(UUID.randomUUID().toString())
-              .setNumber(latestNumber + 1)
-              .setClusterId(map.getClusterId())
-              .setStartTimeMs(System.currentTimeMillis())
-              .setFeatureLevel(FeatureLevels.getActiveLevel(map));
-      TokenRevocations.addTokens(client, token, manifest);
+      BackupManifest previous = readPreviousManifest(map);
+      BackupManifest.Builder manifest = startManifest(previous, map, token);
       if (manifest.getFeatureLevel() >= FeatureLevels.FOURTH_LEVEL) {
-        new LayerWriter(client, location, previous, manifest, progress).writeBackup();
+        new LayerWriter(client, location, previous, map.getClusterId(), progress)
+            .writeBackup(manifest);
       } else {
         new ThirdLevelWriter(client, location, previous, manifest).writeBackup();
       }
       return new Result(manifest.build(), location.readBytes.get(), location.writtenBytes.get());
     }
+  }
+
+  /** Returns the default instance if the location has no backup. */
+  BackupManifest readPreviousManifest(ClusterMap map) throws IOException {
+    int latestNumber = location.findLatestNumber();
+    BackupManifest previous =
+        latestNumber == 0
+            ? BackupManifest.getDefaultInstance()
+            : location.readManifest(latestNumber);
+    if (latestNumber > 0 && !previous.getClusterId().equals(map.getClusterId())) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "%s has backups of cluster %s, not of cluster %s; use a new directory"
+              .formatted(location, previous.getClusterId(), map.getClusterId()));
+    }
+    return previous;
+  }
+
+  BackupManifest.Builder startManifest(BackupManifest previous, ClusterMap map, String token) {
+    BackupManifest.Builder manifest =
+        BackupManifest.newBuilder()
+            .setBackupId(UUID.randomUUID().toString())
+            .setNumber(previous.getNumber() + 1)
+            .setClusterId(map.getClusterId())
+            .setStartTimeMs(System.currentTimeMillis())
+            .setFeatureLevel(FeatureLevels.getActiveLevel(map));
+    TokenRevocations.addTokens(client, token, manifest);
+    return manifest;
   }
 }

@@ -3,7 +3,9 @@ package io.pinlog.backup;
 import static io.pinlog.client.Futures.await;
 
 import com.google.common.base.Stopwatch;
+import com.google.protobuf.ByteString;
 import io.pinlog.api.BackupPieces;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.BackupManifest;
@@ -35,6 +37,9 @@ final class LayerWriter {
   private static final int MAX_ATTEMPT_COUNT = 100;
   private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
+  /** A partition without a worker deletes nothing, and cannot confirm a pause. */
+  private static final Duration PAUSE_TIMEOUT = Duration.ofSeconds(3);
+
   /** A tail has the writes since the last round began, and a change of a leader repeats it. */
   private static final Duration MAX_TAIL_AGE = Duration.ofSeconds(10);
 
@@ -45,11 +50,10 @@ final class LayerWriter {
   private final ClusterReader reader;
   private final BackupLocation location;
   private final BackupVerifier verifier;
-  private final BackupManifest previous;
-  private final BackupManifest.Builder manifest;
   private final Consumer<String> progress;
   private final PartitionUpload.Context context;
 
+  private BackupManifest previous;
   private List<PartitionUpload> uploads = List.of();
   private boolean pausesDeletions;
   private String obstacle = "";
@@ -58,13 +62,12 @@ final class LayerWriter {
       PinlogClient client,
       BackupLocation location,
       BackupManifest previous,
-      BackupManifest.Builder manifest,
+      String clusterId,
       Consumer<String> progress)
       throws IOException {
     this.client = client;
     this.location = location;
     this.previous = previous;
-    this.manifest = manifest;
     this.progress = progress;
     reader = new ClusterReader(client);
     verifier = new BackupVerifier(location);
@@ -72,15 +75,15 @@ final class LayerWriter {
         new PartitionUpload.Context(
             new NodeRequests(client, progress),
             location,
-            new ProgressFiles(location, manifest.getClusterId(), previous.getBackupId()),
+            new ProgressFiles(location, clusterId, previous.getBackupId()),
             BackupPieces.PROBE_PREFIX + UUID.randomUUID());
   }
 
-  void writeBackup() throws IOException, InterruptedException {
+  void writeBackup(BackupManifest.Builder manifest) throws IOException, InterruptedException {
     startUploads();
-    location.writeObject(context.probeName(), new byte[0]);
     Stopwatch tailAge = runRounds();
-    for (int attempt = 1; !tryWriteCut(); attempt++) {
+    List<PartitionIndex> indexes = tryWriteCut(manifest);
+    for (int attempt = 1; indexes.isEmpty(); attempt++) {
       if (attempt == MAX_ATTEMPT_COUNT) {
         throw new PinlogException(
             ErrorCode.UNAVAILABLE,
@@ -88,11 +91,14 @@ final class LayerWriter {
                 .formatted(MAX_ATTEMPT_COUNT, obstacle));
       }
       Thread.sleep(RETRY_DELAY);
-      uploads = divideUploads(uploads);
+      followSplits();
       if (tailAge.elapsed().compareTo(MAX_TAIL_AGE) > 0) {
         tailAge = runRounds();
       }
+      indexes = tryWriteCut(manifest);
     }
+    Parallel.runAll(
+        indexes, index -> verifier.checkPieces(LayerChains.listLayers(index), Instant.MAX));
     location.writeManifest(manifest.build());
     try {
       context.progressFiles().deleteFiles();
@@ -101,11 +107,33 @@ final class LayerWriter {
     }
   }
 
+  /** Continues after the published manifest {@code completed}. */
+  void startNextBackup(BackupManifest completed) {
+    previous = completed;
+    pausesDeletions = false;
+    context.progressFiles().setPreviousBackupId(completed.getBackupId());
+  }
+
+  /** A round must follow. */
+  void compactChains() {
+    Parallel.runAll(uploads, PartitionUpload::compactChain);
+  }
+
+  void followSplits() {
+    uploads = divideUploads(uploads);
+  }
+
+  /** Returns why the last attempt found no cut. */
+  String getObstacle() {
+    return obstacle;
+  }
+
   /** Reads no piece of the previous backup, unless it was modified after its manifest. */
-  private void startUploads() throws IOException {
+  void startUploads() throws IOException {
     List<GroupInfo> partitions = listPartitions();
     if (Parallel.mapAll(partitions, reader::isRestoring).contains(true)) {
-      throw new PinlogException(ErrorCode.CONFLICT, "The cluster has an unfinished restore");
+      throw new PinlogException(
+          ErrorCode.CONFLICT, "The cluster is a standby, or has an unfinished restore");
     }
     Instant intactTime = location.readManifestTime(previous.getNumber());
     if (previous.getNumber() > 0) {
@@ -113,6 +141,7 @@ final class LayerWriter {
           BackupVerifier.listFiles(previous.toBuilder().clearPartitions().build()), intactTime);
     }
     uploads = Parallel.mapAll(partitions, partition -> startUpload(partition, intactTime));
+    location.writeObject(context.probeName(), new byte[0]);
   }
 
   private PartitionUpload startUpload(GroupInfo partition, Instant intactTime) throws IOException {
@@ -134,7 +163,7 @@ final class LayerWriter {
   }
 
   /** Returns a stopwatch that started with the last round. */
-  private Stopwatch runRounds() {
+  Stopwatch runRounds() {
     for (int round = 1; ; round++) {
       Stopwatch age = Stopwatch.createStarted();
       // The marker of an interrupted run may be days old.
@@ -161,7 +190,9 @@ final class LayerWriter {
   private List<PartitionUpload> extendChain(PartitionUpload upload) throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {
-        upload.extendChain();
+        if (upload.needsMarker()) {
+          upload.extendChain();
+        }
         return List.of(upload);
       } catch (PinlogException e) {
         if (e.getCode() != ErrorCode.WRONG_PARTITION || attempt == MAX_ATTEMPT_COUNT) {
@@ -191,15 +222,15 @@ final class LayerWriter {
     return divided;
   }
 
-  /** Returns whether it has completed {@code manifest}. */
-  private boolean tryWriteCut() throws IOException {
+  /** Completes {@code manifest} and returns its indexes, or returns none if it found no cut. */
+  List<PartitionIndex> tryWriteCut(BackupManifest.Builder manifest) throws IOException {
     List<GroupInfo> partitions = uploads.stream().map(upload -> upload.partition).toList();
     MetadataCopy metadata = new MetadataCopy(reader.readMetadata());
     List<BackupResponse> catalogs;
     List<PartitionIndex> indexes;
     try (CutChoice choice = new CutChoice(context.nodes(), partitions)) {
       if (!chooseCut(choice, metadata)) {
-        return false;
+        return List.of();
       }
       catalogs = choice.selectCommits();
       indexes =
@@ -211,18 +242,18 @@ final class LayerWriter {
         throw e;
       }
       obstacle = e.getFailure().getMessage();
-      return false;
+      return List.of();
     }
     metadata.writeFiles(client, location, catalogs, previous, manifest);
     manifest.addAllPartitions(
         Parallel.mapAll(
             listUploadIndexes(), index -> writeIndex(partitions.get(index), indexes.get(index))));
-    return true;
+    return indexes;
   }
 
   private boolean chooseCut(CutChoice choice, MetadataCopy metadata) {
     CutChoice.Outcome outcome;
-    try (var _ = pausesDeletions ? new DeletionPause(client) : null) {
+    try (var _ = pausesDeletions ? new DeletionPause(client.withTimeout(PAUSE_TIMEOUT)) : null) {
       outcome = choice.chooseCut();
     }
     pausesDeletions |= outcome == CutChoice.Outcome.STREAM_DELETED;
@@ -235,7 +266,13 @@ final class LayerWriter {
   }
 
   private PartitionBackup writeIndex(GroupInfo partition, PartitionIndex index) throws IOException {
-    verifier.checkPieces(LayerChains.listLayers(index), Instant.MAX);
+    byte[] content = index.toByteArray();
+    ByteString sha256 = Hashes.computeSha256(content);
+    for (PartitionBackup earlier : previous.getPartitionsList()) {
+      if (earlier.getIndexFile().getSha256().equals(sha256)) {
+        return earlier;
+      }
+    }
     List<BackupPiece> pieces = LayerChains.listOwnPieces(index, partition.getSlots());
     return PartitionBackup.newBuilder()
         .setGroupId(partition.getGroupId())
@@ -245,9 +282,7 @@ final class LayerWriter {
         .setPieceBytes(pieces.stream().mapToLong(BackupPiece::getSizeBytes).sum())
         .setIndexFile(
             location.writeContent(
-                BackupPieces.formatDirectory(partition.getGroupId()) + "/",
-                index.toByteArray(),
-                ".index"))
+                BackupPieces.formatDirectory(partition.getGroupId()) + "/", content, ".index"))
         .build();
   }
 

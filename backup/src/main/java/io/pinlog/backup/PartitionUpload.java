@@ -48,6 +48,9 @@ final class PartitionUpload {
   private long saveNanos = System.nanoTime();
   private boolean isRelayed;
 
+  /** False while the last cut has needed nothing but the chain. */
+  private boolean hasTail = true;
+
   /** {@code start} may be that of a larger partition. */
   PartitionUpload(
       Context context, GroupInfo partition, PartitionProgress start, long previousLogIndex) {
@@ -71,6 +74,21 @@ final class PartitionUpload {
 
   boolean hasOpenLayers() {
     return progress.hasTarget();
+  }
+
+  /** Returns false for an idle partition, which a marker would only make flush. */
+  boolean needsMarker() {
+    return hasTail
+        || hasOpenLayers()
+        || !LayerChains.hasKind(progress.getChain(), LayerKind.LAYER_STATE);
+  }
+
+  /** Replaces the chain's layers with equivalent ones. */
+  void compactChain() throws IOException {
+    if (!hasOpenLayers()) {
+      progress.setChain(
+          LayerCompaction.compactChain(context.location(), partition, progress.getChain()));
+    }
   }
 
   /** Finishes the layers that an interrupted run has begun, or adds ones up to a new marker. */
@@ -102,6 +120,9 @@ final class PartitionUpload {
       }
       index.addTailLayers(upload.getLayer());
     }
+    hasTail =
+        activation.getLogIndex() != progress.getChain().getMarker().getLogIndex()
+            || index.getTailLayersList().stream().anyMatch(BackupLayer::getIsFull);
     return index.build();
   }
 
@@ -123,7 +144,12 @@ final class PartitionUpload {
               .formatted(partition.getGroupId(), previousLogIndex, marker.getLogIndex()));
     } else if (marker.getParentId() == 0) {
       // After all nodes have returned to old disks, the same log indexes hold other records.
-      progress.getChainBuilder().clearMarker().clearLayers().clearWitness();
+      progress
+          .getChainBuilder()
+          .clearMarker()
+          .clearLayers()
+          .clearWitness()
+          .setOriginMarkerId(marker.getId());
     }
     progress
         .setTarget(marker)

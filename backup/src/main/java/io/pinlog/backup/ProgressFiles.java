@@ -28,7 +28,7 @@ final class ProgressFiles {
   private final BackupLocation location;
 
   /** Identifies the backup. */
-  private final PartitionProgress header;
+  private volatile PartitionProgress header;
 
   private final Map<String, ObjectInfo> initialFiles;
 
@@ -56,6 +56,11 @@ final class ProgressFiles {
       }
     }
     return Optional.empty();
+  }
+
+  /** Makes the later files belong to the backup that follows {@code backupId}. */
+  void setPreviousBackupId(String backupId) {
+    header = header.toBuilder().setPreviousBackupId(backupId).build();
   }
 
   void saveProgress(PartitionProgress progress) throws IOException {

@@ -8,6 +8,7 @@ import io.pinlog.backup.BackupLocation;
 import io.pinlog.backup.BackupRestorer;
 import io.pinlog.backup.BackupVerifier;
 import io.pinlog.backup.BackupWriter;
+import io.pinlog.backup.CutShipper;
 import io.pinlog.cli.ClientCommand;
 import io.pinlog.cli.TopLevelCommand;
 import io.pinlog.client.PinlogClient;
@@ -72,7 +73,7 @@ public final class BackupCommand implements TopLevelCommand {
   /** The traffic of one {@code create}, in the nodes and in the command. */
   record CreationJson(@JsonUnwrapped Summary summary, long readBytes, long writtenBytes) {}
 
-  private static BackupLocation openLocation(String text) {
+  static BackupLocation openLocation(String text) {
     return text.matches("(?s)[A-Za-z][A-Za-z0-9+.-]*://.*")
         ? new BackupLocation(text, System.getenv())
         : new BackupLocation(Path.of(text));
@@ -99,8 +100,22 @@ public final class BackupCommand implements TopLevelCommand {
         description = "s3://BUCKET/PREFIX, or a directory, which is created if it does not exist.")
     private String location = "";
 
+    @Option(
+        names = "--continuous",
+        description =
+            "Keep running, and add a cut every second for a standby to follow. Ends when that standby is promoted.")
+    private boolean isContinuous;
+
     @Override
     protected void runCommand(PinlogClient client) throws IOException, InterruptedException {
+      if (isContinuous) {
+        Summary summary =
+            new Summary(
+                new CutShipper(client, openLocation(location), loadToken(), this::printProgress)
+                    .shipUntilFenced());
+        printResult(summary, summary.formatText("The cluster is fenced. Created the final"));
+        return;
+      }
       BackupWriter.Result result =
           new BackupWriter(client, openLocation(location))
               .writeBackup(loadToken(), this::printProgress);
@@ -117,7 +132,7 @@ public final class BackupCommand implements TopLevelCommand {
 
     @Override
     public Integer call() throws IOException {
-      BackupLocation location = openLocation(selection.location);
+      BackupLocation location = openLocation(selection.location).selectManifests();
       BackupManifest manifest = location.readManifest(selection.number);
       new BackupVerifier(location).verifyBackup(manifest);
       System.out.println(new Summary(manifest).formatText("Verified"));
@@ -133,7 +148,7 @@ public final class BackupCommand implements TopLevelCommand {
 
     @Override
     protected void runCommand(PinlogClient client) throws IOException {
-      BackupLocation location = openLocation(selection.location);
+      BackupLocation location = openLocation(selection.location).selectManifests();
       BackupManifest manifest = location.readManifest(selection.number);
       new BackupRestorer(client, location, manifest).restoreBackup(this::printProgress);
       Summary summary = new Summary(manifest);

@@ -15,6 +15,7 @@ import picocli.CommandLine.Command;
       StartCommand.class,
       StopCommand.class,
       InitCommand.class,
+      PromoteCommand.class,
       StatusCommand.class,
       ConfigureCommand.class,
       ScrubCommand.class,

@@ -3,13 +3,17 @@ package io.pinlog.cli.cluster;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterStatus;
 import io.pinlog.api.v1.InitializeCluster;
+import io.pinlog.backup.StandbyCluster;
+import io.pinlog.backup.StandbyLocation;
 import io.pinlog.cli.ClientCommand;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.server.http.ApiJson;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -39,8 +43,22 @@ public final class InitCommand extends ClientCommand {
       description = "First wait, for up to 3 minutes, until N nodes are running.")
   private int minNodeCount;
 
+  @Option(
+      names = "--standby-of",
+      paramLabel = "LOCATION",
+      description =
+          "Make the empty cluster a standby, which follows the location of `pinlog backup create --continuous`.")
+  private @Nullable String primaryLocation;
+
   @Override
-  protected void runCommand(PinlogClient client) {
+  protected void runCommand(PinlogClient client) throws IOException {
+    Optional<StandbyLocation> primary =
+        Optional.ofNullable(primaryLocation)
+            .map(BackupCommand::openLocation)
+            .map(StandbyLocation::new);
+    if (primary.isPresent()) {
+      primary.get().readLatestCut();
+    }
     ClusterClient cluster = new ClusterClient(client);
     ClusterMap map =
         Futures.await(
@@ -53,10 +71,17 @@ public final class InitCommand extends ClientCommand {
                         .build()));
     new StatusPoller(cluster, this::printProgress, STARTUP_TIMEOUT)
         .waitUntilDone(InitCommand::describePendingElections);
+    if (primary.isPresent()) {
+      new StandbyCluster(client, this::printProgress).startFollowing(primary.get());
+    }
     printResult(
         ApiJson.formatMessage(map),
-        "Cluster %s is initialized, with %d nodes and %d partitions."
-            .formatted(map.getClusterId(), map.getNodesCount(), map.getGroupsCount() - 1));
+        "Cluster %s is initialized, with %d nodes and %d partitions.%s"
+            .formatted(
+                map.getClusterId(),
+                map.getNodesCount(),
+                map.getGroupsCount() - 1,
+                primary.map(location -> " It is a standby of " + location + ".").orElse("")));
   }
 
   private static Optional<String> describePendingElections(ClusterStatus status) {

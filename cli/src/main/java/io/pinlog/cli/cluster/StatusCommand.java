@@ -40,7 +40,7 @@ public final class StatusCommand extends ClientCommand {
           + formatNodes(status);
     }
     String health = status.getHealthy() ? "healthy" : "degraded";
-    return "Cluster %s is %s (map version %d, feature level %d).%s\n\n%s\n\n%s\n\n%s"
+    return "Cluster %s is %s (map version %d, feature level %d).%s%s\n\n%s\n\n%s\n\n%s"
         .formatted(
             status.getClusterId(),
             status.getAvailable() ? health : "partly or fully unavailable",
@@ -50,6 +50,7 @@ public final class StatusCommand extends ClientCommand {
                 ? ""
                 : "\nIt is under-replicated: its groups lack %d replicas until more nodes join."
                     .formatted(status.getMissingReplicaCount()),
+            StandbyText.formatRole(status, System.currentTimeMillis()),
             formatNodes(status),
             DiskText.formatDisks(status),
             formatGroups(status) + formatAdvice(status));

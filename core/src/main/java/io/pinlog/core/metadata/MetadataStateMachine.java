@@ -39,6 +39,7 @@ public final class MetadataStateMachine extends HistoryStateMachine {
 
   private static final int MAX_PAGE_BYTES = 4 << 20;
   private static final ByteString REVISION_KEY = ByteString.copyFromUtf8("revision");
+  private static final ByteString STANDBY_KEY = ByteString.copyFromUtf8(Protocol.STANDBY_KEY);
 
   public MetadataStateMachine(HistoryStore store) {
     super(store);
@@ -74,6 +75,9 @@ public final class MetadataStateMachine extends HistoryStateMachine {
     if (original != null) {
       checkRetry(transaction, command);
       return original;
+    }
+    if (getFeatureLevel() >= FeatureLevels.FOURTH_LEVEL) {
+      checkStandbyWrite(transaction, request);
     }
     long revision = readRevision(transaction) + 1;
     Response response = compareAndSet(transaction, command, revision);
@@ -134,6 +138,29 @@ public final class MetadataStateMachine extends HistoryStateMachine {
       }
     }
     return command;
+  }
+
+  /** A promotion must find none of the keys that it restores, and must not write them late. */
+  private static void checkStandbyWrite(HistoryReader reader, Request request) {
+    boolean restoresOnly = request.getRestoreCommand().getRequiresStandby();
+    boolean writesOwnKeys =
+        request.getMetadataCommand().getEntriesList().stream()
+            .map(MetadataEntry::getKey)
+            .allMatch(
+                key ->
+                    key.startsWith(Protocol.CLUSTER_KEY_PREFIX)
+                        || key.startsWith(Protocol.TOKEN_KEY_PREFIX));
+    if (writesOwnKeys && !restoresOnly) {
+      return;
+    }
+    boolean isStandby = reader.getValue(Table.METADATA_ENTRIES, STANDBY_KEY) != null;
+    if (isStandby && !restoresOnly) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "The cluster is a standby; use the primary, or run `pinlog cluster promote`");
+    } else if (!isStandby && restoresOnly) {
+      throw new PinlogException(ErrorCode.CONFLICT, "The cluster is no longer a standby");
+    }
   }
 
   /** Membership is part of a cluster's identity. A token outlives it with its key file. */

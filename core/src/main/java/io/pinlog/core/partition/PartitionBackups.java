@@ -88,6 +88,8 @@ public final class PartitionBackups {
     BackupReply.Builder reply = BackupReply.newBuilder();
     if (request.hasAdopt()) {
       markAdopted(context, request.getAdopt().getBackupId());
+    } else if (request.hasWatchFence() || request.hasFence()) {
+      PassivePartitions.applyFenceCommand(context, request);
     } else if (request.getWitness() != 0) {
       reply.getWitnessBuilder().setProcessId(request.getWitness()).setLogIndex(context.logIndex);
       BackupMarkerTable.addWitness(context.transaction, reply.getWitness());

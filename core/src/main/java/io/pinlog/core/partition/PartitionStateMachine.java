@@ -142,7 +142,8 @@ public final class PartitionStateMachine extends HistoryStateMachine {
       if (!Splits.isDivisible(readSlots(view)) || Splits.computeChildId(childSlots) != childId) {
         return Optional.of("its slots have no half with the group ID " + childId);
       }
-      if (loadCatalog(view).getStored().getRestoring()) {
+      StoredCatalog catalog = loadCatalog(view).getStored();
+      if (catalog.getRestoring() && !PassivePartitions.isFollowing(catalog)) {
         return Optional.of("it is being restored");
       }
       if (!importHandler.canSplit(view, childSlots)) {
@@ -211,6 +212,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
     validateRequest(slots, request);
     if (!request.hasBackupQuery()) {
       Restore.checkNotRestoring(committedCatalog);
+      PassivePartitions.checkQuery(committedCatalog, request);
     }
     return switch (request.getOperationCase()) {
       case BACKUP_QUERY ->
@@ -291,6 +293,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
   private Supplier<Response> applyAppend(CommandContext context, Command.Append append) {
     checkTargetSlot(context.slots, append.stream().getSlot());
     Restore.checkNotRestoring(context.getCatalog());
+    PassivePartitions.checkActive(context.getCatalog());
     watches.notifyAppend(append.stream());
     return new StreamCommands(context, append.stream()).appendRecords(append);
   }
@@ -303,6 +306,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
     validateRequest(context.slots, request);
     if (!request.hasRestoreCommand() && !request.hasBackupRequest()) {
       Restore.checkNotRestoring(context.getCatalog());
+      PassivePartitions.checkActive(context.getCatalog());
     }
     return switch (request.getOperationCase()) {
       case STORE_COMMAND -> applyStoreCommand(context, request);

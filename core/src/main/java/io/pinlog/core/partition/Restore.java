@@ -40,6 +40,7 @@ final class Restore {
   /** The refusal is retryable, so that a signal from an already active partition is not dropped. */
   static void checkNotRestoring(Catalog catalog) {
     if (catalog.getStored().getRestoring()) {
+      PassivePartitions.checkActive(catalog);
       throw createRefusal(
           ErrorCode.UNAVAILABLE,
           "The partition is being restored from backup %s; if `pinlog backup restore` was interrupted, run it again",
@@ -50,8 +51,10 @@ final class Restore {
   static Response applyCommand(CommandContext context, RestoreCommand command) {
     StoredCatalog stored = context.getCatalog().getStored();
     StreamIds.validateName("backup ID", command.getBackupId());
-    // Every stream needs a catalog entry, so a partition without a catalog is empty.
-    if (command.hasBegin() && stored.getRevision() == 0) {
+    if (command.hasFollow() || command.hasPromote()) {
+      PassivePartitions.applyStandbyCommand(context, command);
+    } else if (command.hasBegin() && stored.getRevision() == 0) {
+      // Every stream needs a catalog entry, so a partition without a catalog is empty.
       context.updateCatalog(
           catalog -> catalog.setBackupId(command.getBackupId()).setRestoring(true));
     } else if (!stored.getBackupId().equals(command.getBackupId())) {
@@ -158,6 +161,8 @@ final class Restore {
               .setRevision(current.getRevision())
               .setBackupId(current.getBackupId())
               .setConfigurationIndex(epoch)
+              .clearFenceUrl()
+              .clearFencedBy()
               // The original cluster may still depend on its archives.
               .clearReadOnlyArchives()
               .addAllReadOnlyArchives(RetentionCommands.listArchiveKeys(backup.getCatalog()))

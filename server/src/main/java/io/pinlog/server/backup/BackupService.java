@@ -114,7 +114,7 @@ public final class BackupService implements AutoCloseable {
   private CompletableFuture<Response> routeRequest(GroupRuntime group, Request request) {
     BackupRequest backup = request.getBackupRequest();
     return switch (backup.getOperationCase()) {
-      case MARK -> proposeCommand(group, request);
+      case MARK, WATCH_FENCE, FENCE -> proposeCommand(group, request);
       case HOLD ->
           group
               .getReplica()

@@ -28,6 +28,7 @@ import java.util.function.Consumer;
 public final class StagingArea implements AutoCloseable {
   private final DataDirectory directory;
   private final RunEnvironment stores;
+  private final StandbyFollower standby;
   private final Map<Integer, StagedStore> storesByGroupId = new ConcurrentHashMap<>();
 
   /** Each staging request uses one thread, which ends once it is idle. */
@@ -36,8 +37,10 @@ public final class StagingArea implements AutoCloseable {
 
   private volatile boolean isStopping;
 
-  public StagingArea(DataDirectory directory, RunEnvironment stores) throws IOException {
+  public StagingArea(DataDirectory directory, RunEnvironment stores, StandbyFollower standby)
+      throws IOException {
     this.directory = directory;
+    this.standby = standby;
     this.stores = stores;
     directory.listStagedGroupIds().forEach(this::getStore);
   }
@@ -49,7 +52,8 @@ public final class StagingArea implements AutoCloseable {
 
   /** Passes the complete state of {@code backupId} to {@code consumer}, or returns false. */
   public boolean useStore(int groupId, String backupId, Consumer<HistoryStore> consumer) {
-    return getStore(groupId).useCompleteStore(backupId, consumer);
+    return standby.useStore(groupId, backupId, consumer)
+        || getStore(groupId).useCompleteStore(backupId, consumer);
   }
 
   StageResponse stagePieces(GroupRuntime group, Request request) {

@@ -27,7 +27,9 @@ import io.pinlog.core.replica.ReplicaEvent;
 import io.pinlog.core.replica.ReplicaOptions;
 import io.pinlog.core.replica.host.ReplicaHost;
 import io.pinlog.server.backup.BackupService;
+import io.pinlog.server.backup.FenceWatcher;
 import io.pinlog.server.backup.StagingArea;
+import io.pinlog.server.backup.StandbyFollower;
 import io.pinlog.server.disk.DiskMonitor;
 import io.pinlog.server.disk.DiskUsageTracker;
 import io.pinlog.server.disk.LogRetention;
@@ -102,6 +104,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   private final StatusReporter statuses;
   private final ControlPlane controlPlane;
   private final BackupService backups;
+  private final StandbyFollower standby;
   private final LeadershipManager leadership;
   private final RestartTokens restartTokens;
   private long logIndexSum;
@@ -153,7 +156,9 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     host.addEventListener(NodeRuntime::logEvent);
     restartTokens = new RestartTokens(directory.getRestartFile(), host, threads);
     restartTokens.loadTokens();
-    StagingArea staging = new StagingArea(directory, stores);
+    standby = new StandbyFollower(directory, stores, membership, groups);
+    closer.register(standby::close);
+    StagingArea staging = new StagingArea(directory, stores, standby);
     closer.register(staging::close);
     ReplicaManager replicas =
         new ReplicaManager(
@@ -217,7 +222,8 @@ final class NodeRuntime implements ClusterNode, PeerListener {
             control,
             disk,
             resources,
-            leadership);
+            leadership,
+            standby);
     controlPlane =
         new ControlPlane(
             membership,
@@ -464,6 +470,14 @@ final class NodeRuntime implements ClusterNode, PeerListener {
         "Measuring resources", Duration.ofSeconds(1), resources::updateResources);
     threads.repeatWhileActive(
         "Releasing the resources of backups", IDLE_CONTROL_INTERVAL, backups::releaseResources);
+    FenceWatcher fences = new FenceWatcher(membership, groups);
+    threads.repeatInBackground(
+        "Following the primary, or looking for its fence",
+        FenceWatcher.INTERVAL,
+        () -> {
+          standby.followPrimary(maps::forwardUpdate);
+          fences.checkFences();
+        });
     threads.repeatInBackground(
         "Comparing writes", DivergenceMonitor.INTERVAL, divergence::compareWrites);
     threads.repeatInBackground("Committing map changes", Duration.ZERO, committer::commitChanges);

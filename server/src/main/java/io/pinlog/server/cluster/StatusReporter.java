@@ -17,6 +17,7 @@ import io.pinlog.core.partition.PartitionStateMachine;
 import io.pinlog.core.placement.ClusterHealth;
 import io.pinlog.core.placement.MapUpdates;
 import io.pinlog.core.replica.ReplicaStatus;
+import io.pinlog.server.backup.StandbyFollower;
 import io.pinlog.server.group.GroupRuntime;
 import io.pinlog.server.group.GroupTable;
 import io.pinlog.server.leadership.LeadershipManager;
@@ -41,6 +42,7 @@ final class StatusReporter {
   private final ResourceMonitor resources;
   private final LeadershipManager leadership;
   private final BooleanSupplier clockContradicted;
+  private final StandbyFollower standby;
 
   StatusReporter(
       BooleanSupplier clockContradicted,
@@ -49,7 +51,9 @@ final class StatusReporter {
       ControlClient control,
       DiskSupervisor disk,
       ResourceMonitor resources,
-      LeadershipManager leadership) {
+      LeadershipManager leadership,
+      StandbyFollower standby) {
+    this.standby = standby;
     this.clockContradicted = clockContradicted;
     this.membership = membership;
     this.groups = groups;
@@ -204,7 +208,8 @@ final class StatusReporter {
 
   private ReplicaReport createReport(GroupRuntime group) {
     ReplicaStatus status = group.getStatus();
-    return ReplicaReport.newBuilder()
+    return standby
+        .createReport(group)
         .setGroupId(status.groupId())
         .setStateLost(
             status.configuration().voters().isEmpty()

@@ -274,6 +274,11 @@ public final class Dispatcher {
 
     void addWorkerCall(Request request, List<WorkerCall> calls) {
       LocalGroup group = getGroup(request);
+      Response passiveRefusal = group.findPassiveRefusal();
+      if (passiveRefusal != null && group.isLeader()) {
+        sendResponse(request, passiveRefusal);
+        return;
+      }
       Consumer<Response> callback = createCallback(request);
       WorkerCall call = new WorkerCall(request, startNanos, callback);
       String revocationKey =

@@ -14,6 +14,8 @@ import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.CommitWatches;
 import io.pinlog.core.GroupStateMachine;
+import io.pinlog.core.partition.PartitionStateMachine;
+import io.pinlog.core.partition.PassivePartitions;
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.Replica;
 import io.pinlog.core.replica.ReplicaException;
@@ -132,6 +134,7 @@ public final class GroupRuntime implements LocalGroup {
                 .setTerm(status.term())
                 .setFeatureLevel(FeatureLevels.getActiveLevel(membership.getMap()))
                 .setConfigurationIndex(stateMachine.getConfigurationIndex())
+                .setIsPassive(findPassiveRefusal() != null)
                 .build())
         : Optional.empty();
   }
@@ -215,6 +218,15 @@ public final class GroupRuntime implements LocalGroup {
             (_, error) ->
                 Optional.ofNullable(
                     error == null ? findTokenRefusal(revocationKey) : convertError(error)));
+  }
+
+  @Override
+  public @Nullable Response findPassiveRefusal() {
+    PinlogException refusal =
+        stateMachine instanceof PartitionStateMachine partition
+            ? PassivePartitions.findRefusal(partition.getCatalog())
+            : null;
+    return refusal == null ? null : refusal.toResponse();
   }
 
   @Override

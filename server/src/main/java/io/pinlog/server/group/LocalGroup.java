@@ -82,6 +82,9 @@ public interface LocalGroup {
   /** Like {@link #findTokenRefusal}, after a read barrier. */
   CompletableFuture<Optional<Response>> confirmToken(String revocationKey);
 
+  /** Returns why a partition has no worker, if it is a standby's or is fenced, or else null. */
+  @Nullable Response findPassiveRefusal();
+
   /** Returns the application that owns a stream type, or an empty string. */
   String findApplication(String streamType);
 

@@ -106,6 +106,15 @@ public final class DataDirectory implements Closeable {
     return listGroupIds(path.resolve("staging"));
   }
 
+  /** Returns the directory in which a standby's replica follows the primary. */
+  public Path getStandbyDirectory(int groupId) {
+    return path.resolve("standby").resolve(Integer.toString(groupId));
+  }
+
+  public List<Integer> listStandbyGroupIds() throws IOException {
+    return listGroupIds(path.resolve("standby"));
+  }
+
   private static List<Integer> listGroupIds(Path groups) throws IOException {
     return Files.notExists(groups)
         ? List.of()

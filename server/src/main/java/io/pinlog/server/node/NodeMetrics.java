@@ -76,6 +76,21 @@ final class NodeMetrics implements AutoCloseable {
         "pinlog.unapplied.entries",
         "Committed log entries that are not applied yet",
         replica -> Math.max(0, replica.getCommitIndex() - replica.getAppliedIndex()));
+    addReplicaGauge(
+        "pinlog.replicas.fenced",
+        "Replicas that the promotion of a standby has fenced",
+        replica -> replica.getFencedBy().isEmpty() ? 0 : 1);
+    addGauge(
+        "pinlog.standby.lag.seconds",
+        "In a standby, the age of the oldest cut that a replica has loaded; otherwise 0",
+        () ->
+            node.getNodeStatus().getReplicasList().stream()
+                .filter(ReplicaReport::hasStandby)
+                .mapToDouble(
+                    replica ->
+                        (System.currentTimeMillis() - replica.getStandby().getCutTimeMs()) / 1000.0)
+                .max()
+                .orElse(0));
     addDiskMetrics();
     addStoreMetrics();
   }

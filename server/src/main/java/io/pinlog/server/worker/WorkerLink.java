@@ -152,7 +152,8 @@ public final class WorkerLink implements WorkerMonitor, AutoCloseable {
     return NodeStepHost.CAPACITY_BYTES - host.getAdmittedBytes();
   }
 
-  public void updateAssignment(List<LedGroup> groups) {
+  public void updateAssignment(List<LedGroup> ledGroups) {
+    List<LedGroup> groups = ledGroups.stream().filter(group -> !group.getIsPassive()).toList();
     loop.execute(
         () -> {
           assignment.setClusterTime(node.readClusterTime());

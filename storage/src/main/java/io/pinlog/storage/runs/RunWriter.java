@@ -64,13 +64,21 @@ final class RunWriter {
   static void installRequestIds(
       RunStore store, long hashSeed, SlotRange slots, long[] pairs, int pairCount)
       throws IOException {
+    store.installMergedRuns(
+        List.of(), writeRequestIds(store, hashSeed, slots, pairs, pairCount), null);
+  }
+
+  /** Like {@link #installRequestIds}, but returns the run, or nothing without an ID. */
+  static List<RunFile> writeRequestIds(
+      RunStore store, long hashSeed, SlotRange slots, long[] pairs, int pairCount)
+      throws IOException {
     RunWriter writer = new RunWriter(store.files, RunKind.REQUESTS, hashSeed, RunOrigin.MERGE);
     try {
       writer.copyEntries(
           RequestIds.sortItems(pairs, pairCount, store.files.environment.options.getEntryBytes()),
           new EntryFilter(List.of(), hashSeed, null),
           Long.MAX_VALUE);
-      store.installMergedRuns(List.of(), writer.finishRun(slots, Long.MAX_VALUE, 0), null);
+      return writer.finishRun(slots, Long.MAX_VALUE, 0);
     } finally {
       writer.discardRun();
     }

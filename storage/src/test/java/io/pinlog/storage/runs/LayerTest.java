@@ -20,6 +20,7 @@ import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.history.Table;
+import io.pinlog.storage.runs.file.PieceWriter;
 import io.pinlog.storage.wal.PowerLossDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -111,6 +112,100 @@ class LayerTest {
       }
     }
     assertThat(fixture.fatalErrors).isEmpty();
+  }
+
+  /** The follower skips rounds, finds their layers merged, and loses power at any operation. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void followerOfAGrowingChainEndsWithTheStateOfTheCut(int seed) throws IOException {
+    random = new SplittableRandom(seed);
+    PowerLossDirectory directory = new PowerLossDirectory();
+    for (int round = 0; round < 10; round++) {
+      applyEntries(random.nextInt(80), /* deletes= */ true);
+      if (random.nextInt(5) == 0) {
+        layers.removeIf(layer -> layer.kind() == LayerKind.LAYER_STATE);
+      }
+      addLayers();
+      if (random.nextBoolean()) {
+        mergeNewestLayers(random.nextBoolean() ? LayerKind.LAYER_STATE : LayerKind.LAYER_RECORDS);
+      }
+      directory.operationsUntilFailure = random.nextInt(60);
+      try {
+        followLayers(directory, "");
+      } catch (IOException | UncheckedIOException e) {
+        assertThat(directory.operationsUntilFailure).as(e.toString()).isNegative();
+      }
+      directory.operationsUntilFailure = -1;
+      directory.losePower(random);
+    }
+    applyEntries(random.nextInt(30), /* deletes= */ true);
+    try (HistoryView cut = replicas.getFirst().openView()) {
+      addTails(cut);
+
+      followLayers(directory, "promoted");
+
+      directory.losePower(random);
+      try (HistoryStore store = new StoreFixture().environment.openStore(directory);
+          HistoryView view = store.openView()) {
+        assertThat(LayerFollower.readBackupId(store)).isEqualTo("promoted");
+        assertThat(view.computeHash(_ -> {})).isEqualTo(hashWithoutMarkers(cut));
+        for (StreamKey stream : streams) {
+          for (long position = 0; position < recordCounts.getOrDefault(stream, 0L); position++) {
+            assertThat(view.findRecord(stream, "request-" + position))
+                .isEqualTo(cut.getRecord(stream, position));
+          }
+        }
+      }
+    }
+  }
+
+  private void followLayers(PowerLossDirectory directory, String backupId) throws IOException {
+    StoreFixture target = new StoreFixture();
+    List<byte[]> contents = new ArrayList<>();
+    List<BackupLayer> described = new ArrayList<>();
+    for (Layer layer : layers) {
+      BackupLayer.Builder description =
+          layer.describeLayer().toBuilder().setIsFull(!layer.range().hasStart());
+      for (byte[] piece : layer.pieces()) {
+        description.addPiecesBuilder().setGroupId(contents.size());
+        contents.add(piece);
+      }
+      described.add(description.build());
+    }
+    try (HistoryStore store = target.environment.openStore(directory)) {
+      LayerFollower follower = new LayerFollower(store, slots, 1, Long.MAX_VALUE);
+      follower.loadLayers(
+          described,
+          piece -> {
+            target.runRandomTask(random);
+            return contents.get(piece.getGroupId());
+          });
+      if (!backupId.isEmpty()) {
+        follower.finishStore(backupId);
+      }
+    }
+  }
+
+  private void mergeNewestLayers(LayerKind kind) {
+    List<Layer> inputs =
+        layers.reversed().stream()
+            .filter(layer -> layer.kind() == kind && layer.range().hasStart())
+            .limit(3)
+            .toList()
+            .reversed();
+    if (!inputs.isEmpty()) {
+      layers.removeAll(inputs);
+      layers.add(
+          new Layer(
+              createRange(kind)
+                  .setStart(inputs.getFirst().range().getStart())
+                  .setEnd(
+                      marker.toBuilder()
+                          .setLogIndex(inputs.getLast().range().getEnd().getLogIndex())),
+              List.of(
+                  PieceWriter.mergePieces(
+                      inputs.stream().flatMap(layer -> layer.pieces().stream()).toList()))));
+    }
   }
 
   @Test

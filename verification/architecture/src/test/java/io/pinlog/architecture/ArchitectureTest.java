@@ -52,7 +52,7 @@ class ArchitectureTest {
     "storage, api raft core",
     "client, api",
     "objectstore, api",
-    "server, api raft core storage client objectstore",
+    "server, api raft core storage client objectstore backup",
     "engine, api sdk",
     "testkit, api sdk engine",
     "worker, api sdk engine client objectstore",

@@ -1,6 +1,7 @@
 package io.pinlog.benchmarks;
 
 import io.pinlog.benchmarks.backup.BackupScenario;
+import io.pinlog.benchmarks.backup.StandbyScenario;
 import io.pinlog.benchmarks.deploy.DeployScenario;
 import io.pinlog.benchmarks.deploy.ReplayScenario;
 import io.pinlog.benchmarks.deploy.VersionsScenario;
@@ -40,6 +41,7 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       AppendScenario.class,
       BackupScenario.class,
+      StandbyScenario.class,
       ExpiryScenario.class,
       CapacityScenario.class,
       ControlPlaneScenario.class,

@@ -1,6 +1,7 @@
 package io.pinlog.storage.runs.file;
 
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * Encodes entries, which arrive in key order, as a piece of a backup
@@ -35,6 +36,21 @@ public final class PieceWriter {
   /** Adjacent records of a stream share a chunk of up to {@code maxChunkBytes}. */
   public PieceWriter(int maxChunkBytes) {
     this.maxChunkBytes = maxChunkBytes;
+  }
+
+  /**
+   * Merges {@code pieces}, which are from oldest to newest. It keeps every deletion of a key and
+   * joins no chunks, so a follower that has loaded some of them can continue with the result.
+   */
+  public static byte[] mergePieces(List<byte[]> pieces) {
+    PieceWriter writer = new PieceWriter(/* maxChunkBytes= */ 0);
+    Cursor entries =
+        MergingCursor.mergeCursors(
+            pieces.stream().map(piece -> new PieceCursor(piece, _ -> true)).toList());
+    while (entries.advanceEntry()) {
+      writer.addEntry(entries);
+    }
+    return writer.finishPiece();
   }
 
   public int getSizeBytes() {

@@ -1,0 +1,202 @@
+package io.pinlog.backup;
+
+import static io.pinlog.client.Futures.await;
+
+import com.google.common.base.Stopwatch;
+import com.google.common.base.Throwables;
+import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.BackupManifest;
+import io.pinlog.api.v1.BackupRequest;
+import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.PartitionIndex;
+import io.pinlog.api.v1.PrimaryFence;
+import io.pinlog.client.ClusterClient;
+import io.pinlog.client.PinlogClient;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Runs a continuous backup: one cut after another, each a complete backup that replaces the one
+ * before it. When a promotion has created the fence, it fences the cluster and adds a final cut.
+ * Not thread-safe; blocks.
+ */
+public final class CutShipper {
+  private static final Duration CUT_INTERVAL = Duration.ofSeconds(1);
+
+  /** A marker makes every replica flush. Between two markers, each cut repeats the tail. */
+  private static final Duration MARKER_INTERVAL = Duration.ofSeconds(4);
+
+  private static final Duration CUT_RETRY_DELAY = Duration.ofMillis(50);
+  private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
+
+  /** An obstacle that lasts this long is reported, and again after each such period. */
+  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
+
+  private final PinlogClient client;
+  private final BackupLocation root;
+  private final StandbyLocation location;
+  private final BackupWriter manifests;
+  private final CutCollector collector;
+  private final String token;
+  private final Consumer<String> progress;
+  private final NodeRequests nodes;
+  private final Stopwatch sinceReport = Stopwatch.createStarted();
+
+  private BackupManifest latest = BackupManifest.getDefaultInstance();
+
+  /** Stopped while a marker is due. */
+  private Stopwatch tailAge = Stopwatch.createUnstarted();
+
+  private boolean reportsNextCut = true;
+
+  /** {@code token} is the one with which the client authenticates, or "" without security. */
+  public CutShipper(
+      PinlogClient client, BackupLocation root, String token, Consumer<String> progress) {
+    this.client = client;
+    this.root = root;
+    this.token = token;
+    this.progress = progress;
+    location = new StandbyLocation(root);
+    manifests = new BackupWriter(client, location.cuts);
+    collector = new CutCollector(root);
+    nodes = new NodeRequests(client, progress);
+  }
+
+  static PinlogException createMixedLocationError(BackupLocation location) {
+    return new PinlogException(
+        ErrorCode.CONFLICT,
+        location + " has backups that are not continuous; use another location for --continuous");
+  }
+
+  /** Returns the final cut. After the start, it outlasts failures of the cluster and the store. */
+  public BackupManifest shipUntilFenced() throws IOException, InterruptedException {
+    ClusterMap map = await(new ClusterClient(client).getClusterMap());
+    FeatureLevels.requireFourthLevel(FeatureLevels.getActiveLevel(map), "A continuous backup");
+    try (Closeable _ = root.lockLocation()) {
+      if (root.findLatestNumber() > 0) {
+        throw createMixedLocationError(root);
+      }
+      latest = manifests.readPreviousManifest(map);
+      if (latest.getIsFinal()) {
+        return latest;
+      }
+      LayerWriter writer =
+          new LayerWriter(client, location.cuts, latest, map.getClusterId(), progress);
+      writer.startUploads();
+      sendToPartitions(BackupRequest.newBuilder().setWatchFence(root.getUrl()));
+      while (!latest.getIsFinal()) {
+        Stopwatch elapsed = Stopwatch.createStarted();
+        Duration interval = CUT_INTERVAL;
+        try {
+          if (!tryShipCut(writer)) {
+            interval = CUT_RETRY_DELAY;
+          }
+        } catch (IOException | UncheckedIOException | PinlogException e) {
+          reportFailure(e);
+        }
+        if (!latest.getIsFinal()) {
+          Thread.sleep(Math.max(0, interval.minus(elapsed.elapsed()).toMillis()));
+        }
+      }
+      return latest;
+    }
+  }
+
+  /** Returns false if the next attempt is due at once. */
+  private boolean tryShipCut(LayerWriter writer) throws IOException {
+    Optional<PrimaryFence> fence = location.findFence();
+    if (fence.isPresent()) {
+      sendToPartitions(BackupRequest.newBuilder().setFence(fence.get().getStandbyClusterId()));
+    }
+    if (!tailAge.isRunning() || tailAge.elapsed().compareTo(MARKER_INTERVAL) >= 0) {
+      tailAge = writer.runRounds();
+    }
+    BackupManifest.Builder manifest =
+        manifests.startManifest(latest, await(new ClusterClient(client).getClusterMap()), token);
+    List<PartitionIndex> indexes = writer.tryWriteCut(manifest);
+    if (indexes.isEmpty()) {
+      reportObstacle(writer.getObstacle());
+      writer.followSplits();
+      return false;
+    }
+    manifest.setIsFinal(
+        indexes.stream()
+            .noneMatch(index -> index.getActivation().getCatalog().getFencedBy().isEmpty()));
+    publishCut(manifest.build());
+    collector.addCut(latest, indexes);
+    writer.startNextBackup(latest);
+    if (location.findFence().isPresent()) {
+      return false;
+    }
+    if (tailAge.elapsed().plus(CUT_INTERVAL).compareTo(MARKER_INTERVAL) >= 0) {
+      tailAge.reset();
+      writer.compactChains();
+    }
+    collector.deleteUnusedFiles(latest);
+    return true;
+  }
+
+  /** Repeats a failed write, which may have stored the manifest, until its outcome is known. */
+  private void publishCut(BackupManifest cut) {
+    while (true) {
+      try {
+        location.cuts.writeManifest(cut);
+        // The number was also free if another shipper has used it, and deleted that cut since.
+        if (location.cuts.findLatestNumber() > cut.getNumber()) {
+          throw location.cuts.createConflict();
+        }
+        break;
+      } catch (IOException | PinlogException e) {
+        reportFailure(e);
+        Parallel.sleepFor(CUT_INTERVAL);
+      }
+    }
+    latest = cut;
+    sinceReport.reset().start();
+    if (reportsNextCut) {
+      reportsNextCut = false;
+      progress.accept("Shipped cut %s to %s; continuing".formatted(cut.getNumber(), location));
+    }
+  }
+
+  /** Throws {@code error} if no later attempt can succeed. */
+  private void reportFailure(Exception error) {
+    if (error instanceof PinlogException failure
+        && !CutChoice.canRepeat(failure)
+        && Throwables.getCausalChain(error).stream().noneMatch(IOException.class::isInstance)) {
+      throw failure;
+    }
+    reportObstacle(String.valueOf(error.getMessage()));
+  }
+
+  private void reportObstacle(String obstacle) {
+    if (sinceReport.elapsed().compareTo(REPORT_INTERVAL) >= 0) {
+      sinceReport.reset().start();
+      reportsNextCut = true;
+      progress.accept("Cannot ship a cut, and will try again: " + obstacle);
+    }
+  }
+
+  /** Also reaches both halves of a partition that splits meanwhile. */
+  private void sendToPartitions(BackupRequest.Builder request) {
+    BackupRequest built = request.build();
+    while (true) {
+      try {
+        Parallel.runConcurrently(
+            await(new ClusterClient(client).listPartitions()),
+            partition -> nodes.callLeader(partition, built.toBuilder(), COMMAND_TIMEOUT));
+        return;
+      } catch (PinlogException e) {
+        reportFailure(e);
+        Parallel.sleepFor(CUT_INTERVAL);
+      }
+    }
+  }
+}
