@@ -27,6 +27,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Creates a cluster of this node, its seed nodes, and the nodes that wait at any of them.
@@ -36,7 +38,13 @@ import java.util.stream.Stream;
  * the remaining nodes fetch the map from their seeds.
  */
 final class ClusterInitializer {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterInitializer.class);
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Among 1,000 nodes, some miss each request, or cannot be reached by their relay. */
+  private static final int STATUS_ATTEMPT_COUNT = 3;
+
+  private static final int MAX_NAMED_COUNT = 10;
 
   /** Twice the longest interval at which a cluster's members dial a peer that is down. */
   private static final Duration DIAL_WAIT = Duration.ofSeconds(2);
@@ -105,16 +113,23 @@ final class ClusterInitializer {
     NodeInfo arbiter = selectArbiter(seeds);
     List<NodeInfo> candidates = listWaitingNodes(nodes.keySet());
     // The first check spares the waiting nodes a request in each attempt.
-    checkNodeCount(parameters, nodes.size() + candidates.size());
+    checkNodeCount(parameters, nodes.size() + candidates.size(), List.of());
     List<NodeStatus> members = new ArrayList<>(seeds);
     members.add(statuses.createNodeStatus());
-    for (NodeStatus status : statuses.fetchNodeStatuses(candidates)) {
-      if (status.getReachable() && status.getClusterId().isEmpty()) {
-        members.add(status);
-        nodes.put(status.getNode().getNodeId(), status.getNode());
+    List<NodeInfo> silentNodes = candidates;
+    for (int attempt = 0; attempt < STATUS_ATTEMPT_COUNT; attempt++) {
+      List<NodeStatus> responses = statuses.fetchNodeStatuses(silentNodes);
+      silentNodes = new ArrayList<>();
+      for (NodeStatus status : responses) {
+        if (!status.getReachable()) {
+          silentNodes.add(status.getNode());
+        } else if (status.getClusterId().isEmpty()) {
+          members.add(status);
+          nodes.put(status.getNode().getNodeId(), status.getNode());
+        }
       }
     }
-    checkNodeCount(parameters, nodes.size());
+    checkNodeCount(parameters, nodes.size(), silentNodes);
     members.forEach(ClusterInitializer::checkNodeIsNew);
     int featureLevel = UpgradePlanner.selectInitialLevel(members);
     if (featureLevel < FeatureLevels.CURRENT_BUILD.getMinFeatureLevel()) {
@@ -180,12 +195,19 @@ final class ClusterInitializer {
     }
   }
 
-  private static void checkNodeCount(InitializeCluster parameters, int nodeCount) {
+  private static void checkNodeCount(
+      InitializeCluster parameters, int nodeCount, List<NodeInfo> silentNodes) {
     if (nodeCount < parameters.getMinNodeCount()) {
-      throw new PinlogException(
-          ErrorCode.UNAVAILABLE,
+      String message =
           "Initialization expected %d running nodes, found %d"
-              .formatted(parameters.getMinNodeCount(), nodeCount));
+              .formatted(parameters.getMinNodeCount(), nodeCount);
+      if (!silentNodes.isEmpty()) {
+        message +=
+            ". Waiting nodes that do not answer include "
+                + silentNodes.stream().limit(MAX_NAMED_COUNT).map(NodeInfo::getAddress).toList();
+        LOG.info("{}", message);
+      }
+      throw new PinlogException(ErrorCode.UNAVAILABLE, message);
     }
   }
 

@@ -54,6 +54,24 @@ final class ClusterPlacementTest {
   }
 
   @Test
+  void initializationNamesAWaitingNodeThatDoesNotAnswer() throws IOException {
+    cluster.createNodes(3);
+    List<String> seedAddresses = List.of(cluster.nodes.getFirst().address);
+    cluster.nodes.forEach(node -> node.seedAddresses = seedAddresses);
+    cluster.startNodes();
+    ClusterClient client = cluster.nodes.getFirst().createClient();
+    InitializeCluster.Builder parameters = InitializeCluster.newBuilder().setMinNodeCount(4);
+    Runnable initializer = () -> Futures.await(client.initializeCluster(parameters.build()));
+    TestCluster.awaitCondition()
+        .untilAsserted(() -> assertThatThrownBy(initializer::run).hasMessageEndingWith("found 3"));
+
+    cluster.nodes.getLast().stop();
+    parameters.setMinNodeCount(3);
+
+    assertThatThrownBy(initializer::run).hasMessageContaining(cluster.nodes.getLast().address);
+  }
+
+  @Test
   void unreachableNodeIsReplacedAndGetsReplicasAgainWhenItReturns() throws IOException {
     cluster.startCluster(4);
     TestNode failed =
