@@ -64,6 +64,9 @@ public final class SimulatorMain implements Callable<Integer> {
       description = "Runs workers with a projector whose events change during rollouts.")
   boolean projectors;
 
+  @Option(names = "--jobs", description = "Runs workers with schedules and remote effects.")
+  boolean jobs;
+
   @Option(
       names = "--load",
       description = "Runs clients and the leadership policy on a model of CPU time.")
@@ -112,6 +115,8 @@ public final class SimulatorMain implements Callable<Integer> {
       return new Mode(" --transfers", TransferSimulation::runSeed);
     } else if (projectors) {
       return new Mode(" --projectors", TransferSimulation::runProjectorSeed);
+    } else if (jobs) {
+      return new Mode(" --jobs", TransferSimulation::runJobSeed);
     }
     return workflows
         ? new Mode(" --workflows", WorkflowSimulation::runSeed)

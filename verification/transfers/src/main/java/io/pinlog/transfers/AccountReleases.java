@@ -119,7 +119,7 @@ public final class AccountReleases {
             readSource("Ticket", application).replace("$FINAL_STATE", finalState)));
   }
 
-  private static String readSource(String className, String application) {
+  static String readSource(String className, String application) {
     try {
       return Resources.toString(
               Resources.getResource(AccountReleases.class, className + ".java.txt"), UTF_8)

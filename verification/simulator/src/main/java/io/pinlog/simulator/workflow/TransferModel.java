@@ -16,6 +16,7 @@ import io.pinlog.core.partition.PartitionStateMachine;
 import io.pinlog.simulator.kernel.Scheduler;
 import io.pinlog.simulator.workload.Workload;
 import io.pinlog.transfers.AccountReleases;
+import io.pinlog.transfers.JobWorkload;
 import io.pinlog.transfers.ProjectorWorkload;
 import io.pinlog.worker.WorkerExtensions;
 import io.pinlog.worker.extension.WorkerContext;
@@ -33,7 +34,8 @@ final class TransferModel implements ClusterModel {
       ThreadLocal.withInitial(
           () ->
               new SampleReleases(
-                  Stream.of(RELEASES.listJars(), ProjectorWorkload.listJars())
+                  Stream.of(
+                          RELEASES.listJars(), ProjectorWorkload.listJars(), JobWorkload.listJars())
                       .flatMap(List::stream)
                       .toList()));
 

@@ -6,6 +6,8 @@ import io.pinlog.simulator.kernel.Coverage;
 import io.pinlog.simulator.kernel.Scheduler;
 import io.pinlog.simulator.kernel.Violation;
 import io.pinlog.transfers.ClusterWorkload;
+import io.pinlog.transfers.JobInvariant;
+import io.pinlog.transfers.JobWorkload;
 import io.pinlog.transfers.ProjectorPath;
 import io.pinlog.transfers.ProjectorWorkload;
 import io.pinlog.transfers.TransferEnvironment;
@@ -61,6 +63,29 @@ public final class TransferSimulation {
         (environment, executor) ->
             new ProjectorWorkload(
                 environment, TransferModel.RELEASES, executor, coverage::incrementCount));
+  }
+
+  /** Like {@link #runSeed}, with the {@link JobWorkload}. */
+  public static Coverage runJobSeed(long seed, @Nullable Consumer<String> traceOutput) {
+    Coverage coverage = new Coverage(List.<Enum<?>>of(JobInvariant.values()));
+    return runWorkload(
+        new Scheduler(seed, traceOutput),
+        coverage,
+        (environment, executor) ->
+            new JobWorkload(
+                environment,
+                TransferModel.RELEASES,
+                executor,
+                (invariant, condition, description) ->
+                    checkInvariant(coverage, invariant, condition, description)));
+  }
+
+  private static void checkInvariant(
+      Coverage coverage, Enum<?> invariant, boolean condition, Supplier<String> description) {
+    if (!condition) {
+      throw new Violation(invariant, description.get().replaceAll("\\s+", " "));
+    }
+    coverage.incrementCount(invariant);
   }
 
   private static Coverage runWorkload(
@@ -140,10 +165,7 @@ public final class TransferSimulation {
     @Override
     public void checkCondition(
         TransferInvariant invariant, boolean condition, Supplier<String> description) {
-      if (!condition) {
-        throw new Violation(invariant, description.get().replaceAll("\\s+", " "));
-      }
-      cluster.coverage.incrementCount(invariant);
+      checkInvariant(cluster.coverage, invariant, condition, description);
     }
 
     @Override

@@ -23,6 +23,13 @@ class TransferSimulationTest {
   }
 
   @Test
+  void jobSeedsPassAndDetermineTheirRuns() throws Exception {
+    SeedChecks jobChecks = new SeedChecks("--jobs", TransferSimulation::runJobSeed);
+    jobChecks.assertSeedsPassAndReachEveryPath(30);
+    jobChecks.assertSeedsDetermineTheirTraces(2);
+  }
+
+  @Test
   void projectorSeedDeterminesTheRun() throws Exception {
     new SeedChecks("--projectors", TransferSimulation::runProjectorSeed)
         .assertSeedsDetermineTheirTraces(3);
