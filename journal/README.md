@@ -52,6 +52,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [Security](security.md) | Holds |
 | [Console and metrics](monitoring.md) | Holds |
 | [Upgrading Pinlog itself](upgrades.md) | Holds |
+| [Where the time goes in the main job](time-budget.md) | Measured |
 | [One-core machines: the linger, the moves, and what broke at each size](fleet.md) | Holds. [rounds](rounds.md) replaces its linger |
 
 ## Workflows

@@ -121,8 +121,6 @@ The takeover of six streams with 1M records, the flooded stream and the floor we
 
 ## The full schedule
 
-docs/sizing.md has the figures, and [the plot](fleet-latency.svg) is that of 400 nodes.
-
 | Nodes | Finding | Status |
 |---|---|---|
 | 24 | The first run's worst step was 1.5 s, but one node was ready only 93 s after its restart | Zones are now 110 s apart |
@@ -184,6 +182,10 @@ The restarts are much better than with 0.2.0 for a typical client (2.8 and 3.6 s
 | 400 | [Where does the time go](time-budget.md) in each phase, and which machines finish last? Do the two new leadership rules hold among real slow machines? Does the floor wait as long on the same machines? |
 | 1,000 | Is nothing lost, and what is the worst step, with 30M workflows at 1M steps/s through a takeover, a rollback and a killed zone? |
 | 24 | What does a node serve under the same load for each node, as the base of that run's throughput? |
+
+| Nodes | Answer |
+|---|---|
+| 400 | [The table](time-budget.md), and [the plot](fleet-latency.svg). Every audit and readiness check passed, and the cutover kept its limit. The first 0.3.0 zone's stop cost 1.5 s, so the earlier 8 s were not its rule. Steps still miss the limit, where the host steals most of a machine's CPU time. The floor had 1.07 s in 54 s |
 
 ## The control plane at 1,000 nodes
 
