@@ -221,7 +221,7 @@ A model that wrote none of the code tested the changes of release 0.4.0 through 
 | After a split, a consumer group's checkpoint stayed inside a window, and blocked deletions | Fixed in 9d844ff6 |
 | A trigger of a time that ran more than 20 runs ago terminated the open run, and started none | Fixed in d91ba27e |
 | The TypeScript client sent a `Map` as `{}` | Fixed in 5eb6805c |
-| A scrub fails on the corrupt last copy of an unused JAR. The audit found this one | A [known issue](../docs/known-issues.md#replicas-and-disks) |
+| A scrub fails on the corrupt last copy of an unused JAR. The audit found this one | [Fixed](bugs/scrub-fails-on-unused-release.md) |
 
 The first four have one cause: several components each choose the release that speaks for a stream. The transfer model found none of them.
 

@@ -71,6 +71,10 @@ A search for other readers of an unverified state found four, and all now use `D
 - A diverged stream that a later release reproduces. No shadow replays it, so nothing compared its result with the withdrawn release's.
 - The closed streams and migrations of a version that `rollback --park` has suspended, for which the shadows were not looked up.
 
+The first version let a withdrawn release decide whenever the former shadows failed. But a restored release can write histories that its former shadow cannot read, and the faulty release then overruled it.
+So only a current shadow's failure shows a divergence. A rollback past two takeovers also tried the unverified release first for a diverged stream; the oldest shadow is now the last withdrawn release.
+
 ## Not done
 
+- If B reproduces a closed, diverged stream, and C ends B's shadow, nothing compares B's result with that of the release that had been withdrawn as faulty. Only a history's writers could tell that stream from one that B has written.
 - A stream with several segments is read from position 0, although its last segment is not executed again.

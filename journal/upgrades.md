@@ -66,3 +66,9 @@ Not tried: running synthetic steps through both processes before the node become
 - Real workers send few stale appends: 78 in a rehearsal with six restarts and a 10 s pause, because they drop
   their queues when they learn of the handoff. A deliberate stale owner added 6,953 in the same run.
   The two are reported separately.
+
+## From 0.3.0 with a ramp and a shadow
+
+Three nodes of 0.3.0 had an unfinalized takeover and a ramp of 30%, and six HTTP clients sent about 130 signals/s. In one run on three cores, the nodes were upgraded one by one, the upgrade was finalized, and both deploys were rolled back.
+The shadow survived, and the ramp got 34%, 30% and 28% of the new workflows before, during and after the upgrade. All 2,524 totals were right, `pinlog replay` matched 12,643 records, and the slowest signal took 1.4 s.
+A second application rolled back to a takeover that 0.3.0 had reverted, and its closed workflow kept its result.

@@ -192,9 +192,8 @@ public final class Deployments {
         new LinkedHashSet<>(isOpen ? List.of() : listFormerShadows(assignment));
     if (assignment.hasQueryCheck() && !assignment.getShadowRelease().isEmpty()) {
       baselines.add(assignment.getShadowRelease());
-    }
-    if (!baselines.isEmpty()) {
-      // No shadow replays a diverged stream.
+      // A history that the current shadow fails on has diverged. One that a former shadow fails on
+      // may be the serving release's own.
       for (int index = assignment.getWithdrawnReleasesCount() - 1; index >= 0; index--) {
         baselines.add(assignment.getWithdrawnReleases(index));
       }

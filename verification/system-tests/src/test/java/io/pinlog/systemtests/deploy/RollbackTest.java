@@ -228,6 +228,34 @@ class RollbackTest {
   }
 
   @Test
+  void withdrawnReleaseDoesNotOverruleARestoredOneWhoseShadowFails() {
+    SampleApplication application = new SampleApplication(CLUSTER, "overruled").deployOriginal();
+    await(deploys.deployTakeover(application.buildReleaseWithEvent(ORIGINAL, IGNORES_13)));
+    await(deploys.deployTakeover(application.buildRelease(IGNORES_13)));
+    await(deploys.finalizeTakeover("overruled"));
+    closeStream(application, "0", 13);
+
+    await(deploys.rollBackApplication("overruled"));
+
+    assertThat(application.readTotal("0")).isEqualTo(13);
+  }
+
+  @Test
+  void verifiedReleaseAnswersForAStreamThatDivergesInARollbackPastTwoTakeovers() {
+    SampleApplication application = new SampleApplication(CLUSTER, "ordered");
+    await(deploys.deployRelease(application.buildReleaseWithEvent(ORIGINAL, IGNORES_13)));
+    await(deploys.deployTakeover(application.buildRelease(ORIGINAL)));
+    await(deploys.finalizeTakeover("ordered"));
+    closeStream(application, "0", 13);
+    await(deploys.deployTakeover(application.buildReleaseWithEvent(IGNORES_13, ORIGINAL)));
+    await(deploys.deployTakeover(application.buildRelease(REFACTORED)));
+
+    CLUSTER.runCommand("rollback", "ordered", "--to", "1").requireSuccess();
+
+    assertThat(application.readTotal("0")).isEqualTo(13);
+  }
+
+  @Test
   void closedStreamOfASuspendedVersionKeepsItsResult() {
     SampleApplication application = new SampleApplication(CLUSTER, "suspended").deployOriginal();
     await(deploys.deployRelease(application.buildReleaseWithoutDecisions(2, ORIGINAL)));

@@ -21,6 +21,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -202,10 +203,11 @@ final class DeploymentEditor {
     // A shadow can replay whatever the release under it has written.
     ByteString withdrawnRelease =
         previous.getShadowRelease().isEmpty() ? previous.getRelease() : previous.getShadowRelease();
-    Set<ByteString> withdrawn = new LinkedHashSet<>(previous.getWithdrawnReleasesList());
+    SequencedSet<ByteString> withdrawn = new LinkedHashSet<>(previous.getWithdrawnReleasesList());
     formerShadows.forEach(shadow -> withdrawn.add(shadow.getShadowRelease()));
-    withdrawn.remove(withdrawnRelease);
-    withdrawn.add(withdrawnRelease);
+    withdrawn.addLast(withdrawnRelease);
+    // The last that replays a diverged stream answers for it, so the verified release must be last.
+    Deployments.listFormerShadows(previous).reversed().forEach(withdrawn::addLast);
     withdrawn.remove(release.getRelease());
     applyChange(
         VersionChangeKind.VERSION_RESTORED,
