@@ -40,6 +40,12 @@ import org.slf4j.LoggerFactory;
  * order, so memory is bounded and long histories take turns without delaying short ones.
  */
 public final class HistoryReplayer {
+  /**
+   * Whether a leader's jobs read its replica through the link, which needs no barrier and less CPU
+   * time. With more cores, such pages would occupy the threads of steps while others are idle.
+   */
+  public static final boolean PREFERS_LINK = Runtime.getRuntime().availableProcessors() == 1;
+
   private static final Logger LOG = LoggerFactory.getLogger(HistoryReplayer.class);
 
   // A first page is usually a small snapshot and a short tail.

@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * continues. A slow leader asks the other replicas to replay too. Whoever finds the stored snapshot
  * ahead of its own state waits, so only the fastest node continues (journal/takeover-tail.md).
  *
- * <p>It reads the local replica without a barrier: records never change, and the store accepts a
+ * <p>It may read the local replica without a barrier: records never change, and the store accepts a
  * snapshot only with the digest of its record.
  */
 public final class SnapshotAdvancer {
@@ -79,7 +79,7 @@ public final class SnapshotAdvancer {
   }
 
   /**
-   * Advances the snapshot of a stream in the local replica of {@code groupId}. Throws only if
+   * Advances the snapshot of a stream in the replicated partition {@code groupId}. Throws only if
    * {@code release} cannot reproduce the history. It may return early, for example if the state can
    * have no snapshot, or the stream grows faster than it replays.
    */
@@ -103,6 +103,16 @@ public final class SnapshotAdvancer {
       }
       LOG.debug("Stream {}: cannot advance its snapshot", head.getStreamId(), e);
     }
+  }
+
+  /** Returns the background replayer for reads of {@code groupId} that may be stale. */
+  HistoryReplayer getReplayer(int groupId) {
+    return HistoryReplayer.PREFERS_LINK ? createLinkedReplayer(groupId) : backgroundReplayer;
+  }
+
+  private HistoryReplayer createLinkedReplayer(int groupId) {
+    return backgroundReplayer.withStore(
+        new StoreClient(query -> link.queryReplica(groupId, query)));
   }
 
   public ReplicaJobs createReplicaJobs(int groupId, String name) {
@@ -154,8 +164,7 @@ public final class SnapshotAdvancer {
       this.job = job;
       this.replicas = replicas;
       replayer =
-          backgroundReplayer.withStore(
-              new StoreClient(query -> link.queryReplica(job.getGroupId(), query)));
+          replicas == null ? createLinkedReplayer(job.getGroupId()) : getReplayer(job.getGroupId());
     }
 
     void runRounds() throws InterruptedException {
@@ -198,7 +207,8 @@ public final class SnapshotAdvancer {
         passEndPosition = headPosition;
         passRecordCount = lag;
       }
-      return lag > MAX_TAIL_RECORD_COUNT;
+      // A hot stream grows again before its leader reads another node's snapshot.
+      return lag > (replicas == null ? MAX_TAIL_RECORD_COUNT / 4 : MAX_TAIL_RECORD_COUNT);
     }
 
     private boolean isAnotherNodeFaster(long storedPosition) {

@@ -50,13 +50,13 @@ final class StandbyReplayer {
       OwnedPartition partition, List<HistoryStart> streams, Consumer<String> unstorableIds) {
     List<HistoryStart> starts = listUnfollowedStreams(partition, streams);
     List<CompletableFuture<?>> writes = new ArrayList<>();
-    List<HistoryReplayer.Replay> replays = startReplays(starts);
+    List<HistoryReplayer.Replay> replays = startReplays(partition, starts);
     for (int index = 0; index < replays.size(); index++) {
       HistoryReplayer.Replay replay = replays.get(index);
       if (replay.getRemainingRecordCount() > SnapshotAdvancer.MAX_TAIL_RECORD_COUNT) {
         HistoryStart start = starts.get(index);
         advancer.advanceSnapshot(partition.getGroupId(), replay.getHead(), start.getRelease());
-        replay = startReplays(List.of(start)).getFirst();
+        replay = startReplays(partition, List.of(start)).getFirst();
       }
       HydratedState state = replay.replayToHead();
       replayTail(state);
@@ -88,11 +88,13 @@ final class StandbyReplayer {
     writes.forEach(Futures::await);
   }
 
-  private List<HistoryReplayer.Replay> startReplays(List<HistoryStart> starts) {
-    return backgroundReplayer.startReplays(
+  private List<HistoryReplayer.Replay> startReplays(
+      OwnedPartition partition, List<HistoryStart> starts) {
+    HistoryReplayer replayer = advancer.getReplayer(partition.getGroupId());
+    return replayer.startReplays(
         starts,
         (index, page, runner) ->
-            backgroundReplayer.startRehydration(page, starts.get(index).getRelease(), runner));
+            replayer.startRehydration(page, starts.get(index).getRelease(), runner));
   }
 
   /**

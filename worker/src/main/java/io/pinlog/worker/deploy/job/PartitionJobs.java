@@ -19,7 +19,6 @@ import io.pinlog.api.v1.StreamFailure;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.client.StoreClient;
-import io.pinlog.client.internal.Partitions;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.stream.Standby;
 import java.time.Duration;
@@ -186,7 +185,7 @@ public final class PartitionJobs {
     }
     Semaphore permits =
         request.getHandoff().getRestoredTargetsCount() > 0 ? replayPermits : writePermits;
-    StreamScan scan = createScan(context, key, job.threads, permits, request.getCheckpoint());
+    StreamScan scan = createScan(key, job, permits, request.getCheckpoint());
     job.progress = scan::getLiveProgress;
     switch (request.getJobCase()) {
       case MIGRATION ->
@@ -207,8 +206,9 @@ public final class PartitionJobs {
   private JobProgress runReplicaReplay(
       RunningJob job, ReplicaReplayJob copy, JobProgress checkpoint) {
     WorkerContext replica = context.withLocalReplica(copy.getGroupId(), copy.getMinAppliedIndex());
-    JobKey source = new JobKey(copy.getGroupId(), copy.getSlots(), "");
-    StreamScan scan = createScan(replica, source, job.threads, replayPermits, checkpoint);
+    StreamScan scan =
+        new StreamScan(
+            replica, copy.getGroupId(), copy.getSlots(), replayPermits, job.threads, checkpoint);
     job.progress = scan::getLiveProgress;
     new ReplayTask(replica, copy.getGroupId(), copy.getReplay()).replayStreams(scan);
     return scan.getProgress();
@@ -231,7 +231,7 @@ public final class PartitionJobs {
                 .setReplay(replay)
                 .build(),
             request.getCheckpoint(),
-            (threads, checkpoint) -> createScan(context, key, threads, replayPermits, checkpoint));
+            replayPermits);
     job.progress = scans::getLiveProgress;
     if (standby != null) {
       job.threads.execute(() -> queueLongestStreams(key, standby));
@@ -291,23 +291,13 @@ public final class PartitionJobs {
   private Optional<StreamFailure> runGate(JobKey key, RunningJob job, Standby standby) {
     standby.drainQueue();
     return HandoffGate.measurePartition(
-        standby,
-        createScan(context, key, job.threads, replayPermits, JobProgress.getDefaultInstance()));
+        standby, createScan(key, job, replayPermits, JobProgress.getDefaultInstance()));
   }
 
-  private static StreamScan createScan(
-      WorkerContext context,
-      JobKey key,
-      ExecutorService threads,
-      Semaphore batchPermits,
-      JobProgress checkpoint) {
+  private StreamScan createScan(
+      JobKey key, RunningJob job, Semaphore batchPermits, JobProgress checkpoint) {
     return new StreamScan(
-        context.getEnvironment(),
-        new StoreClient(Partitions.requireSlots(context.getExecutor(), key.slots())),
-        key.groupId(),
-        batchPermits,
-        threads,
-        checkpoint);
+        context, key.groupId(), key.slots(), batchPermits, job.threads, checkpoint);
   }
 
   private void expireJob(JobKey key, RunningJob job) {

@@ -8,12 +8,13 @@ import io.pinlog.api.v1.ReplicaReplayJob;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.extension.WorkerContext;
+import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.replay.ReplicaJobs;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.function.BiFunction;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,7 +45,7 @@ final class RedundantReplay {
   private final WorkerContext context;
   private final WorkerEnvironment environment;
   private final String jobId;
-  private final BiFunction<ExecutorService, JobProgress, StreamScan> scanFactory;
+  private final Semaphore batchPermits;
   private ReplicaReplayJob job;
 
   /** Null while a replica is ahead. */
@@ -61,12 +62,12 @@ final class RedundantReplay {
       String jobId,
       ReplicaReplayJob job,
       JobProgress checkpoint,
-      BiFunction<ExecutorService, JobProgress, StreamScan> scanFactory) {
+      Semaphore batchPermits) {
     this.context = context;
     this.jobId = jobId;
     this.job = job;
     this.checkpoint = StreamScan.markUncounted(checkpoint);
-    this.scanFactory = scanFactory;
+    this.batchPermits = batchPermits;
     environment = context.getEnvironment();
   }
 
@@ -79,6 +80,7 @@ final class RedundantReplay {
   /** Blocks until every stream has been replayed, and returns the outcome. */
   JobProgress replayStreams() {
     long startNanos = environment.getNanoTime();
+    job = job.toBuilder().setMinAppliedIndex(readAppliedIndex()).build();
     startLocalScan();
     try (ReplicaJobs replicas =
         context.getSnapshotAdvancer().createReplicaJobs(job.getGroupId(), jobId)) {
@@ -90,8 +92,7 @@ final class RedundantReplay {
         if (result.isDone()) {
           return await(result);
         }
-        if (job.getMinAppliedIndex() == 0 && isSlow(environment.getNanoTime() - startNanos)) {
-          job = job.toBuilder().setMinAppliedIndex(readAppliedIndex()).build();
+        if (isSlow(environment.getNanoTime() - startNanos)) {
           replicas.startJobs(createRequest());
         }
         for (JobProgress report : replicas.pollJobs(createRequest())) {
@@ -149,8 +150,13 @@ final class RedundantReplay {
 
   private void startLocalScan() {
     ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
-    StreamScan scan = scanFactory.apply(threads, checkpoint);
-    ReplayTask task = new ReplayTask(context, job.getGroupId(), job.getReplay());
+    WorkerContext source =
+        HistoryReplayer.PREFERS_LINK
+            ? context.withLocalReplica(job.getGroupId(), job.getMinAppliedIndex())
+            : context;
+    StreamScan scan =
+        new StreamScan(source, job.getGroupId(), job.getSlots(), batchPermits, threads, checkpoint);
+    ReplayTask task = new ReplayTask(source, job.getGroupId(), job.getReplay());
     local =
         new LocalScan(
             scan,

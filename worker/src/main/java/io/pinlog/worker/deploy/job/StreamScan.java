@@ -12,10 +12,13 @@ import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.ListStreamsResponse;
 import io.pinlog.api.v1.PartitionState;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.internal.JobPoller;
+import io.pinlog.client.internal.Partitions;
 import io.pinlog.worker.environment.WorkerEnvironment;
+import io.pinlog.worker.extension.WorkerContext;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -35,7 +38,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class StreamScan {
   private static final int PAGE_STREAM_COUNT = 256;
   private static final int MAX_BATCH_STREAM_COUNT = 128;
-  private static final int MAX_PENDING_PAGE_COUNT = 16;
+  private static final int MAX_PENDING_PAGE_COUNT = 64;
   private static final int MAX_MESSAGE_LENGTH = 16_000;
 
   /** Bounds the store's load from a scan that selects few of the listed streams. */
@@ -64,15 +67,15 @@ public final class StreamScan {
   private volatile JobProgress checkpoint;
 
   StreamScan(
-      WorkerEnvironment environment,
-      StoreClient store,
+      WorkerContext context,
       int groupId,
+      SlotRange slots,
       Semaphore batchPermits,
       ExecutorService threads,
       JobProgress checkpoint) {
-    this.environment = environment;
+    environment = context.getEnvironment();
     startNanos = environment.getNanoTime();
-    this.store = store;
+    store = new StoreClient(Partitions.requireSlots(context.getExecutor(), slots));
     this.groupId = groupId;
     this.batchPermits = batchPermits;
     this.threads = threads;
