@@ -15,6 +15,12 @@ public final class SlotCredit {
   private static final long MIN_BYTES = 64 << 10;
   private static final double MAX_FACTOR = 2;
 
+  /** The credit also covers the requests that are in the network, or in a slow client. */
+  private static final int BACKLOG_FACTOR = 4;
+
+  /** A paced or distant client sends in bursts, between which its stream has no backlog. */
+  private static final int DECAY_DIVISOR = 16;
+
   private SlotCredit() {}
 
   /** Called periodically. {@code backlogBytes} is the largest since the previous call. */
@@ -22,9 +28,11 @@ public final class SlotCredit {
     // The root damps the loop, because a backlog follows the credit with a delay.
     double factor =
         Math.min(MAX_FACTOR, Math.sqrt((double) TARGET_BACKLOG_BYTES / Math.max(1, backlogBytes)));
+    long usefulBytes =
+        Math.max(BACKLOG_FACTOR * backlogBytes, creditBytes - creditBytes / DECAY_DIVISOR);
     return Math.clamp(
         Math.round(factor * creditBytes),
         MIN_BYTES,
-        Math.clamp(2 * backlogBytes, IDLE_BYTES, TARGET_BACKLOG_BYTES));
+        Math.clamp(usefulBytes, IDLE_BYTES, TARGET_BACKLOG_BYTES));
   }
 }

@@ -22,7 +22,25 @@ class SlotCreditTest {
 
   @Test
   void unusedCreditIsWithdrawn() {
-    assertThat(SlotCredit.computeNextBytes(SlotCredit.TARGET_BACKLOG_BYTES, 0))
-        .isEqualTo(SlotCredit.IDLE_BYTES);
+    long creditBytes = SlotCredit.TARGET_BACKLOG_BYTES;
+    for (int tick = 0; tick < 50; tick++) {
+      creditBytes = SlotCredit.computeNextBytes(creditBytes, 0);
+    }
+
+    assertThat(creditBytes).isEqualTo(SlotCredit.IDLE_BYTES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 5, 10})
+  void creditGrowsForAClientThatUsesAllOfItOncePerRoundTrip(int roundTripTicks) {
+    long creditBytes = SlotCredit.IDLE_BYTES;
+    long minBytes = Long.MAX_VALUE;
+    for (int tick = 0; tick < 600; tick++) {
+      long backlogBytes = tick % roundTripTicks == 0 ? creditBytes : 0;
+      creditBytes = SlotCredit.computeNextBytes(creditBytes, backlogBytes);
+      minBytes = tick < 500 ? minBytes : Math.min(minBytes, creditBytes);
+    }
+
+    assertThat(minBytes).isGreaterThan(4 * SlotCredit.IDLE_BYTES);
   }
 }
