@@ -74,6 +74,9 @@ A search for other readers of an unverified state found four, and all now use `D
 The first version let a withdrawn release decide whenever the former shadows failed. But a restored release can write histories that its former shadow cannot read, and the faulty release then overruled it.
 So only a current shadow's failure shows a divergence. A rollback past two takeovers also tried the unverified release first for a diverged stream; the oldest shadow is now the last withdrawn release.
 
+Both came from reading, so `ClosedResultModelTest` now follows results through the real planners: only a rollback changes one, and it restores that of its target. It found one more case at seed 53,489, a rollback that kept
+the guard of a later takeover by the same release. Then 100,000 seeds of 14 steps passed. It has one logic version and no accepted fields, and exempts the case below.
+
 ## Not done
 
 - If B reproduces a closed, diverged stream, and C ends B's shadow, nothing compares B's result with that of the release that had been withdrawn as faulty. Only a history's writers could tell that stream from one that B has written.

@@ -28,11 +28,14 @@ final class RestoredShadows {
       ByteString release,
       List<DeferredFinalization> targetShadows,
       Set<ByteString> retainedReleases) {
-    if (Deployments.listFormerShadows(current).contains(release)) {
-      return listPredecessors(current.getDeferredFinalizationsList(), release);
+    List<DeferredFinalization> predecessors = listPredecessors(targetShadows, release);
+    if (Deployments.listFormerShadows(current).contains(release)
+        && predecessors.equals(listPredecessors(current.getDeferredFinalizationsList(), release))) {
+      // These takeovers have not been finalized since, so no history has diverged.
+      return predecessors;
     }
     List<DeferredFinalization> shadows = new ArrayList<>();
-    for (DeferredFinalization shadow : listPredecessors(targetShadows, release)) {
+    for (DeferredFinalization shadow : predecessors) {
       if (!retainedReleases.contains(shadow.getShadowRelease())) {
         // The releases that decide now have been verified since the retired one served.
         List<ByteString> substitutes = Deployments.listShadows(current);
@@ -44,7 +47,9 @@ final class RestoredShadows {
       }
       shadows.add(shadow);
     }
-    return shadows.stream().map(shadow -> shadow.toBuilder().setRestored(true).build()).toList();
+    return listPredecessors(shadows, release).stream()
+        .map(shadow -> shadow.toBuilder().setRestored(true).build())
+        .toList();
   }
 
   private static List<DeferredFinalization> listPredecessors(
