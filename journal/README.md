@@ -42,6 +42,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [A standby before each planned move](leadership-standby.md) | Holds |
 | [A successor with 1,040 releases](cold-owner.md) | Holds |
 | [Nodes that are alive, but must not lead](gray-failures.md) | Holds |
+| [Machines that are slower than their peers](slow-machines.md) | Holds |
 | [Warming a node before it leads](warm-up.md) | Holds. [leadership-standby](leadership-standby.md) extends its time limit |
 | [Compiling before the backlog arrives](precompilation.md) | Holds |
 | [Cold starts on a saturated machine](cold-starts.md) | Partly replaced by [warm-up](warm-up.md) and [precompilation](precompilation.md) |

@@ -1,5 +1,6 @@
 package io.pinlog.cli.node;
 
+import io.pinlog.server.transport.ShortSliceThreadFactory;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -16,14 +17,17 @@ import org.slf4j.LoggerFactory;
  * small batches (journal/fleet.md). A new thread or process inherits its creator's priority.
  */
 final class ThreadPriorities {
-  /** About a quarter of the default weight. */
-  private static final int NICENESS = 6;
+  /**
+   * The collector, the thread that starts workers, and those that heartbeats, acknowledgements and
+   * redirects wait for (journal/slow-machines.md). Linux truncates the names.
+   */
+  private static final List<String> EXEMPT_PREFIXES =
+      List.of("VM Thread", "worker-super", "pinlog-loop", "pinlog-io", "pinlog-wal");
 
   private ThreadPriorities() {}
 
-  /** Exempts the collector, and the thread that starts workers. Linux truncates the names. */
   static void lowerStoreThreads() {
-    lowerThreads(name -> !name.startsWith("VM Thread") && !name.startsWith("worker-super"));
+    lowerThreads(name -> EXEMPT_PREFIXES.stream().noneMatch(name::startsWith));
   }
 
   static void lowerCompilerThreads() {
@@ -34,7 +38,9 @@ final class ThreadPriorities {
     if (Runtime.getRuntime().availableProcessors() > 1) {
       return;
     }
-    List<String> command = new ArrayList<>(List.of("renice", Integer.toString(NICENESS), "-p"));
+    List<String> command =
+        new ArrayList<>(
+            List.of("renice", Integer.toString(ShortSliceThreadFactory.ONE_CORE_NICENESS), "-p"));
     try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
       threads
           .filter(thread -> hasMatchingName(thread, nameFilter))

@@ -58,6 +58,7 @@ final class GrayFailureDetector {
   private boolean suspect;
   private long lastTransferMs;
   private long lastLossMs;
+  private int stallCount;
   private long lastStallEndMs;
   private long lastRepeatedStallMs;
   private long probationMs = MIN_PROBATION_MS;
@@ -88,31 +89,48 @@ final class GrayFailureDetector {
 
   void recordInterval(long startMs, long endMs) {
     if (endMs - startMs >= MIN_STALL_MS) {
-      if (startMs - lastStallEndMs < MAX_STALL_GAP_MS) {
-        lastRepeatedStallMs = endMs;
+      if (startMs - lastStallEndMs >= MAX_STALL_GAP_MS) {
+        stallCount = 0;
       }
+      stallCount++;
       lastStallEndMs = endMs;
     }
+  }
+
+  /**
+   * Returns whether the round trip to {@code peerId} is far longer than that to the fastest peer.
+   * The heartbeat with a peer's request renews it, seconds before that peer finds itself slow.
+   */
+  static boolean hasSlowLink(NodeObservation node, long peerId) {
+    long minRoundTripMs =
+        node.roundTripsMs().values().stream().mapToLong(Long::longValue).min().orElse(0);
+    return node.roundTripsMs().getOrDefault(peerId, 0L)
+        >= Math.max(SLOW_ROUND_TRIP_MS, SLOW_RATIO * minRoundTripMs);
   }
 
   boolean isStalling(long nowMs) {
     return nowMs - lastRepeatedStallMs < SAME_EVENT_MS;
   }
 
-  Degradation assessNode(NodeObservation node, long nowMs) {
+  Degradation assessNode(NodeObservation node, boolean warmingUp, long nowMs) {
     Set<Long> peerIds =
         node.groups().stream()
             .flatMap(group -> group.status().configuration().voters().stream())
             .filter(node.peers()::containsKey)
             .collect(Collectors.toSet());
     List<LeadershipReport> peers = peerIds.stream().map(node::getReport).toList();
-    if (nowMs >= nextSampleMs) {
+    if (warmingUp && !slow) {
+      // The warm-up saturates the node on purpose.
+      roundTripsByPeerId.clear();
+      contradictionCount = 0;
+      stallCount = 0;
+    } else if (nowMs >= nextSampleMs) {
       nextSampleMs = nowMs + OBSERVATION_MS;
       sampleRoundTrips(node, peerIds);
       updateSlowness(node, peers, nowMs);
     }
-    // Busy cores explain a stall, and would delay the peers of a shared machine too.
-    if (lastRepeatedStallMs == nowMs && node.cpuPercent() < MAX_CPU_PERCENT) {
+    if (lastStallEndMs == nowMs && hasRepeatedStalls(node, peers)) {
+      lastRepeatedStallMs = nowMs;
       contradictionCount = 0;
       if (!slow && isException(peers) && peerIds.stream().anyMatch(node::isWarm)) {
         slow = true;
@@ -120,7 +138,9 @@ final class GrayFailureDetector {
       }
     }
     trackLosses(node, peers, nowMs);
-    if (!peerIds.isEmpty() && peerIds.stream().noneMatch(node::isWarm)) {
+    if (!peerIds.isEmpty()
+        && peerIds.stream()
+            .noneMatch(id -> node.isWarm(id) && !node.getReport(id).getSlowMachine())) {
       // No other node is a better leader.
       slow = false;
       probationEndMs = Math.min(probationEndMs, nowMs);
@@ -131,6 +151,16 @@ final class GrayFailureDetector {
       return Degradation.DEGRADATION_SLOW;
     }
     return nowMs < probationEndMs ? Degradation.DEGRADATION_UNSTABLE : Degradation.DEGRADATION_NONE;
+  }
+
+  /** Busy cores explain two stalls, and would delay the peers of a shared machine too. */
+  private boolean hasRepeatedStalls(NodeObservation node, List<LeadershipReport> peers) {
+    if (node.cpuPercent() - node.stolenPercent() < MAX_CPU_PERCENT) {
+      return stallCount >= 2;
+    }
+    return stallCount >= 3
+        && !peers.isEmpty()
+        && computeMedian(peers, LeadershipReport::getRoundTripMs) < SLOW_ROUND_TRIP_MS;
   }
 
   private void sampleRoundTrips(NodeObservation node, Set<Long> peerIds) {

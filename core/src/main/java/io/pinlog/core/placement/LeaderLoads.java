@@ -1,5 +1,6 @@
 package io.pinlog.core.placement;
 
+import io.pinlog.api.v1.LeadershipReport;
 import io.pinlog.api.v1.LeadershipReportOrBuilder;
 import io.pinlog.api.v1.LeadershipState;
 import io.pinlog.api.v1.LedPartitionLoad;
@@ -12,6 +13,11 @@ final class LeaderLoads {
 
   /** Leaves room for the noise of the rates. */
   private static final long SATURATION_MARGIN_PERCENT = 85;
+
+  /** Balanced nodes lead two or three partitions each. */
+  private static final long MAX_ORDINARY_LOAD_PERCENT = 160;
+
+  private static final long MAX_OUTPACED_LOAD_PERCENT = 60;
 
   private LeaderLoads() {}
 
@@ -27,7 +33,7 @@ final class LeaderLoads {
    * Estimates what {@code load} costs on a node that leads {@code ledLoad}. About half of a node's
    * CPU time goes to its followers and to costs per batch.
    */
-  static long estimateCpuPercent(long load, long ledLoad, int cpuPercent) {
+  private static long estimateCpuPercent(long load, long ledLoad, int cpuPercent) {
     return cpuPercent * load / Math.max(1, 2 * ledLoad);
   }
 
@@ -37,12 +43,38 @@ final class LeaderLoads {
         && 100 * load >= SATURATION_MARGIN_PERCENT * node.getSaturationLoad();
   }
 
-  /**
-   * Returns whether a node that serves {@code readyLoad} without a delay is faster than one that
-   * {@code overloadingLoad} overloads. Otherwise a saturated cluster would pass its partitions
-   * around.
-   */
-  static boolean provesFaster(long readyLoad, long overloadingLoad) {
-    return readyLoad >= overloadingLoad;
+  /** Returns whether {@code load} is at most about what the median of {@code peers} leads. */
+  static boolean isOrdinary(long load, List<LeadershipReport> peers) {
+    return 100 * load <= MAX_ORDINARY_LOAD_PERCENT * computeMedianLoad(peers);
+  }
+
+  /** Returns whether most of the node's peers serve far more than it does, without a delay. */
+  static boolean isOutpaced(NodeObservation node) {
+    return node.hasMostlyUndelayedPeers()
+        && 100 * node.sumLedLoads()
+            <= MAX_OUTPACED_LOAD_PERCENT * computeMedianLoad(node.listWarmPeers());
+  }
+
+  /** Returns 0 if {@code peers} is empty. */
+  private static long computeMedianLoad(List<LeadershipReport> peers) {
+    long[] loads =
+        peers.stream().mapToLong(peer -> sumLoads(peer.getLedPartitionsList())).sorted().toArray();
+    return loads.length == 0 ? 0 : loads[loads.length / 2];
+  }
+
+  /** Estimates the CPU use that {@code target} requires once {@code node} has given it a load. */
+  static long estimateTargetPercent(NodeObservation node, long load, LeadershipReport target) {
+    int requiredPercent = CpuDemand.getRequiredPercent(target);
+    return requiredPercent
+        + Math.min(
+            estimateCpuPercent(load, node.sumLedLoads(), node.cpuPercent()),
+            estimateCpuPercent(load, sumLoads(target.getLedPartitionsList()), requiredPercent));
+  }
+
+  /** Moving a partition to a node that it does not fit would only move its backlog. */
+  static boolean fitsTarget(NodeObservation node, long load, LeadershipReport target) {
+    return target.getState() != LeadershipState.LEADERSHIP_SATURATED
+        && CpuDemand.getRequiredPercent(target) < LeadershipPolicy.MAX_CPU_PERCENT
+        && estimateTargetPercent(node, load, target) < 100;
   }
 }

@@ -23,10 +23,14 @@ import java.util.Map;
  * <p>Every move of a busy partition has the same three steps. Its leader offers it ({@link
  * PartitionOffers}), the target follows it as a standby, and the target requests it once it has
  * kept up ({@link PartitionRequests}). Each partition is always on offer to its preferred leader.
+ * Only a growing backlog skips them ({@link UrgentShedding}).
  */
 public final class LeadershipPolicy {
   /** A partition that must leave the node moves without a request after this time. */
   public static final long REQUIRED_OFFER_TIMEOUT_MS = 10_000;
+
+  /** The time between two decisions under load. */
+  static final long INTERVAL_MS = 100;
 
   /** How long a condition must hold before a node acts on it. */
   static final long OBSERVATION_MS = 1_000;
@@ -43,6 +47,9 @@ public final class LeadershipPolicy {
 
   /** A node has CPU time to spare below this use. */
   static final int MAX_CPU_PERCENT = 85;
+
+  /** Peers that shed partitions need to learn of a burst at once. */
+  private static final int URGENT_CPU_INCREASE_PERCENT = 10;
 
   /** How long a node that was elected without a worker waits for a ready peer. */
   private static final long RETENTION_MS = 5_000;
@@ -64,6 +71,8 @@ public final class LeadershipPolicy {
       List<Integer> standbyGroupIds,
       boolean yieldsGroups) {}
 
+  private final CpuDemand cpu = new CpuDemand();
+  private final SlowMachineDetector machine;
   private final PartitionOffers offers;
   private final PartitionRequests requests;
   private final GrayFailureDetector grayFailures;
@@ -74,8 +83,9 @@ public final class LeadershipPolicy {
   private boolean hasServed;
 
   public LeadershipPolicy(long nowMs) {
-    requests = new PartitionRequests(nowMs);
-    offers = new PartitionOffers(requests::recordShedding, nowMs);
+    machine = new SlowMachineDetector(nowMs);
+    requests = new PartitionRequests(cpu, machine, nowMs);
+    offers = new PartitionOffers(cpu, machine, requests::recordShedding, nowMs);
     grayFailures = new GrayFailureDetector(nowMs);
     lowDelayStartMs = nowMs;
     retentionEndMs = nowMs + RETENTION_MS;
@@ -88,18 +98,23 @@ public final class LeadershipPolicy {
 
   /** Call it about ten times a second under load, and after each change of eligibility. */
   public Decision decideMoves(NodeObservation observed, boolean warmingUp, long nowMs) {
-    Degradation degradation = grayFailures.assessNode(observed, nowMs);
+    Degradation degradation = grayFailures.assessNode(observed, warmingUp, nowMs);
     boolean degraded = degradation != Degradation.DEGRADATION_NONE;
     // The backlog of a node that hardly runs would grow while a standby starts.
     NodeObservation node =
         degraded ? observed.withoutEligibility(!grayFailures.isStalling(nowMs)) : observed;
+    cpu.updateEstimate(observed, warmingUp, nowMs);
+    machine.assessNode(observed, cpu.getRequiredPercent(), warmingUp, nowMs);
     trackLedGroups(node, nowMs);
     LeadershipReport.Builder report =
         LeadershipReport.newBuilder()
             .setDelayMs(node.delayMillis())
             .setDegradation(degradation)
             .setRoundTripMs(grayFailures.getRoundTripMs())
-            .setCpuPercent(node.cpuPercent());
+            .setCpuPercent(node.cpuPercent())
+            .setRequiredCpuPercent(cpu.getRequiredPercent())
+            .setStolenPercent(node.stolenPercent())
+            .setSlowMachine(machine.isSlow());
     Map<Integer, Transfer> transfers = offers.offerGroups(node, ledGroupIds, report, nowMs);
     if (hasServed && !observed.canServe() && !degraded) {
       addFallbackTransfers(node, transfers);
@@ -127,6 +142,11 @@ public final class LeadershipPolicy {
   /** Returns whether peers need {@code current} before the next periodic heartbeat. */
   public static boolean isUrgentChange(LeadershipReport previous, LeadershipReport current) {
     return previous.getState() != current.getState()
+        || previous.getSlowMachine() != current.getSlowMachine()
+        || (previous.getDelayMs() < MAX_READY_DELAY_MS)
+            != (current.getDelayMs() < MAX_READY_DELAY_MS)
+        || current.getRequiredCpuPercent()
+            >= previous.getRequiredCpuPercent() + URGENT_CPU_INCREASE_PERCENT
         || !previous.getRequestedGroupIdsList().equals(current.getRequestedGroupIdsList())
         || current.getLedPartitionsList().stream()
             .anyMatch(
@@ -173,7 +193,7 @@ public final class LeadershipPolicy {
         if (group.isBusy()) {
           lowDelayStartMs = nowMs;
           requests.recordGain();
-          offers.recordGain();
+          offers.recordGain(nowMs);
         }
       }
     }

@@ -17,6 +17,7 @@ import java.util.Map;
  * @param eligible whether it can serve, and is neither stopping nor draining
  * @param delayMillis how long its requests, or its committed entries, currently wait
  * @param cpuPercent the recent use of its cores
+ * @param stolenPercent the part of that use which the hypervisor has withheld
  * @param groups the groups of its replicas
  * @param peers the last report of each connected peer, by node ID
  * @param roundTripsMs the last round trip of a heartbeat, by node ID
@@ -27,6 +28,7 @@ public record NodeObservation(
     boolean eligible,
     long delayMillis,
     int cpuPercent,
+    int stolenPercent,
     List<HostedGroup> groups,
     Map<Long, LeadershipReport> peers,
     Map<Long, Long> roundTripsMs) {
@@ -63,6 +65,11 @@ public record NodeObservation(
       return getId() != Protocol.METADATA_GROUP_ID;
     }
 
+    /** A transfer during a split would leave the child leaderless until its election timeout. */
+    boolean isMovable() {
+      return status.leaderReady() && !PartitionSplits.isSplitting(info);
+    }
+
     boolean isBusy() {
       return isPartition()
           && (entriesPerSecond == UNKNOWN_RATE
@@ -78,6 +85,7 @@ public record NodeObservation(
         false,
         delayMillis,
         cpuPercent,
+        stolenPercent,
         groups,
         peers,
         roundTripsMs);
@@ -97,6 +105,20 @@ public record NodeObservation(
       case LEADERSHIP_READY, LEADERSHIP_BUSY, LEADERSHIP_SATURATED -> true;
       default -> false;
     };
+  }
+
+  List<LeadershipReport> listWarmPeers() {
+    return peers.values().stream().filter(peer -> isWarm(peer.getState())).toList();
+  }
+
+  /** Otherwise the whole cluster is short of CPU time, and moves would only add to its load. */
+  boolean hasMostlyUndelayedPeers() {
+    List<LeadershipReport> warmPeers = listWarmPeers();
+    long undelayedCount =
+        warmPeers.stream()
+            .filter(peer -> peer.getState() == LeadershipState.LEADERSHIP_READY)
+            .count();
+    return undelayedCount >= 2 && 2 * undelayedCount > warmPeers.size();
   }
 
   LeadershipReport getLeaderReport(HostedGroup group) {
@@ -146,6 +168,16 @@ public record NodeObservation(
     return listLedGroups().stream()
         .filter(HostedGroup::isPartition)
         .mapToLong(group -> LeaderLoads.computeLoad(group.bytesPerSecond()))
+        .sum();
+  }
+
+  /** Includes the partitions that the node follows. */
+  long sumHostedLoads() {
+    return groups.stream()
+        .filter(HostedGroup::isPartition)
+        .mapToLong(
+            group -> group.status().isLeader() ? group.bytesPerSecond() : getReportedLoad(group))
+        .map(LeaderLoads::computeLoad)
         .sum();
   }
 

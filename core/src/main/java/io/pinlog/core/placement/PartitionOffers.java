@@ -20,7 +20,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The leader's half of the {@link LeadershipPolicy}: it offers groups and grants requests. */
@@ -32,6 +31,9 @@ final class PartitionOffers {
   private static final long MAX_SATURATION_MS = 60 * 60_000;
   private static final long MAX_RETURN_BACKOFF_MS = 16_000;
 
+  /** The CPU use is measured again after each move. */
+  private static final long SLOW_OFFER_INTERVAL_MS = 3_000;
+
   /**
    * The last sample of an overload, which is {@code persistent} if the one before was no higher.
    */
@@ -42,23 +44,33 @@ final class PartitionOffers {
   private final Map<Integer, Long> leavingSinceMs = new HashMap<>();
   private final LeaderSuccessors successors;
   private final LongConsumer sheddingListener;
+  private final CpuDemand cpu;
+  private final SlowMachineDetector machine;
+  private final UrgentShedding urgentShedding;
   private long saturationLoad;
+  private long nextSlowOfferMs;
   private long nextBusyReturnMs;
   private @Nullable Overload overload;
 
   /** {@code sheddingListener} gets the time at which the node sheds a partition. */
-  PartitionOffers(LongConsumer sheddingListener, long nowMs) {
+  PartitionOffers(
+      CpuDemand cpu, SlowMachineDetector machine, LongConsumer sheddingListener, long nowMs) {
+    this.cpu = cpu;
+    this.machine = machine;
+    urgentShedding = new UrgentShedding(cpu, machine, nowMs);
+    nextSlowOfferMs = nowMs;
     this.sheddingListener = sheddingListener;
     successors = new LeaderSuccessors(nowMs);
     nextBusyReturnMs = nowMs;
   }
 
-  void recordGain() {
+  void recordGain(long nowMs) {
+    urgentShedding.recordGain(nowMs);
     overload = null;
   }
 
   boolean isSaturated(long nowMs) {
-    return saturation.isActive(nowMs);
+    return saturation.isActive(nowMs) || machine.isSlow();
   }
 
   /**
@@ -81,16 +93,22 @@ final class PartitionOffers {
     leavingIds.forEach(groupId -> leavingSinceMs.putIfAbsent(groupId, nowMs));
     successors.updatePlan(node, nowMs);
     sampleOverload(node.delayMillis(), nowMs);
-    int shedGroupId = overload == null ? -1 : selectShedGroupId(node, ledGroupIds);
+    List<Integer> shedGroupIds = selectShedGroupIds(node, ledGroupIds, nowMs);
 
-    Map<Integer, Transfer> transfers = new TreeMap<>();
+    Map<Integer, Transfer> transfers =
+        new TreeMap<>(urgentShedding.decideTransfers(node, saturation.isActive(nowMs), nowMs));
+    if (!transfers.isEmpty()) {
+      recordSaturation(node.sumLedLoads(), nowMs);
+      cpu.recordOverload();
+      machine.recordShedding();
+    }
     for (HostedGroup group : node.listLedGroups()) {
       PartitionOffer offer =
           awaitsStandby(node, group, nowMs)
               ? OFFER_REQUIRED
-              : group.getId() == shedGroupId ? OFFER_OPTIONAL : OFFER_NONE;
+              : shedGroupIds.contains(group.getId()) ? OFFER_OPTIONAL : OFFER_NONE;
       decideTransfer(node, group, offer, nowMs)
-          .ifPresent(transfer -> transfers.put(group.getId(), transfer));
+          .ifPresent(transfer -> transfers.putIfAbsent(group.getId(), transfer));
       if (group.isPartition()) {
         report
             .addLedPartitionsBuilder()
@@ -100,7 +118,7 @@ final class PartitionOffers {
             .setOffer(offer);
       }
     }
-    report.setSaturationLoad(isSaturated(nowMs) ? saturationLoad : 0);
+    report.setSaturationLoad(!machine.isSlow() && isSaturated(nowMs) ? saturationLoad : 0);
     return transfers;
   }
 
@@ -128,7 +146,7 @@ final class PartitionOffers {
       if (group.isBusy()) {
         nextBusyReturnMs = nowMs + OBSERVATION_MS;
         if (overloadsBoth) {
-          recordSaturation(node, nowMs);
+          recordSaturation(node.sumLedLoads(), nowMs);
         }
         overload = null;
       }
@@ -141,11 +159,16 @@ final class PartitionOffers {
           node.listTargetIds(group),
           "its standby is ready to replace this node",
           nowMs);
-    } else if (offer == OFFER_OPTIONAL && mustShed(node, nowMs)) {
-      String reason = "work waits for %d ms on this node".formatted(node.delayMillis());
+    } else if (offer == OFFER_OPTIONAL && machine.isStolen()) {
+      String reason = "the hypervisor withholds this node's CPU time";
+      return grantAnyRequest(node, group, listShedTargetIds(node, group), reason, nowMs);
+    } else if (offer == OFFER_OPTIONAL && (mustShed(node, nowMs) || lacksHeadroom(nowMs))) {
+      String reason =
+          "work waits for %d ms on this node, whose CPU use is %d%%"
+              .formatted(node.delayMillis(), node.cpuPercent());
       Optional<Transfer> transfer =
           grantAnyRequest(node, group, listShedTargetIds(node, group), reason, nowMs);
-      transfer.ifPresent(_ -> recordSaturation(node, nowMs));
+      transfer.ifPresent(_ -> recordSaturation(node.sumLedLoads(), nowMs));
       return transfer;
     }
     return findReplacementId(node, group)
@@ -170,10 +193,9 @@ final class PartitionOffers {
   private boolean tryGrantRequest(
       NodeObservation node, HostedGroup group, long targetId, long nowMs) {
     ReplicaStatus status = group.status();
-    // A transfer during a split would leave the child without a leader until its election timeout.
     if (!node.getReport(targetId).getRequestedGroupIdsList().contains(group.getId())
-        || !status.leaderReady()
-        || PartitionSplits.isSplitting(group.info())
+        || !group.isMovable()
+        || GrayFailureDetector.hasSlowLink(node, targetId)
         || !status.configuration().isVoter(targetId)
         || !status.caughtUpMembers().contains(targetId)) {
       return false;
@@ -206,6 +228,13 @@ final class PartitionOffers {
         && node.delayMillis() - OVERLOAD_DELAY_MS <= nowMs - overload.startMs();
   }
 
+  /** A slow machine sheds before a burst overloads it, while there is time for a standby. */
+  private boolean lacksHeadroom(long nowMs) {
+    return machine.isSlow()
+        && cpu.getRequiredPercent() >= MAX_CPU_PERCENT
+        && nowMs >= nextSlowOfferMs;
+  }
+
   private void sampleOverload(long delayMillis, long nowMs) {
     Overload previous = overload;
     if (previous == null || nowMs - previous.timeMs() >= OBSERVATION_MS) {
@@ -220,53 +249,44 @@ final class PartitionOffers {
     }
   }
 
-  /** The newest partition has the fewest cached states to lose. Returns -1 if none has a target. */
-  private static int selectShedGroupId(NodeObservation node, List<Integer> ledGroupIds) {
+  /**
+   * The newest partition has the fewest cached states to lose. A stall of the machine would delay
+   * all partitions, however few it leads.
+   */
+  private List<Integer> selectShedGroupIds(
+      NodeObservation node, List<Integer> ledGroupIds, long nowMs) {
+    if (overload == null && !lacksHeadroom(nowMs) && !machine.isStolen()) {
+      return List.of();
+    }
     return node.listLedGroups().stream()
         .filter(group -> group.isBusy() && !listShedTargetIds(node, group).isEmpty())
         .map(HostedGroup::getId)
-        .max(Comparator.comparingInt(ledGroupIds::indexOf))
-        .orElse(-1);
-  }
-
-  /** Returns the targets that the partition fits, followed by those for an urgent move. */
-  private static List<Long> listShedTargetIds(NodeObservation node, HostedGroup group) {
-    long load = LeaderLoads.computeLoad(group.bytesPerSecond());
-    List<Long> targetIds = node.listTargetIds(group);
-    return Stream.concat(
-            targetIds.stream().filter(id -> fitsTarget(node, load, node.getReport(id))),
-            targetIds.stream().filter(id -> isUrgentTarget(node, group, node.getReport(id))))
-        .distinct()
+        .sorted(Comparator.<Integer>comparingInt(ledGroupIds::indexOf).reversed())
+        .limit(machine.isStolen() ? Long.MAX_VALUE : 1)
         .toList();
   }
 
-  /** Moving a partition to a node that it does not fit would only move its backlog. */
-  private static boolean fitsTarget(NodeObservation node, long load, LeadershipReport target) {
-    long localPercent = LeaderLoads.estimateCpuPercent(load, node.sumLedLoads(), node.cpuPercent());
-    long targetPercent =
-        LeaderLoads.estimateCpuPercent(
-            load, LeaderLoads.sumLoads(target.getLedPartitionsList()), target.getCpuPercent());
+  private List<Long> listShedTargetIds(NodeObservation node, HostedGroup group) {
+    long load = LeaderLoads.computeLoad(group.bytesPerSecond());
+    return node.listTargetIds(group).stream()
+        .filter(
+            id ->
+                machine.isStolen()
+                    ? isSafeTarget(node.getReport(id))
+                    : LeaderLoads.fitsTarget(node, load, node.getReport(id)))
+        .toList();
+  }
+
+  private static boolean isSafeTarget(LeadershipReport target) {
     return target.getState() != LeadershipState.LEADERSHIP_SATURATED
-        && target.getCpuPercent() < MAX_CPU_PERCENT
-        && target.getCpuPercent() + Math.min(localPercent, targetPercent) < 100;
+        && target.getStolenPercent() < SlowMachineDetector.MAX_SAFE_STOLEN_PERCENT;
   }
 
-  /**
-   * A peer's CPU use includes background work that yields to steps, such as a takeover's replay.
-   * Only a preferred leader disregards it, so the partition does not move on in the same way.
-   */
-  private static boolean isUrgentTarget(
-      NodeObservation node, HostedGroup group, LeadershipReport target) {
-    return node.delayMillis() >= LeadershipPolicy.URGENT_DELAY_MS
-        && group.getPreferredId() == node.nodeId()
-        && target.getState() == LeadershipState.LEADERSHIP_READY
-        && LeaderLoads.provesFaster(
-            LeaderLoads.sumLoads(target.getLedPartitionsList()), node.sumLedLoads());
-  }
-
-  private void recordSaturation(NodeObservation node, long nowMs) {
+  /** The node then stays below {@code load}. */
+  private void recordSaturation(long load, long nowMs) {
     overload = null;
-    saturationLoad = node.sumLedLoads();
+    saturationLoad = load;
+    nextSlowOfferMs = nowMs + SLOW_OFFER_INTERVAL_MS;
     sheddingListener.accept(nowMs);
     saturation.recordMove(SATURATION_BACKOFF_FACTOR, nowMs);
   }

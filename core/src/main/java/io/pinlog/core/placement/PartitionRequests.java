@@ -53,14 +53,13 @@ final class PartitionRequests {
 
   private static final long LIGHT_BATCH_INTERVAL_MS = 250;
 
-  /** A saturated node is busier than a peer whose CPU use is lower by this much. */
-  private static final int BUSIER_CPU_PERCENT = 15;
-
   /** Longer than a takeover or a rolling restart keeps the peers' cores busy. */
   private static final long BUSIER_RETENTION_MS = 10 * 60_000;
 
   private record Trial(int groupId, long startMs) {}
 
+  private final CpuDemand cpu;
+  private final SlowMachineDetector machine;
   private final MoveBackoff trialBackoff = new MoveBackoff(OBSERVATION_MS, MAX_TRIAL_BACKOFF_MS);
   // The candidates whose trials have timed out, the most recent last.
   private final List<Integer> failedGroupIds = new ArrayList<>();
@@ -75,7 +74,9 @@ final class PartitionRequests {
   private long nextRequestMs;
   private @Nullable Trial trial;
 
-  PartitionRequests(long nowMs) {
+  PartitionRequests(CpuDemand cpu, SlowMachineDetector machine, long nowMs) {
+    this.cpu = cpu;
+    this.machine = machine;
     nextTrialMs = nowMs;
     nextRequestMs = nowMs;
     nextLightBatchMs = nowMs;
@@ -107,7 +108,7 @@ final class PartitionRequests {
     List<HostedGroup> optional = new ArrayList<>();
     List<Integer> lightIds = new ArrayList<>();
     for (HostedGroup group : listOfferedGroups(node, report.getState())) {
-      if (nowMs < nextRequestMs && group.isPartition()) {
+      if ((nowMs < nextRequestMs || machine.isSlow()) && group.isPartition()) {
         continue;
       }
       if (!group.isPartition()
@@ -141,7 +142,10 @@ final class PartitionRequests {
   private void compareCpuUse(NodeObservation node, long nowMs) {
     long idlerCount =
         node.peers().values().stream()
-            .filter(peer -> peer.getCpuPercent() <= node.cpuPercent() - BUSIER_CPU_PERCENT)
+            .filter(
+                peer ->
+                    peer.getCpuPercent()
+                        <= node.cpuPercent() - SlowMachineDetector.BUSIER_CPU_PERCENT)
             .count();
     if (node.cpuPercent() < MAX_CPU_PERCENT || 2 * idlerCount <= node.peers().size()) {
       busierStartMs = nowMs;
@@ -212,7 +216,11 @@ final class PartitionRequests {
     if (trial == null && nowMs >= nextTrialMs) {
       trial =
           candidates.stream()
-              .filter(group -> !trialBackoff.isActive(nowMs) || node.isLeaderOverloaded(group))
+              .filter(
+                  group ->
+                      !trialBackoff.isActive(nowMs)
+                          || node.isLeaderOverloaded(group)
+                          || node.getLeaderReport(group).getSlowMachine())
               .map(HostedGroup::getId)
               .min(Comparator.comparingInt(failedGroupIds::indexOf))
               .map(groupId -> new Trial(groupId, nowMs))
@@ -251,20 +259,10 @@ final class PartitionRequests {
         .filter(
             group ->
                 state == LeadershipState.LEADERSHIP_READY
-                    && (group.getPreferredId() == node.nodeId() || canRelieveLeader(node, group))
+                    && group.getPreferredId() == node.nodeId()
                     && node.getLeaderReport(group).getDelayMs() >= LeadershipPolicy.URGENT_DELAY_MS)
-        .min(
-            Comparator.comparing((HostedGroup group) -> group.getPreferredId() != node.nodeId())
-                .thenComparingInt(HostedGroup::getId))
-        .map(HostedGroup::getId);
-  }
-
-  /** A node takes only one such partition, because it has not shown that it has CPU time for it. */
-  private static boolean canRelieveLeader(NodeObservation node, HostedGroup group) {
-    return node.listLedGroups().stream().allMatch(led -> led.getPreferredId() == node.nodeId())
-        && LeaderLoads.provesFaster(
-            node.sumLedLoads(),
-            LeaderLoads.sumLoads(node.getLeaderReport(group).getLedPartitionsList()));
+        .map(HostedGroup::getId)
+        .min(Comparator.naturalOrder());
   }
 
   private boolean hasCapacity(NodeObservation node, HostedGroup group) {
@@ -282,7 +280,11 @@ final class PartitionRequests {
     boolean balances =
         group.getPreferredId() == node.nodeId()
             && (!recentlyBusier || node.getLeaderReport(group).getDelayMs() >= MAX_READY_DELAY_MS);
-    return node.cpuPercent() < MAX_CPU_PERCENT
+    // Background work yields to a partition that has to move, but a return can wait for its end.
+    int cpuPercent =
+        node.getOffer(group) == OFFER_NONE ? node.cpuPercent() : cpu.getRequiredPercent();
+    return cpuPercent < MAX_CPU_PERCENT
+        || node.getLeaderReport(group).getSlowMachine()
         || ((balances || node.getOffer(group) == OFFER_REQUIRED)
             && node.cpuPercent()
                 < node.getLeaderReport(group).getCpuPercent() + CPU_TOLERANCE_PERCENT);

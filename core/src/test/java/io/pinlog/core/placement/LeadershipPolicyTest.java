@@ -3,65 +3,16 @@ package io.pinlog.core.placement;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Maps;
 import io.pinlog.api.v1.Degradation;
-import io.pinlog.api.v1.GroupInfo;
-import io.pinlog.api.v1.LeadershipReport;
-import io.pinlog.api.v1.LedPartitionLoad;
-import io.pinlog.core.placement.NodeObservation.HostedGroup;
-import io.pinlog.core.replica.ReplicaStatus;
-import io.pinlog.raft.Configuration;
-import io.pinlog.raft.Role;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
-import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Runs the policies of three nodes against each other. Partition {@code i} prefers node {@code 1 +
- * i % 3}.
- */
-final class LeadershipPolicyTest {
-  private static final long A = 1;
-  private static final long B = 2;
-  private static final long C = 3;
-  private static final List<Long> NODE_IDS = List.of(A, B, C);
-  private static final int PARTITION_COUNT = 9;
-  private static final long TICK_MS = 100;
-
-  private record Move(int groupId, long targetId, long timeMs) {}
-
-  private final Map<Long, LeadershipPolicy> policies = new HashMap<>();
-  private final Map<Long, LeadershipPolicy.Decision> decisions = new HashMap<>();
-  private final Map<Integer, Long> leaderIds = new TreeMap<>();
-  private final Map<Integer, Long> loads = new HashMap<>();
-  private final Map<Long, Long> delays = new HashMap<>();
-  private final Map<Long, Long> linkDelays = new HashMap<>();
-  private final Map<Long, Integer> cpuPercents = new HashMap<>();
-  private final Set<Long> slowStandbyIds = new HashSet<>();
-  private final Set<Long> stoppingIds = new HashSet<>();
-  private final Set<Integer> retiringGroupIds = new HashSet<>();
-  private final Set<Long> ineligibleIds = new HashSet<>();
-  private final Set<Long> warmingIds = new HashSet<>();
-  private final Set<Integer> laggingGroupIds = new HashSet<>();
-  private final List<Move> moves = new ArrayList<>();
-  private long entriesPerSecond = 100;
-  private long nowMs = -2_000_000;
-
-  LeadershipPolicyTest() {
-    for (int groupId = 1; groupId <= PARTITION_COUNT; groupId++) {
-      leaderIds.put(groupId, getPreferredId(groupId));
-    }
-  }
-
+final class LeadershipPolicyTest extends LeadershipPolicyFixture {
   @Test
   void lightPartitionsReturnInSmallBatchesDespiteOnesThatAreNotGranted() {
     entriesPerSecond = 2;
@@ -176,6 +127,47 @@ final class LeadershipPolicyTest {
 
     assertThat(getDecision(A).report().getDegradation()).isEqualTo(Degradation.DEGRADATION_SLOW);
     assertThat(getDecision(A).yieldsGroups()).isTrue();
+  }
+
+  @Test
+  void nodeWithBusyCoresYieldsAfterThreeStallsUnlessItsPeersAreSlowToo() {
+    NODE_IDS.forEach(nodeId -> cpuPercents.put(nodeId, 100));
+    NODE_IDS.forEach(nodeId -> linkDelays.put(nodeId, 100L));
+    runFor(10_000);
+    IntStream.range(0, 3).forEach(_ -> stallNodeA(500));
+    assertThat(listDegradations()).containsOnly(Degradation.DEGRADATION_NONE);
+    linkDelays.clear();
+    runFor(10_000);
+
+    IntStream.range(0, 3).forEach(_ -> stallNodeA(500));
+
+    assertThat(getDecision(A).yieldsGroups()).isTrue();
+  }
+
+  @Test
+  void leaderGrantsNoRequestThatArrivesOverASlowLink() {
+    runFor(10_000);
+    leaderIds.put(3, B);
+    while (getDecision(A).report().getRequestedGroupIdsCount() == 0) {
+      laggingGroupIds.add(3);
+      runFor(TICK_MS);
+    }
+    laggingGroupIds.clear();
+    linkDelays.put(A, 250L);
+    runFor(20_000);
+    assertThat(moves).extracting(Move::targetId).doesNotContain(A);
+  }
+
+  @Test
+  void roundTripsOfAWarmUpCauseNoProbation() {
+    leaderIds.putAll(Map.of(3, B, 6, B, 9, C));
+    warmingIds.add(A);
+    linkDelays.put(A, 250L);
+    runFor(30_000);
+    warmingIds.clear();
+    linkDelays.clear();
+    runFor(1_000);
+    assertThat(listDegradations()).containsOnly(Degradation.DEGRADATION_NONE);
   }
 
   private void stallNodeA(long durationMs) {
@@ -342,17 +334,16 @@ final class LeadershipPolicyTest {
   }
 
   @Test
-  void overloadedNodeShedsToPeersWithoutSpareCpuTimeOnlyUrgentlyAndIfTheyHaveNoDelay() {
+  void overloadedNodeShedsToPeersWithoutSpareCpuTimeOnlyIfTheyHaveNoDelay() {
     cpuPercents.putAll(Map.of(A, 100, B, 90, C, 90));
-    delays.put(A, 1_400L);
-    runFor(120_000);
+    runFor(5_000);
     delays.putAll(Map.of(A, 3_000L, B, 300L, C, 300L));
     runFor(120_000);
     assertThat(moves).isEmpty();
 
-    delays.put(C, 0L);
-    runFor(2_500);
-    assertThat(moves).extracting(Move::targetId).containsExactly(C);
+    delays.putAll(Map.of(B, 0L, C, 0L));
+    runFor(1_500);
+    assertThat(moves).hasSize(1);
   }
 
   @ParameterizedTest
@@ -361,13 +352,15 @@ final class LeadershipPolicyTest {
     leaderIds.put(3, B);
     warmingIds.add(A);
     cpuPercents.putAll(Map.of(A, 98, B, sharesCores ? 98 : 60, C, sharesCores ? 98 : 60));
+    // The peers' use then rises with their load, and not with background work.
     runFor(10_000);
+    IntStream.rangeClosed(1, PARTITION_COUNT).forEach(groupId -> loads.put(groupId, 100_000L));
     cpuPercents.putAll(Map.of(B, 98, C, 98));
     warmingIds.clear();
     runFor(120_000);
     assertThat(moves).hasSize(sharesCores ? 1 : 0);
 
-    delays.put(B, 400L);
+    delays.putAll(Map.of(B, 400L, C, 400L));
     runFor(120_000);
     assertThat(moves).extracting(Move::targetId).containsExactly(A);
   }
@@ -498,7 +491,7 @@ final class LeadershipPolicyTest {
     NodeObservation node = observeNode(A);
     var newNode =
         new NodeObservation(
-            A, true, true, 0, 0, node.groups().subList(0, 1), node.peers(), Map.of());
+            A, true, true, 0, 0, 0, node.groups().subList(0, 1), node.peers(), Map.of());
     assertThat(WarmUpPolicy.decideAction(newNode, false)).isEqualTo(WarmUpPolicy.Action.RUN);
   }
 
@@ -517,86 +510,5 @@ final class LeadershipPolicyTest {
 
   private long getIntervalMs(int moveIndex) {
     return moves.get(moveIndex + 1).timeMs() - moves.get(moveIndex).timeMs();
-  }
-
-  private List<Long> listSuccessorIds(long nodeId) {
-    return getDecision(nodeId).report().getLedPartitionsList().stream()
-        .map(LedPartitionLoad::getSuccessorNodeId)
-        .toList();
-  }
-
-  private LeadershipPolicy.Decision getDecision(long nodeId) {
-    return requireNonNull(decisions.get(nodeId));
-  }
-
-  private void runFor(long durationMs) {
-    for (long endMs = nowMs + durationMs; nowMs < endMs; nowMs += TICK_MS) {
-      for (long nodeId : NODE_IDS) {
-        LeadershipPolicy.Decision decision =
-            policies
-                .computeIfAbsent(nodeId, _ -> new LeadershipPolicy(nowMs))
-                .decideMoves(observeNode(nodeId), warmingIds.contains(nodeId), nowMs);
-        decisions.put(nodeId, decision);
-        decision
-            .transfers()
-            .forEach(
-                (groupId, transfer) -> {
-                  leaderIds.put(groupId, transfer.targetId());
-                  moves.add(new Move(groupId, transfer.targetId(), nowMs));
-                });
-      }
-    }
-  }
-
-  private NodeObservation observeNode(long nodeId) {
-    Map<Long, LeadershipReport> peers = new HashMap<>();
-    decisions.forEach((peerId, decision) -> peers.put(peerId, decision.report()));
-    peers.remove(nodeId);
-    List<HostedGroup> groups = new ArrayList<>();
-    leaderIds.forEach((groupId, leaderId) -> groups.add(observeGroup(nodeId, groupId, leaderId)));
-    return new NodeObservation(
-        nodeId,
-        !ineligibleIds.contains(nodeId),
-        !ineligibleIds.contains(nodeId) && !stoppingIds.contains(nodeId),
-        delays.getOrDefault(nodeId, 0L),
-        cpuPercents.getOrDefault(nodeId, 50),
-        groups,
-        peers,
-        Maps.toMap(
-            peers.keySet(),
-            peerId -> linkDelays.getOrDefault(nodeId, 0L) + linkDelays.getOrDefault(peerId, 0L)));
-  }
-
-  private HostedGroup observeGroup(long nodeId, int groupId, long leaderId) {
-    GroupInfo.Builder info = GroupInfo.newBuilder().setGroupId(groupId);
-    IntStream.range(retiringGroupIds.contains(groupId) ? 1 : 0, NODE_IDS.size())
-        .forEach(index -> info.addReplicaNodeIds(getPreferredId(groupId + index)));
-    boolean follows =
-        decisions.containsKey(nodeId) && getDecision(nodeId).standbyGroupIds().contains(groupId);
-    boolean leads = leaderId == nodeId;
-    List<Long> caughtUpIds = laggingGroupIds.contains(groupId) ? List.of(nodeId) : NODE_IDS;
-    return new HostedGroup(
-        info.build(),
-        new ReplicaStatus(
-            groupId,
-            leads ? Role.LEADER : Role.FOLLOWER,
-            leaderId,
-            1,
-            false,
-            leads,
-            Configuration.ofVoters(NODE_IDS),
-            true,
-            1,
-            1,
-            1,
-            List.of(),
-            leads ? caughtUpIds : List.of()),
-        entriesPerSecond,
-        loads.getOrDefault(groupId, 0L),
-        follows && !slowStandbyIds.contains(nodeId) ? 200 : Long.MAX_VALUE);
-  }
-
-  private static long getPreferredId(int groupId) {
-    return NODE_IDS.get(groupId % NODE_IDS.size());
   }
 }

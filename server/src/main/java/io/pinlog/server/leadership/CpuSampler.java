@@ -22,7 +22,8 @@ final class CpuSampler {
   /** Of the columns user, nice, system, idle, iowait, irq, softirq and steal, counted from 1. */
   private static final Set<Integer> IDLE_COLUMNS = Set.of(2, 4, 5);
 
-  private static final int COLUMN_COUNT = 8;
+  private static final int STEAL_COLUMN = 8;
+  private static final double STEAL_SAMPLE_WEIGHT = 0.3;
 
   // Of the fields after the command name in /proc/self/stat.
   private static final int USER_TIME_INDEX = 11;
@@ -31,9 +32,11 @@ final class CpuSampler {
   private final Path procDirectory;
   private long nextSampleMs = Long.MIN_VALUE;
   private long sampledBusyTicks;
+  private long sampledStolenTicks;
   private long sampledTicks;
 
   private int percent;
+  private double stolenPercent;
 
   CpuSampler(Path procDirectory) {
     this.procDirectory = procDirectory;
@@ -52,9 +55,15 @@ final class CpuSampler {
     return percent;
   }
 
+  /** Returns the mean of about the 1.5 s before the last call of {@link #samplePercent}. */
+  int getStolenPercent() {
+    return (int) Math.round(stolenPercent);
+  }
+
   private void readCounters() throws IOException {
     BigInteger allowedCores = readAllowedCores();
     long busyTicks = 0;
+    long stolenTicks = 0;
     long ticks = 0;
     for (String line : Files.readAllLines(procDirectory.resolve("stat"))) {
       if (!line.startsWith(CORE_PREFIX) || line.startsWith(CORE_PREFIX + " ")) {
@@ -63,11 +72,12 @@ final class CpuSampler {
       List<String> columns = Splitter.on(' ').splitToList(line);
       if (allowedCores.testBit(
           Integer.parseInt(columns.getFirst().substring(CORE_PREFIX.length())))) {
-        for (int index = 1; index <= COLUMN_COUNT; index++) {
+        for (int index = 1; index <= STEAL_COLUMN; index++) {
           long tickCount = Long.parseLong(columns.get(index));
           ticks += tickCount;
           busyTicks += IDLE_COLUMNS.contains(index) ? 0 : tickCount;
         }
+        stolenTicks += Long.parseLong(columns.get(STEAL_COLUMN));
       }
     }
     busyTicks += readOwnNiceTicks();
@@ -75,8 +85,11 @@ final class CpuSampler {
       int current =
           Math.clamp(100 * (busyTicks - sampledBusyTicks) / (ticks - sampledTicks), 0, 100);
       percent = (percent + current) / 2;
+      double stolen = 100.0 * (stolenTicks - sampledStolenTicks) / (ticks - sampledTicks);
+      stolenPercent += STEAL_SAMPLE_WEIGHT * (stolen - stolenPercent);
     }
     sampledBusyTicks = busyTicks;
+    sampledStolenTicks = stolenTicks;
     sampledTicks = ticks;
   }
 

@@ -143,6 +143,13 @@ public final class LeadershipManager {
     }
     if (report.getDegradation() != previous.getDegradation()) {
       logDegradation();
+    } else if (report.getSlowMachine() != previous.getSlowMachine()) {
+      LOG.info(
+          "This node {} far slower than its peers: its partitions require {}% of its CPU time, {}% is stolen, and its delay is {} ms",
+          report.getSlowMachine() ? "is" : "is no longer",
+          report.getRequiredCpuPercent(),
+          node.stolenPercent(),
+          node.delayMillis());
     } else if (report.getDefersReturns() && !previous.getDefersReturns()) {
       LOG.info(
           "Leaving partitions with their current leaders: this node's CPU use is {}% and its delay {} ms",
@@ -282,6 +289,7 @@ public final class LeadershipManager {
         membership.isLeadershipEligible(),
         delayMillis,
         cpu.samplePercent(nowMs),
+        cpu.getStolenPercent(),
         hostedGroups,
         readPeerReports(),
         transport.getRoundTripsMs());

@@ -1,8 +1,9 @@
 package io.pinlog.server.threads;
 
+import static io.pinlog.server.transport.ShortSliceThreadFactory.createYieldingFactory;
+
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.netty.channel.EventLoop;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.pinlog.api.PinlogException;
 import io.pinlog.client.Futures;
 import io.pinlog.server.transport.ShortSliceThreadFactory;
@@ -55,7 +56,7 @@ public final class NodeThreads implements AutoCloseable {
   /** A SynchronousQueue wakes the thread that ran last, whose caches are still warm. */
   private final ExecutorService applyPool =
       createPool(
-          new ShortSliceThreadFactory("pinlog-apply", APPLY_SLICE_NANOS),
+          createYieldingFactory("pinlog-apply", APPLY_SLICE_NANOS),
           0,
           Integer.MAX_VALUE,
           new SynchronousQueue<>());
@@ -65,7 +66,7 @@ public final class NodeThreads implements AutoCloseable {
    */
   private final ExecutorService followerPool =
       createPool(
-          new DefaultThreadFactory("pinlog-follow", true),
+          createYieldingFactory("pinlog-follow", /* sliceNanos= */ 0),
           0,
           Integer.MAX_VALUE,
           new SynchronousQueue<>());
@@ -74,12 +75,13 @@ public final class NodeThreads implements AutoCloseable {
   private final CoalescingExecutor leaderExecutor;
   private final CoalescingExecutor followerExecutor;
   private final ExecutorService readPool =
-      createReadPool(new ShortSliceThreadFactory("pinlog-read"));
+      createReadPool(
+          createYieldingFactory("pinlog-read", ShortSliceThreadFactory.SHORT_SLICE_NANOS));
   private final ExecutorService scanExecutor =
-      createReadPool(new DefaultThreadFactory("pinlog-scan", true));
+      createReadPool(createYieldingFactory("pinlog-scan", /* sliceNanos= */ 0));
   private final ExecutorService controlExecutor =
       createPool(
-          new DefaultThreadFactory("pinlog-control", true),
+          createYieldingFactory("pinlog-control", /* sliceNanos= */ 0),
           0,
           MAX_CONTROL_THREADS,
           new SynchronousQueue<>());

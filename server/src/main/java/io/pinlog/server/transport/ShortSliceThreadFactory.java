@@ -38,15 +38,16 @@ public final class ShortSliceThreadFactory extends DefaultThreadFactory {
   /** A tenth of the weight of another thread, which still lets it release its locks. */
   private static final int BACKGROUND_NICENESS = 10;
 
+  public static final long SHORT_SLICE_NANOS = 300_000;
+
+  /** About a quarter of the default weight. */
+  public static final int ONE_CORE_NICENESS = 6;
+
   private final long sliceNanos;
   private final int minNiceness;
 
   public ShortSliceThreadFactory(String name) {
-    this(name, 300_000);
-  }
-
-  public ShortSliceThreadFactory(String name, long sliceNanos) {
-    this(name, sliceNanos, Integer.MIN_VALUE);
+    this(name, SHORT_SLICE_NANOS, Integer.MIN_VALUE);
   }
 
   private ShortSliceThreadFactory(String name, long sliceNanos, int minNiceness) {
@@ -61,6 +62,16 @@ public final class ShortSliceThreadFactory extends DefaultThreadFactory {
    */
   public static ThreadFactory createBackgroundFactory(String name) {
     return new ShortSliceThreadFactory(name, /* sliceNanos= */ 0, BACKGROUND_NICENESS);
+  }
+
+  /**
+   * Returns threads that yield to the worker, the event loops and the log if there is only one core
+   * (journal/slow-machines.md). A {@code sliceNanos} of 0 selects the default slice.
+   */
+  public static ThreadFactory createYieldingFactory(String name, long sliceNanos) {
+    boolean hasOneCore = Runtime.getRuntime().availableProcessors() == 1;
+    return new ShortSliceThreadFactory(
+        name, sliceNanos, hasOneCore ? ONE_CORE_NICENESS : Integer.MIN_VALUE);
   }
 
   @Override

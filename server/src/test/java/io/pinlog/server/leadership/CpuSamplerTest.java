@@ -29,6 +29,7 @@ class CpuSamplerTest {
       percent = sampler.samplePercent(1_000L * second);
     }
     assertThat(percent).isBetween(59, 60);
+    assertThat(sampler.getStolenPercent()).isEqualTo(10);
   }
 
   @Test

@@ -21,7 +21,7 @@ final class ShortSliceThreadFactoryTest {
         Files.exists(SCHEDULER_STATE)
             && Version.parse(System.getProperty("os.version")).compareTo(Version.parse("6.12"))
                 >= 0);
-    ThreadFactory factory = new ShortSliceThreadFactory("test", 234_567);
+    ThreadFactory factory = ShortSliceThreadFactory.createYieldingFactory("test", 234_567);
     Callable<String> reader = () -> Files.readString(SCHEDULER_STATE);
 
     assertThat(callOnThread(factory, reader)).containsPattern(SLICE_PATTERN);

@@ -233,6 +233,7 @@ final class ModelNode {
         status == Status.RUNNING,
         delayMillis,
         cpu.getPercent(),
+        0,
         groups,
         peers,
         Map.of());

@@ -20,7 +20,7 @@ class OneCoreNodeTest {
   final ClusterExtension extension = new ClusterExtension(options -> options.setNodeCount(1));
 
   @Test
-  void everyWorkerHasPriorityOverTheStore() throws IOException {
+  void everyWorkerAndTheEventLoopHavePriorityOverTheRestOfTheStore() throws IOException {
     LocalNode node = extension.getCluster().getNodes().getFirst();
     node.kill();
     node.start(List.of("-XX:ActiveProcessorCount=1"));
@@ -41,8 +41,10 @@ class OneCoreNodeTest {
         .untilAsserted(
             () -> {
               ProcessHandle worker = node.findWorkerProcess().orElseThrow();
-              assertThat(readNiceness(node.findStoreProcess().orElseThrow(), "pinlog-loop"))
-                  .isGreaterThanOrEqualTo(6);
+              ProcessHandle store = node.findStoreProcess().orElseThrow();
+              assertThat(readNiceness(store, "C1 Compiler")).isGreaterThanOrEqualTo(6);
+              assertThat(readNiceness(store, "pinlog-control")).isGreaterThanOrEqualTo(6);
+              assertThat(readNiceness(store, "pinlog-loop")).isEqualTo(inheritedNiceness);
               assertThat(readNiceness(worker, "ForkJoinPool")).isEqualTo(inheritedNiceness);
             });
   }
