@@ -23,6 +23,9 @@ final class Follower implements RoleState {
   private long acknowledgedIndex = -1;
   private boolean responseDue;
 
+  /** The leader has committed entries that this log still lacks. */
+  private boolean lagging;
+
   /** The index of this incarnation's {@code Recovered} entry in the leader's log, or 0. */
   private long recoveredIndex;
 
@@ -39,6 +42,10 @@ final class Follower implements RoleState {
 
   long getLeaderId() {
     return leaderId;
+  }
+
+  boolean isLagging() {
+    return lagging;
   }
 
   /** Expires one heartbeat before any election timeout, so the first pre-vote can succeed. */
@@ -115,6 +122,7 @@ final class Follower implements RoleState {
       }
     }
     verifiedIndex = Math.max(verifiedIndex, request.previousIndex() + entries.size());
+    lagging = request.commitIndex() > verifiedIndex;
     log.advanceCommitIndex(Math.min(request.commitIndex(), verifiedIndex));
     if (context.getHealth() == Health.RECOVERING) {
       maybeCompleteVerification(entries);

@@ -247,7 +247,13 @@ public final class RaftNode {
   public void evictEntries(long maxBytes) {
     long sentIndex =
         context.getRoleState() instanceof Leader leader ? leader.getSentIndex() : Long.MAX_VALUE;
-    log.evictEntries(Math.min(sentIndex, context.appliedIndex), maxBytes);
+    // Entries arrive faster than they apply, so the applier would not reach these in the cache.
+    // Keeping them until later ones replace them only makes the garbage collector copy them.
+    boolean isCacheUnused =
+        context.appliedIndex + 1 < log.getFirstCachedIndex()
+            && context.getRoleState() instanceof Follower follower
+            && follower.isLagging();
+    log.evictEntries(Math.min(sentIndex, context.appliedIndex), isCacheUnused ? 0 : maxBytes);
   }
 
   /** Discards the entries up to {@code index}, which the state machine has applied. */
