@@ -1,5 +1,9 @@
 package io.pinlog.benchmarks.history;
 
+import static java.util.stream.Collectors.toMap;
+import io.pinlog.api.v1.GroupStatus;
+import io.pinlog.api.v1.ReplicaReport;
+import java.util.List;
 import static io.pinlog.client.Futures.await;
 
 import io.pinlog.api.v1.ClusterStatus;
@@ -26,6 +30,7 @@ final class CatchUpTrial {
   private long receivedBytes;
   private long peakDiskBytes;
   private long interruptionBytes;
+  private boolean isApplied;
 
   /** Kills the last node. */
   CatchUpTrial(ScenarioRun run) {
@@ -42,16 +47,25 @@ final class CatchUpTrial {
    */
   long measureReturn(long minInterruptionBytes, Profiler profiler) {
     long initialDiskBytes = DataFiles.sumFileSizes(node.getDataDirectory());
+    Map<Integer, Long> missedIndexes =
+        await(new ClusterClient(run.client()).getStatus()).getGroupsList().stream()
+            .collect(toMap(group -> group.getGroup().getGroupId(), GroupStatus::getCommitIndex));
     long startNanos = System.nanoTime();
     node.start();
     ReceivedBytes sockets = new ReceivedBytes(node.findStoreProcess().orElseThrow());
     Map<String, ProcessHandle> profiled =
         Map.of("returning", node.findStoreProcess().orElseThrow());
     Polling.waitUntil(node::isLive, TIMEOUT, POLL_INTERVAL);
+    run.putResult("catchUpLiveSeconds", (System.nanoTime() - startNanos) / 1e9);
     profiler.startProfiles(profiled);
     BooleanSupplier caughtUp =
         () -> {
-          boolean healthy = isHealthy();
+          ClusterStatus status = fetchStatus();
+          boolean healthy = status.getHealthy();
+          if (!isApplied && hasApplied(status, missedIndexes)) {
+            isApplied = true;
+            run.putResult("catchUpAppliedSeconds", (System.nanoTime() - startNanos) / 1e9);
+          }
           receivedBytes = sockets.sampleBytes();
           peakDiskBytes = Math.max(peakDiskBytes, DataFiles.sumFileSizes(node.getDataDirectory()));
           if (!healthy && interruptionBytes == 0 && receivedBytes >= minInterruptionBytes) {
@@ -59,7 +73,7 @@ final class CatchUpTrial {
             leader.kill();
             leader.start();
           }
-          return healthy;
+          return healthy && isApplied;
         };
     if (!Polling.waitUntil(caughtUp, TIMEOUT, POLL_INTERVAL)) {
       throw new IllegalStateException(
@@ -74,11 +88,25 @@ final class CatchUpTrial {
     return receivedBytes;
   }
 
-  private boolean isHealthy() {
+  private boolean hasApplied(ClusterStatus status, Map<Integer, Long> indexesByGroup) {
+    List<ReplicaReport> replicas =
+        status.getNodesList().stream()
+            .filter(report -> report.getNode().getAddress().equals(node.getAddress()))
+            .flatMap(report -> report.getReplicasList().stream())
+            .toList();
+    return !replicas.isEmpty()
+        && replicas.stream()
+            .allMatch(
+                replica ->
+                    replica.getAppliedIndex()
+                        >= indexesByGroup.getOrDefault(replica.getGroupId(), 0L));
+  }
+
+  /** Returns an empty status if no node answers. */
+  private ClusterStatus fetchStatus() {
     return await(
         new ClusterClient(run.client().withTimeout(Duration.ofMillis(500)))
             .getStatus()
-            .thenApply(ClusterStatus::getHealthy)
-            .exceptionally(_ -> false));
+            .exceptionally(_ -> ClusterStatus.getDefaultInstance()));
   }
 }

@@ -1,5 +1,7 @@
 package io.pinlog.benchmarks.history;
 
+import static java.util.Comparator.comparingDouble;
+import java.util.Collections;
 import static com.google.common.base.Preconditions.checkState;
 import static io.pinlog.client.Futures.await;
 import static io.pinlog.local.cluster.Examples.getReleaseJar;
@@ -45,6 +47,7 @@ import picocli.CommandLine.Option;
             + " incremental backup and a late rollback at the larger size.")
 public final class HistoryScenario extends Scenario {
   private static final int SIZE_RATIO = 10;
+  private static final int INTERVALS_PER_SMALL_SIZE = 3;
   private static final int IN_FLIGHT_COUNT = 4_096;
   private static final int REPEATED_WRITE_COUNT = 2_000;
   private static final Duration COMMAND_TIMEOUT = Duration.ofHours(2);
@@ -95,7 +98,7 @@ public final class HistoryScenario extends Scenario {
     long sizeBytes;
   }
 
-  private record Trial(long recordCount, double stepsPerSecond, long liveHeapBytes) {}
+  private record Trial(double stepsPerSecond, double storeCpuMicros) {}
 
   private final WriteRange missedWrites = new WriteRange();
   private final WriteRange backedUpWrites = new WriteRange();
@@ -124,11 +127,24 @@ public final class HistoryScenario extends Scenario {
         new CounterWorkload(run.client(), run.keyPrefix(), streamCount, run.seed());
     workload.setPayloadBytes(payloadBytes);
     try (LoadGenerator load = new LoadGenerator(workload, run.seed(), run.violations())) {
-      Trial small = runTrial(run, load, "small", recordCount / SIZE_RATIO);
-      Trial large = runTrial(run, load, "large", recordCount);
-      run.putResult("recordCountRatio", (double) large.recordCount / small.recordCount);
+      int intervalCount = recordCount / SIZE_RATIO / INTERVALS_PER_SMALL_SIZE;
+      addRecords(load, streamCount, new WriteRange());
+      // The fastest interval is the baseline, so JIT compilation cannot inflate the ratio.
+      List<Trial> smallTrials = new ArrayList<>();
+      for (int number = 1; number <= INTERVALS_PER_SMALL_SIZE; number++) {
+        smallTrials.add(runTrial(run, load, number * intervalCount));
+      }
+      Trial small = Collections.max(smallTrials, comparingDouble(Trial::stepsPerSecond));
+      reportTrial(run, "small", small);
+      long smallHeapBytes = measureLiveHeapBytes(run, "small");
+      int smallCount = load.getSentCount();
+      addRecords(load, recordCount - intervalCount - smallCount, new WriteRange());
+      Trial large = runTrial(run, load, recordCount);
+      reportTrial(run, "large", large);
+      long largeHeapBytes = measureLiveHeapBytes(run, "large");
+      run.putResult("recordCountRatio", (double) load.getSentCount() / smallCount);
       run.putResult("stepRateRatio", large.stepsPerSecond / small.stepsPerSecond);
-      run.putResult("liveHeapRatio", (double) large.liveHeapBytes / small.liveHeapBytes);
+      run.putResult("liveHeapRatio", (double) largeHeapBytes / smallHeapBytes);
       run.putResult("diskBytes", DataFiles.sumFileSizes(cluster.getNode(0).getDataDirectory()));
       long catchUpBytes = phases.contains(Phase.CATCH_UP) ? measureCatchUp(run, load) : 0;
       long backupBytes = phases.contains(Phase.BACKUP) ? measureBackup(run, load) : 0;
@@ -153,11 +169,8 @@ public final class HistoryScenario extends Scenario {
   }
 
   /** Times the steps that complete a history of {@code targetCount} records. */
-  private Trial runTrial(ScenarioRun run, LoadGenerator load, String name, int targetCount)
+  private Trial runTrial(ScenarioRun run, LoadGenerator load, int targetCount)
       throws InterruptedException {
-    int measuredCount = recordCount / SIZE_RATIO / 3;
-    LOG.info("Writing {} records", targetCount);
-    addRecords(load, targetCount - measuredCount - load.getSentCount(), new WriteRange());
     List<ProcessHandle> stores = run.listStoreProcesses();
     long startCpuMicros = ProcessUsage.measureProcesses(stores).cpuMicros();
     LatencySummary summary;
@@ -171,12 +184,24 @@ public final class HistoryScenario extends Scenario {
       summary = measurement.finish();
     }
     long cpuMicros = ProcessUsage.measureProcesses(stores).cpuMicros() - startCpuMicros;
-    long heapBytes = stores.stream().mapToLong(ProcessUsage::measureLiveHeapBytes).max().orElse(0);
-    run.putResult(name + "StepsPerSecond", summary.getRatePerSecond());
-    run.putResult(name + "StoreCpuMicros", (double) cpuMicros / summary.count());
+    Trial trial = new Trial(summary.getRatePerSecond(), (double) cpuMicros / summary.count());
+    LOG.info("At {} records: {}", load.getSentCount(), trial);
+    return trial;
+  }
+
+  private static void reportTrial(ScenarioRun run, String name, Trial trial) {
+    run.putResult(name + "StepsPerSecond", trial.stepsPerSecond);
+    run.putResult(name + "StoreCpuMicros", trial.storeCpuMicros);
+  }
+
+  private static long measureLiveHeapBytes(ScenarioRun run, String name) {
+    long heapBytes =
+        run.listStoreProcesses().stream()
+            .mapToLong(ProcessUsage::measureLiveHeapBytes)
+            .max()
+            .orElse(0);
     run.putResult(name + "LiveHeapBytes", heapBytes);
-    LOG.info("{}", run.results());
-    return new Trial(load.getSentCount(), summary.getRatePerSecond(), heapBytes);
+    return heapBytes;
   }
 
   private long measureCatchUp(ScenarioRun run, LoadGenerator load) {
