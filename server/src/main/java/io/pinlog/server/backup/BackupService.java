@@ -38,9 +38,6 @@ import java.util.concurrent.TimeUnit;
  * keeps nothing that it cannot lose. Thread-safe; no method blocks, except {@link #close}.
  */
 public final class BackupService implements AutoCloseable {
-  /** A transfer holds several copies of a piece. */
-  private static final long HEAP_BYTES_PER_THREAD = 128 << 20;
-
   private final Membership membership;
   private final GroupTable groups;
   private final StagingArea staging;
@@ -68,7 +65,7 @@ public final class BackupService implements AutoCloseable {
     // With two threads for a core, one encodes while the other waits for the disk or the network.
     int threadCount =
         Math.clamp(
-            heapBytes / HEAP_BYTES_PER_THREAD, 1, 2 * Runtime.getRuntime().availableProcessors());
+            heapBytes / PieceWindow.HEAP_BYTES_PER_TRANSFER, 1, 2 * Runtime.getRuntime().availableProcessors());
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
             threadCount,

@@ -1,5 +1,7 @@
 package io.pinlog.server.backup;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.pinlog.api.BackupPieces;
@@ -27,7 +29,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -48,24 +49,32 @@ final class LayerUploader {
 
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
-  private record Encoding(LayerReader.Piece piece, ByteString sha256, long cpuNanos) {}
+  /** A piece, and the reader's position after it. */
+  private record Encoding(LayerReader.Piece piece, ByteString nextKey, long readBytes, long cpuNanos) {}
 
-  /** Reads and hashes at a low priority. A write may start threads, so its caller does that. */
+  /** {@code failure} is empty unless the write has failed. */
+  private record Upload(Encoding encoding, BackupPiece piece, String failure, long cpuNanos) {}
+
+  /** Reads and hashes at a low priority. A write may start threads, which would inherit it. */
   private final ExecutorService encoders =
       Executors.newCachedThreadPool(
           ShortSliceThreadFactory.createBackgroundFactory("backup-encode"));
 
+  private final ExecutorService writers =
+      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("backup-write-", 0).factory());
+
   private final int pieceBytes;
   private final GroupTable groups;
-  private final AtomicInteger activeCount = new AtomicInteger();
+  private final PieceWindow window;
   private volatile boolean isClosed;
 
   LayerUploader(long heapBytes, GroupTable groups) {
     pieceBytes = (int) Math.min(MAX_PIECE_BYTES, heapBytes / PIECES_PER_HEAP);
     this.groups = groups;
+    window = new PieceWindow(heapBytes);
   }
 
-  /** Makes running and later requests end early. The encoding threads end once they are idle. */
+  /** Makes running and later requests end early. The threads end once they are idle. */
   void close() {
     isClosed = true;
   }
@@ -85,79 +94,103 @@ final class LayerUploader {
     int targetBytes = store == null ? Math.min(pieceBytes, MAX_RELAYED_PIECE_BYTES) : pieceBytes;
     long deadlineNanos = System.nanoTime() + REQUEST_DURATION.toNanos();
     long startIndexSum = sumLogIndexes();
-    CompletableFuture<Encoding> next = startEncoding(reader, targetBytes);
-    activeCount.incrementAndGet();
+    Queue<CompletableFuture<Upload>> pending = new ArrayDeque<>();
+    window.startTransfer();
     try {
-      while (next != null && response.getRelayedContent().isEmpty()) {
-        Encoding encoding = next.join();
-        response.setNextKey(reader.getNextKey()).setReadBytes(reader.getReadBytes());
-        // The next piece is encoded while this one is written. A relayed piece ends the request.
-        boolean continues =
-            reader.hasNextPiece()
-                && (store != null || encoding.piece().content().length == 0)
-                && System.nanoTime() - deadlineNanos < 0
-                && !isClosed;
-        next = continues ? startEncoding(reader, targetBytes) : null;
-        long startCpuNanos = THREADS.getCurrentThreadCpuTime();
-        uploadPiece(encoding, store, request.getGroupId(), response);
-        long indexSum = sumLogIndexes();
-        if (indexSum != startIndexSum) {
-          yieldToSteps(encoding.cpuNanos() + THREADS.getCurrentThreadCpuTime() - startCpuNanos);
+      boolean continues = true;
+      while (response.getRelayedContent().isEmpty() && (continues || !pending.isEmpty())) {
+        if (continues) {
+          Encoding encoding =
+              CompletableFuture.supplyAsync(() -> encodePiece(reader, targetBytes), encoders)
+                  .join();
+          pending.add(
+              CompletableFuture.supplyAsync(
+                  () -> uploadPiece(encoding, store, request.getGroupId()),
+                  writers));
+          // A relayed piece ends the request.
+          continues =
+              reader.hasNextPiece()
+                  && (store != null || encoding.piece().content().length == 0)
+                  && System.nanoTime() - deadlineNanos < 0
+                  && !isClosed;
         }
-        startIndexSum = indexSum;
+        while (pending.size() > (continues ? window.getSize() : 0)
+            && response.getRelayedContent().isEmpty()) {
+          Upload finished = pending.remove().join();
+          addUpload(finished, response);
+          long indexSum = sumLogIndexes();
+          if (indexSum != startIndexSum) {
+            yieldToSteps(finished.cpuNanos());
+          }
+          startIndexSum = indexSum;
+        }
       }
     } finally {
-      activeCount.decrementAndGet();
-      if (next != null) {
-        // The caller closes the view. The next request reads this piece again.
-        next.handle((_, _) -> true).join();
-      }
+      // No write may outlast its request. The next request reads these pieces again.
+      pending.forEach(unused -> unused.handle((_, _) -> true).join());
+      window.endTransfer();
     }
     return response.build();
-  }
-
-  private CompletableFuture<Encoding> startEncoding(LayerReader reader, int targetBytes) {
-    return CompletableFuture.supplyAsync(() -> encodePiece(reader, targetBytes), encoders);
-  }
-
-  private static void uploadPiece(
-      Encoding encoding,
-      @Nullable ObjectStore store,
-      int groupId,
-      UploadResponse.Builder response) {
-    LayerReader.Piece read = encoding.piece();
-    byte[] content = read.content();
-    if (content.length > 0) {
-      BackupPiece piece =
-          read.description().toBuilder()
-              .setGroupId(groupId)
-              .setSha256(encoding.sha256())
-              .setSizeBytes(content.length)
-              .build();
-      response.addPieces(piece);
-      try {
-        if (store != null) {
-          store.putObject(BackupPieces.formatName(piece), content);
-        }
-      } catch (IOException e) {
-        response.setRelayReason(ObjectStores.describeError(e));
-      }
-      if (!response.getRelayReason().isEmpty()) {
-        response.setRelayedContent(UnsafeByteOperations.unsafeWrap(content));
-      }
-    }
   }
 
   private static Encoding encodePiece(LayerReader reader, int targetBytes) {
     long startCpuNanos = THREADS.getCurrentThreadCpuTime();
     LayerReader.Piece piece = reader.readPiece(targetBytes);
-    ByteString sha256 = Hashes.computeSha256(piece.content());
-    return new Encoding(piece, sha256, THREADS.getCurrentThreadCpuTime() - startCpuNanos);
+    return new Encoding(
+        piece,
+        reader.getNextKey(),
+        reader.getReadBytes(),
+        THREADS.getCurrentThreadCpuTime() - startCpuNanos);
+  }
+
+  private Upload uploadPiece(
+      Encoding encoding, @Nullable ObjectStore store, int groupId) {
+    byte[] content = encoding.piece().content();
+    Upload hashed = CompletableFuture.supplyAsync(() -> hashPiece(encoding, groupId), encoders).join();
+    if (store == null || content.length == 0) {
+      return hashed;
+    }
+    long startCpuNanos = THREADS.getCurrentThreadCpuTime();
+    String failure = "";
+    try {
+      store.putObject(BackupPieces.formatName(hashed.piece()), content);
+    } catch (IOException e) {
+      failure = ObjectStores.describeError(e);
+    }
+    long cpuNanos = hashed.cpuNanos() + THREADS.getCurrentThreadCpuTime() - startCpuNanos;
+    return new Upload(encoding, hashed.piece(), failure, cpuNanos);
+  }
+
+  private static Upload hashPiece(Encoding encoding, int groupId) {
+    long startCpuNanos = THREADS.getCurrentThreadCpuTime();
+    byte[] content = encoding.piece().content();
+    BackupPiece piece =
+        encoding.piece().description().toBuilder()
+            .setGroupId(groupId)
+            .setSha256(Hashes.computeSha256(content))
+            .setSizeBytes(content.length)
+            .build();
+    return new Upload(
+        encoding, piece, "", encoding.cpuNanos() + THREADS.getCurrentThreadCpuTime() - startCpuNanos);
+  }
+
+  private static void addUpload(Upload upload, UploadResponse.Builder response) {
+    Encoding encoding = upload.encoding();
+    response.setNextKey(encoding.nextKey()).setReadBytes(encoding.readBytes());
+    if (upload.piece().getSizeBytes() > 0) {
+      response.addPieces(upload.piece());
+      if (!upload.failure().isEmpty()) {
+        response.setRelayReason(upload.failure());
+      }
+      if (!response.getRelayReason().isEmpty()) {
+        response.setRelayedContent(UnsafeByteOperations.unsafeWrap(encoding.piece().content()));
+      }
+    }
   }
 
   private void yieldToSteps(long cpuNanos) {
     double coreCount = BUSY_CORE_SHARE * Runtime.getRuntime().availableProcessors();
-    LockSupport.parkNanos((long) (cpuNanos * (activeCount.get() / coreCount - 1)));
+    LockSupport.parkNanos((long) (cpuNanos * (window.getTransferCount() / coreCount - 1)));
   }
 
   private long sumLogIndexes() {

@@ -1,5 +1,7 @@
 package io.pinlog.server.backup;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.BackupPieces;
@@ -60,6 +62,7 @@ final class StagedStore {
   private final Path path;
   private final RunEnvironment stores;
   private final Executor readers;
+  private final PieceWindow window;
 
   /** Null unless pieces are being loaded. */
   private @Nullable Session session;
@@ -67,10 +70,11 @@ final class StagedStore {
   /** False once the directory is known to be absent. */
   private boolean mayExist = true;
 
-  StagedStore(Path path, RunEnvironment stores, Executor readers) {
+  StagedStore(Path path, RunEnvironment stores, Executor readers, PieceWindow window) {
     this.path = path;
     this.stores = stores;
     this.readers = readers;
+    this.window = window;
   }
 
   synchronized boolean useCompleteStore(String backupId, Consumer<HistoryStore> consumer) {
@@ -163,37 +167,43 @@ final class StagedStore {
     }
   }
 
-  /** Returns whether it has loaded all pieces. Each is read while the one before it is written. */
+  /** Returns whether it has loaded all pieces. The next ones are read while one is written. */
   private boolean loadPieces(Session session, StageRequest request, StageResponse.Builder response)
       throws IOException {
     long deadlineNanos = System.nanoTime() + REQUEST_DURATION.toNanos();
-    CompletableFuture<Download> next = startDownload(request, 0);
-    for (int index = 0; index < request.getPiecesCount(); index++) {
-      if (next == null) {
-        return false;
+    Queue<CompletableFuture<Download>> downloads = new ArrayDeque<>();
+    window.startTransfer();
+    try {
+      for (int index = 0; index < request.getPiecesCount(); index++) {
+        if (index == 0) {
+          downloads.add(startDownload(request, 0));
+        } else if (downloads.isEmpty()) {
+          return false;
+        }
+        Download download = downloads.remove().join();
+        byte[] content = download.content();
+        if (content == null) {
+          response.setRelayReason(download.relayReason());
+          return false;
+        }
+        int endIndex = Math.min(request.getPiecesCount(), index + 1 + window.getSize());
+        while (index + 1 + downloads.size() < endIndex && System.nanoTime() - deadlineNanos < 0) {
+          downloads.add(startDownload(request, index + 1 + downloads.size()));
+        }
+        StagedPiece staged = request.getPieces(index);
+        session.loader.loadPiece(staged.getLayer(), content);
+        if (staged.getEndsLayer()) {
+          session.loader.finishLayer();
+        }
+        session.loadedCount++;
       }
-      Download download = next.join();
-      byte[] content = download.content();
-      if (content == null) {
-        response.setRelayReason(download.relayReason());
-        return false;
-      }
-      next = System.nanoTime() - deadlineNanos < 0 ? startDownload(request, index + 1) : null;
-      StagedPiece staged = request.getPieces(index);
-      session.loader.loadPiece(staged.getLayer(), content);
-      if (staged.getEndsLayer()) {
-        session.loader.finishLayer();
-      }
-      session.loadedCount++;
+      return true;
+    } finally {
+      window.endTransfer();
     }
-    return true;
   }
 
-  /** Returns null after the last piece. */
-  private @Nullable CompletableFuture<Download> startDownload(StageRequest request, int index) {
-    if (index == request.getPiecesCount()) {
-      return null;
-    }
+  private CompletableFuture<Download> startDownload(StageRequest request, int index) {
     ByteString relayed = index == 0 ? request.getRelayedContent() : ByteString.EMPTY;
     return CompletableFuture.supplyAsync(
         () -> readPiece(request.getUrl(), request.getPieces(index).getPiece(), relayed), readers);

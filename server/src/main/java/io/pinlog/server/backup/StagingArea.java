@@ -32,6 +32,7 @@ public final class StagingArea implements AutoCloseable {
   private final Map<Integer, StagedStore> storesByGroupId = new ConcurrentHashMap<>();
 
   /** Each staging request uses one thread, which ends once it is idle. */
+  private final PieceWindow window = new PieceWindow(Runtime.getRuntime().maxMemory());
   private final Executor readers =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("backup-read-", 0).factory());
 
@@ -115,6 +116,6 @@ public final class StagingArea implements AutoCloseable {
 
   private StagedStore getStore(int groupId) {
     return storesByGroupId.computeIfAbsent(
-        groupId, _ -> new StagedStore(directory.getStagingDirectory(groupId), stores, readers));
+        groupId, _ -> new StagedStore(directory.getStagingDirectory(groupId), stores, readers, window));
   }
 }
