@@ -65,7 +65,9 @@ public final class BackupService implements AutoCloseable {
     // With two threads for a core, one encodes while the other waits for the disk or the network.
     int threadCount =
         Math.clamp(
-            heapBytes / PieceWindow.HEAP_BYTES_PER_TRANSFER, 1, 2 * Runtime.getRuntime().availableProcessors());
+            heapBytes / PieceWindow.HEAP_BYTES_PER_TRANSFER,
+            1,
+            2 * Runtime.getRuntime().availableProcessors());
     ThreadPoolExecutor pool =
         new ThreadPoolExecutor(
             threadCount,

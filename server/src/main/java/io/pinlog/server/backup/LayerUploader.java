@@ -1,7 +1,5 @@
 package io.pinlog.server.backup;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
 import io.pinlog.api.BackupPieces;
@@ -25,7 +23,9 @@ import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -50,7 +50,8 @@ final class LayerUploader {
   private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
 
   /** A piece, and the reader's position after it. */
-  private record Encoding(LayerReader.Piece piece, ByteString nextKey, long readBytes, long cpuNanos) {}
+  private record Encoding(
+      LayerReader.Piece piece, ByteString nextKey, long readBytes, long cpuNanos) {}
 
   /** {@code failure} is empty unless the write has failed. */
   private record Upload(Encoding encoding, BackupPiece piece, String failure, long cpuNanos) {}
@@ -61,7 +62,8 @@ final class LayerUploader {
           ShortSliceThreadFactory.createBackgroundFactory("backup-encode"));
 
   private final ExecutorService writers =
-      Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("backup-write-", 0).factory());
+      Executors.newCachedThreadPool(
+          Thread.ofPlatform().daemon().name("backup-write-", 0).factory());
 
   private final int pieceBytes;
   private final GroupTable groups;
@@ -105,8 +107,7 @@ final class LayerUploader {
                   .join();
           pending.add(
               CompletableFuture.supplyAsync(
-                  () -> uploadPiece(encoding, store, request.getGroupId()),
-                  writers));
+                  () -> uploadPiece(encoding, store, request.getGroupId()), writers));
           // A relayed piece ends the request.
           continues =
               reader.hasNextPiece()
@@ -143,10 +144,10 @@ final class LayerUploader {
         THREADS.getCurrentThreadCpuTime() - startCpuNanos);
   }
 
-  private Upload uploadPiece(
-      Encoding encoding, @Nullable ObjectStore store, int groupId) {
+  private Upload uploadPiece(Encoding encoding, @Nullable ObjectStore store, int groupId) {
     byte[] content = encoding.piece().content();
-    Upload hashed = CompletableFuture.supplyAsync(() -> hashPiece(encoding, groupId), encoders).join();
+    Upload hashed =
+        CompletableFuture.supplyAsync(() -> hashPiece(encoding, groupId), encoders).join();
     if (store == null || content.length == 0) {
       return hashed;
     }
@@ -171,7 +172,10 @@ final class LayerUploader {
             .setSizeBytes(content.length)
             .build();
     return new Upload(
-        encoding, piece, "", encoding.cpuNanos() + THREADS.getCurrentThreadCpuTime() - startCpuNanos);
+        encoding,
+        piece,
+        "",
+        encoding.cpuNanos() + THREADS.getCurrentThreadCpuTime() - startCpuNanos);
   }
 
   private static void addUpload(Upload upload, UploadResponse.Builder response) {

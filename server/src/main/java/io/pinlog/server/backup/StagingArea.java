@@ -33,6 +33,7 @@ public final class StagingArea implements AutoCloseable {
 
   /** Each staging request uses one thread, which ends once it is idle. */
   private final PieceWindow window = new PieceWindow(Runtime.getRuntime().maxMemory());
+
   private final Executor readers =
       Executors.newCachedThreadPool(Thread.ofPlatform().daemon().name("backup-read-", 0).factory());
 
@@ -116,6 +117,7 @@ public final class StagingArea implements AutoCloseable {
 
   private StagedStore getStore(int groupId) {
     return storesByGroupId.computeIfAbsent(
-        groupId, _ -> new StagedStore(directory.getStagingDirectory(groupId), stores, readers, window));
+        groupId,
+        _ -> new StagedStore(directory.getStagingDirectory(groupId), stores, readers, window));
   }
 }

@@ -1,12 +1,11 @@
 package io.pinlog.benchmarks.history;
 
-import static java.util.stream.Collectors.toMap;
-import io.pinlog.api.v1.GroupStatus;
-import io.pinlog.api.v1.ReplicaReport;
-import java.util.List;
 import static io.pinlog.client.Futures.await;
+import static java.util.stream.Collectors.toMap;
 
 import io.pinlog.api.v1.ClusterStatus;
+import io.pinlog.api.v1.GroupStatus;
+import io.pinlog.api.v1.ReplicaReport;
 import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.benchmarks.system.DataFiles;
 import io.pinlog.benchmarks.system.Profiler;
@@ -14,6 +13,7 @@ import io.pinlog.client.ClusterClient;
 import io.pinlog.local.cluster.LocalNode;
 import io.pinlog.local.cluster.Polling;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BooleanSupplier;
 

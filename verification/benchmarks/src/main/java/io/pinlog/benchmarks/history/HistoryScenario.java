@@ -1,10 +1,9 @@
 package io.pinlog.benchmarks.history;
 
-import static java.util.Comparator.comparingDouble;
-import java.util.Collections;
 import static com.google.common.base.Preconditions.checkState;
 import static io.pinlog.client.Futures.await;
 import static io.pinlog.local.cluster.Examples.getReleaseJar;
+import static java.util.Comparator.comparingDouble;
 
 import com.google.common.collect.Lists;
 import com.google.common.io.MoreFiles;
@@ -32,6 +31,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
