@@ -55,6 +55,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [Upgrading Pinlog itself](upgrades.md) | Holds |
 | [Where the time goes in the main job](time-budget.md) | Measured |
 | [One-core machines: the linger, the moves, and what broke at each size](fleet.md) | Holds. [rounds](rounds.md) replaces its linger |
+| [A thousand connections: the client's pacing](many-connections.md) | Holds |
 
 ## Workflows
 

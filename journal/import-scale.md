@@ -144,3 +144,16 @@ So **15,000 changes/s on 1,024 partitions were not shown** with these changes: s
 - **The first activations are the slowest.** On 36 machines, the slowest write, 1.6 s, coincided with the first eight buckets. The concurrency now starts at an eighth, and rises only while fences are short.
 
 Not measured: the feed sends at most 4,096 batches/s, instead of ten for each bucket, which made nearly every change a command of its own on 2,048 buckets.
+
+## The second cutover on 400 machines
+
+| Question | Answer |
+|---|---|
+| Why did the source make only 10,700 of 15,000 changes/s? | The source is the limit: it was 75% busy, and 30 to 37 of its 48 writers waited for `WALWrite`. The feed's lag was 0.7 s. The second run averaged 14,982 |
+| Why did a fence last 3.1 s, and 1.9 s in the second run? | Unknown, because nothing logged its stages. Attempts above 1 s now do. The code had the two causes below |
+| Why did the lag rise to 22 s during the verification? | Open. For the 45 s of the mapping check, the buckets applied about 8,500 changes/s, with the importer 50% and the source 60% busy |
+
+- **Reopenings queued.** Up to 128 attempts shared one connection, with two commits each, and a stall of the feed ends them all at once. Those that wait now share a commit. In the test, 64 reopenings took 64 commits before.
+- **`maxFenceMs` counted fences that never closed.** It starts before the arming. If that took over 400 ms, the importer left the bucket armed until the watchdog or its next attempt ended it. In the test, a delay of 500 ms was reported as a fence of 1,033 ms. The importer now ends it at once, with a duration of 0.
+
+Neither change has run on many machines. The time after the marker is sent stays unbounded, for the reason above.

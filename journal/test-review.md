@@ -236,3 +236,5 @@ Not reviewed yet, with the rules for [slow machines](slow-machines.md):
 - `OneCoreNodeTest` requires the lower priority of the store's other threads, and the default for its event loop.
 
 Unreviewed: `ReplayThrottleTest` now expects the throttle's higher minimum.
+
+Not reviewed yet: `SlotCreditTest.unusedCreditIsWithdrawn` required the idle credit after one tick, which was [the bug](many-connections.md#a-busy-streams-window). It now requires it after 50.

@@ -70,7 +70,7 @@ public final class ScriptedNode extends ExchangeServiceGrpc.ExchangeServiceImplB
     server.shutdownNow().awaitTermination();
   }
 
-  void restartNode() throws IOException {
+  public void restartNode() throws IOException {
     server = startServer(port);
   }
 

@@ -59,7 +59,7 @@ public final class RoundScheduler {
 
     /**
      * Returns the pacing that follows this one. A single core that runs short gets longer rounds,
-     * which save it a sixth of its CPU time at 1,000 steps/s (journal/fleet.md).
+     * which save it a sixth of its CPU time at 1,000 steps/s (journal/many-connections.md).
      */
     public Pacing adaptToLoad(int coreCount, int peerCount, int cpuPercent) {
       int minPercent = equals(SATURATED) ? UNSATURATED_CPU_PERCENT : SATURATED_CPU_PERCENT;

@@ -3,7 +3,7 @@ package io.pinlog.client.internal.routing;
 /**
  * Limits the rate of a client's messages over all of its connections. In a large cluster, each
  * connection has too few calls for batches to form, and both sides would spend most of their CPU
- * time on packets (journal/fleet.md). Thread-safe.
+ * time on packets (journal/many-connections.md). Thread-safe.
  */
 public final class MessagePacer {
   public static final int DEFAULT_MESSAGE_RATE = 6_000;

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -95,6 +96,41 @@ final class NodeConnectionTest {
     assertThat(error).hasMessageContaining("was not sent");
     assertThat(PinlogException.from(error).getCode()).isEqualTo(ErrorCode.OVERLOADED);
     assertThat(node.requestCount.get()).isLessThanOrEqualTo(8_192);
+  }
+
+  @Test
+  void pacedClientRarelyDialsANodeThatRefusesConnections() throws Exception {
+    node.stopNode();
+    AtomicInteger dialCount = new AtomicInteger();
+    ClientEnvironment network = ClientEnvironment.createForNetwork(Addresses::createChannelBuilder);
+    ClientEnvironment environment =
+        (address, loop) ->
+            () -> {
+              dialCount.incrementAndGet();
+              return network.createChannelFactory(address, loop).get();
+            };
+    Router router = new Router(List.of(node.address), loops, Duration.ofMinutes(1), 1, environment);
+    long startNanos = System.nanoTime();
+    router.pacer.recordBatch(100, startNanos - Duration.ofHours(1).toNanos(), startNanos);
+    router.pacer.recordBatch(1, startNanos, startNanos + MessagePacer.WINDOW_NANOS);
+    connection = router.getConnection(node.address);
+
+    for (int count = 0; count < 50; count++) {
+      connection.connectInAdvance();
+      connection.requestProbe();
+      Thread.sleep(10);
+    }
+
+    assertThat((long) dialCount.get())
+        .isLessThanOrEqualTo(2 + Duration.ofNanos(System.nanoTime() - startNanos).toSeconds());
+    await().until(connection::isDisconnected);
+    node.restartNode();
+    await()
+        .until(
+            () -> {
+              connection.requestProbe();
+              return connection.isResponsive();
+            });
   }
 
   @Test
