@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
  * small batches (journal/fleet.md). A new thread or process inherits its creator's priority.
  */
 final class ThreadPriorities {
+  /** About a quarter of the default weight. */
+  private static final int NICENESS = 6;
+
   /**
    * The collector, the thread that starts workers, and those that heartbeats, acknowledgements and
    * redirects wait for (journal/slow-machines.md). Linux truncates the names.
@@ -38,9 +41,8 @@ final class ThreadPriorities {
     if (Runtime.getRuntime().availableProcessors() > 1) {
       return;
     }
-    List<String> command =
-        new ArrayList<>(
-            List.of("renice", Integer.toString(ShortSliceThreadFactory.ONE_CORE_NICENESS), "-p"));
+    ShortSliceThreadFactory.setYieldingNiceness(NICENESS);
+    List<String> command = new ArrayList<>(List.of("renice", Integer.toString(NICENESS), "-p"));
     try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
       threads
           .filter(thread -> hasMatchingName(thread, nameFilter))

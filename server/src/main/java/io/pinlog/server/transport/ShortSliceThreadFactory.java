@@ -12,6 +12,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.util.Map;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.IntSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -40,17 +41,16 @@ public final class ShortSliceThreadFactory extends DefaultThreadFactory {
 
   public static final long SHORT_SLICE_NANOS = 300_000;
 
-  /** About a quarter of the default weight. */
-  public static final int ONE_CORE_NICENESS = 6;
+  private static volatile int yieldingNiceness = Integer.MIN_VALUE;
 
   private final long sliceNanos;
-  private final int minNiceness;
+  private final IntSupplier minNiceness;
 
   public ShortSliceThreadFactory(String name) {
-    this(name, SHORT_SLICE_NANOS, Integer.MIN_VALUE);
+    this(name, SHORT_SLICE_NANOS, () -> Integer.MIN_VALUE);
   }
 
-  private ShortSliceThreadFactory(String name, long sliceNanos, int minNiceness) {
+  private ShortSliceThreadFactory(String name, long sliceNanos, IntSupplier minNiceness) {
     super(name, /* daemon= */ true);
     this.sliceNanos = sliceNanos;
     this.minNiceness = minNiceness;
@@ -61,17 +61,20 @@ public final class ShortSliceThreadFactory extends DefaultThreadFactory {
    * preempt. They must start no thread, because it would inherit that priority.
    */
   public static ThreadFactory createBackgroundFactory(String name) {
-    return new ShortSliceThreadFactory(name, /* sliceNanos= */ 0, BACKGROUND_NICENESS);
+    return new ShortSliceThreadFactory(name, /* sliceNanos= */ 0, () -> BACKGROUND_NICENESS);
   }
 
   /**
-   * Returns threads that yield to the worker, the event loops and the log if there is only one core
-   * (journal/slow-machines.md). A {@code sliceNanos} of 0 selects the default slice.
+   * Returns threads that do not inherit the priority of an event loop that starts them, once {@link
+   * #setYieldingNiceness} has been called. A {@code sliceNanos} of 0 selects the default slice.
    */
   public static ThreadFactory createYieldingFactory(String name, long sliceNanos) {
-    boolean hasOneCore = Runtime.getRuntime().availableProcessors() == 1;
-    return new ShortSliceThreadFactory(
-        name, sliceNanos, hasOneCore ? ONE_CORE_NICENESS : Integer.MIN_VALUE);
+    return new ShortSliceThreadFactory(name, sliceNanos, () -> yieldingNiceness);
+  }
+
+  /** Applies to the threads that this process starts from now on. */
+  public static void setYieldingNiceness(int niceness) {
+    yieldingNiceness = niceness;
   }
 
   @Override
@@ -104,7 +107,9 @@ public final class ShortSliceThreadFactory extends DefaultThreadFactory {
         attributes.set(JAVA_LONG, FLAGS_OFFSET, SCHED_FLAG_RESET_ON_FORK);
         attributes.set(JAVA_LONG, RUNTIME_OFFSET, sliceNanos);
         attributes.set(
-            JAVA_INT, NICE_OFFSET, Math.max(minNiceness, attributes.get(JAVA_INT, NICE_OFFSET)));
+            JAVA_INT,
+            NICE_OFFSET,
+            Math.max(minNiceness.getAsInt(), attributes.get(JAVA_INT, NICE_OFFSET)));
         result = (long) syscall.invokeExact(setNumber.longValue(), 0L, attributes, 0L, 0L);
       }
       LOG.debug("Requesting a time slice of {} ns returned {}", sliceNanos, result);
