@@ -110,10 +110,12 @@ public final class ReplicaJobs implements AutoCloseable {
   @Override
   public synchronized void close() {
     closed = true;
-    for (GroupInfo host : pollsByHost.keySet()) {
-      var _ =
-          sendRequest(host, JobRequest.newBuilder().setCancel(Empty.getDefaultInstance()).build());
-    }
+    JobRequest cancellation = JobRequest.newBuilder().setCancel(Empty.getDefaultInstance()).build();
+    // A poll that arrives after the cancellation would start the copy again.
+    pollsByHost.forEach(
+        (host, poll) -> {
+          var _ = poll.handle((_, _) -> sendRequest(host, cancellation));
+        });
   }
 
   private static boolean isRunning(CompletableFuture<Response> poll) {
