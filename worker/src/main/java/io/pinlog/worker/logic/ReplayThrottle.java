@@ -37,6 +37,9 @@ public final class ReplayThrottle implements Executor {
   /** Leaves replay a thirtieth of the time. Other replicas then finish this node's jobs. */
   static final long SEVERE_INTERVAL_NANOS = 30 * NOMINAL_PAGE_NANOS;
 
+  /** On an overloaded core a page mostly waits, so a share of the time would be next to no work. */
+  static final long MAX_SCALED_INTERVAL_NANOS = 500_000_000;
+
   /** From this mean latency of appends, the interval is at least the maximum one. */
   private static final long MIN_SEVERE_LATENCY_NANOS = 300_000_000;
 
@@ -119,7 +122,10 @@ public final class ReplayThrottle implements Executor {
     closeWindow(nowNanos);
     pageCount++;
     long delayNanos = Math.max(0, nextPageNanos - nowNanos);
-    nextPageNanos = nowNanos + delayNanos + (long) (intervalNanos * computePageFactor());
+    nextPageNanos =
+        nowNanos
+            + delayNanos
+            + Math.min(MAX_SCALED_INTERVAL_NANOS, (long) (intervalNanos * computePageFactor()));
     return delayNanos;
   }
 

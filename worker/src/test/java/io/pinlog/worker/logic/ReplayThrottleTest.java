@@ -80,6 +80,16 @@ class ReplayThrottleTest {
     assertThat(runWindows(1_000, 600)).isEqualTo(ReplayThrottle.MAX_INTERVAL_NANOS);
   }
 
+  @Test
+  void overloadedCoreReplaysTwoPagesASecond() {
+    runWindows(10, 5);
+    for (int pageCount = 0; pageCount < 50; pageCount++) {
+      throttle.recordPage(300_000_000);
+    }
+
+    assertThat(runWindows(3, 2_000)).isEqualTo(ReplayThrottle.MAX_SCALED_INTERVAL_NANOS);
+  }
+
   private long measureInterval() {
     long delayNanos = throttle.reservePage(nowNanos);
     return throttle.reservePage(nowNanos) - delayNanos;
