@@ -29,6 +29,9 @@ final class GrayFailureDetector {
   /** A node that only its own load saturates sheds one partition at a time instead. */
   private static final long SATURATED_SLOW_ROUND_TRIP_MS = 400;
 
+  /** A step that coincides with a handoff takes six round trips. */
+  private static final long URGENT_ROUND_TRIP_MS = 300;
+
   private static final long MIN_STALL_MS = 350;
 
   /** Stalls count as consecutive if the process ran for less than this between them. */
@@ -102,14 +105,19 @@ final class GrayFailureDetector {
    * The heartbeat with a peer's request renews it, seconds before that peer finds itself slow.
    */
   static boolean hasSlowLink(NodeObservation node, long peerId) {
-    long minRoundTripMs =
-        node.roundTripsMs().values().stream().mapToLong(Long::longValue).min().orElse(0);
     return node.roundTripsMs().getOrDefault(peerId, 0L)
-        >= Math.max(SLOW_ROUND_TRIP_MS, SLOW_RATIO * minRoundTripMs);
+        >= Math.max(SLOW_ROUND_TRIP_MS, SLOW_RATIO * findLastRoundTripMs(node));
   }
 
-  boolean isStalling(long nowMs) {
-    return nowMs - lastRepeatedStallMs < SAME_EVENT_MS;
+  /** Returns the last round trip to the fastest peer, or 0. */
+  static long findLastRoundTripMs(NodeObservation node) {
+    return node.roundTripsMs().values().stream().mapToLong(Long::longValue).min().orElse(0);
+  }
+
+  /** Returns whether steps could exceed their limit while a standby starts. */
+  boolean isUrgent(long nowMs) {
+    return nowMs - lastRepeatedStallMs < SAME_EVENT_MS
+        || (slow && roundTripMs >= URGENT_ROUND_TRIP_MS);
   }
 
   Degradation assessNode(NodeObservation node, boolean warmingUp, long nowMs) {
@@ -197,8 +205,14 @@ final class GrayFailureDetector {
     suspect =
         roundTripsByPeerId.keySet().stream()
             .allMatch(peerId -> node.roundTripsMs().getOrDefault(peerId, 0L) >= limitMs);
+    // The medians take two more samples to rise.
+    long urgentLimitMs =
+        Math.max(
+            URGENT_ROUND_TRIP_MS,
+            SLOW_RATIO * computeMedian(measured, LeadershipReport::getLastRoundTripMs));
+    boolean urgent = suspect && findLastRoundTripMs(node) >= urgentLimitMs;
     boolean contradicted =
-        slow ? roundTripMs < limitMs / 2 : roundTripMs >= limitMs && isException(peers);
+        slow ? roundTripMs < limitMs / 2 : (roundTripMs >= limitMs || urgent) && isException(peers);
     contradictionCount = contradicted ? contradictionCount + 1 : 0;
     if (contradictionCount >= CONFIRMING_SAMPLE_COUNT) {
       contradictionCount = 0;

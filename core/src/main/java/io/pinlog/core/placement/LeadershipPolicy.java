@@ -100,9 +100,8 @@ public final class LeadershipPolicy {
   public Decision decideMoves(NodeObservation observed, boolean warmingUp, long nowMs) {
     Degradation degradation = grayFailures.assessNode(observed, warmingUp, nowMs);
     boolean degraded = degradation != Degradation.DEGRADATION_NONE;
-    // The backlog of a node that hardly runs would grow while a standby starts.
     NodeObservation node =
-        degraded ? observed.withoutEligibility(!grayFailures.isStalling(nowMs)) : observed;
+        degraded ? observed.withoutEligibility(!grayFailures.isUrgent(nowMs)) : observed;
     cpu.updateEstimate(observed, warmingUp, nowMs);
     machine.assessNode(observed, cpu.getRequiredPercent(), warmingUp, nowMs);
     trackLedGroups(node, nowMs);
@@ -111,6 +110,7 @@ public final class LeadershipPolicy {
             .setDelayMs(node.delayMillis())
             .setDegradation(degradation)
             .setRoundTripMs(grayFailures.getRoundTripMs())
+            .setLastRoundTripMs(GrayFailureDetector.findLastRoundTripMs(node))
             .setCpuPercent(node.cpuPercent())
             .setRequiredCpuPercent(cpu.getRequiredPercent())
             .setStolenPercent(node.stolenPercent())

@@ -159,9 +159,8 @@ final class SlowMachineDetector {
         peers.stream()
             .filter(
                 peer -> CpuDemand.getRequiredPercent(peer) <= requiredPercent - BUSIER_CPU_PERCENT)
+            .filter(peer -> LeaderLoads.isOrdinary(node.sumLedLoads(), List.of(peer)))
             .count();
-    return requiredPercent >= MAX_CPU_PERCENT
-        && 2 * idlerCount > peers.size()
-        && LeaderLoads.isOrdinary(node.sumLedLoads(), peers);
+    return requiredPercent >= MAX_CPU_PERCENT && 2 * idlerCount > peers.size();
   }
 }

@@ -145,6 +145,14 @@ final class LeadershipPolicyTest extends LeadershipPolicyFixture {
   }
 
   @Test
+  void nodeWithVerySlowLinksYieldsAfterThreeSamplesWithoutAStandby() {
+    runFor(10_000);
+    linkDelays.put(A, 400L);
+    runFor(3_000);
+    assertThat(getDecision(A).yieldsGroups()).isTrue();
+  }
+
+  @Test
   void leaderGrantsNoRequestThatArrivesOverASlowLink() {
     runFor(10_000);
     leaderIds.put(3, B);
