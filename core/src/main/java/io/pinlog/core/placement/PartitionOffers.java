@@ -161,7 +161,15 @@ final class PartitionOffers {
           nowMs);
     } else if (offer == OFFER_OPTIONAL && machine.isStolen()) {
       String reason = "the hypervisor withholds this node's CPU time";
-      return grantAnyRequest(node, group, listShedTargetIds(node, group), reason, nowMs);
+      List<Long> targetIds = listShedTargetIds(node, group);
+      // The successors spread the load evenly.
+      long successorId = successors.getSuccessorId(group.getId());
+      return grantAnyRequest(
+          node,
+          group,
+          targetIds.contains(successorId) ? List.of(successorId) : targetIds,
+          reason,
+          nowMs);
     } else if (offer == OFFER_OPTIONAL && (mustShed(node, nowMs) || lacksHeadroom(nowMs))) {
       String reason =
           "work waits for %d ms on this node, whose CPU use is %d%%"

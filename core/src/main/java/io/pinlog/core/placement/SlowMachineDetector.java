@@ -25,8 +25,8 @@ final class SlowMachineDetector {
    */
   static final int MIN_BUSY_CPU_PERCENT = 70;
 
-  /** Longer than a flush, a merge or the compilation after a move. */
-  private static final long CPU_OBSERVATION_MS = 10_000;
+  /** Longer than a flush, a merge or the compilation after a start. */
+  private static final long CPU_OBSERVATION_MS = 30_000;
 
   private static final long DELAY_OBSERVATION_MS = 2_000;
   private static final long SPARE_OBSERVATION_MS = 3_000;

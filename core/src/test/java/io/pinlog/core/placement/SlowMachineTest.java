@@ -71,7 +71,7 @@ final class SlowMachineTest extends LeadershipPolicyFixture {
   void machineThatAnOrdinaryLoadSaturatesGivesUpItsPartitionsUntilItHasSpareCpuTime() {
     policies.remove(A);
     cpuPercents.put(A, 95);
-    runFor(30_000);
+    runFor(50_000);
     assertThat(moves).extracting(Move::groupId).containsExactlyInAnyOrderElementsOf(OWN_GROUP_IDS);
 
     NODE_IDS.forEach(nodeId -> cpuPercents.put(nodeId, 99));
@@ -112,7 +112,7 @@ final class SlowMachineTest extends LeadershipPolicyFixture {
   void slowMachineThatIsElectedPrefersAPeerThatIsWarmingUp() {
     policies.remove(A);
     cpuPercents.put(A, 95);
-    runFor(30_000);
+    runFor(50_000);
     ineligibleIds.add(B);
     warmingIds.add(C);
     leaderIds.replaceAll((_, _) -> A);
@@ -129,6 +129,7 @@ final class SlowMachineTest extends LeadershipPolicyFixture {
     assertThat(moves).isEmpty();
     runFor(4_000);
     assertThat(leaderIds).doesNotContainValue(A);
+    assertThat(moves).extracting(Move::targetId).contains(B, C);
     assertThat(listSuccessorIds(B)).containsOnly(C);
 
     stolenPercents.put(A, 30);
