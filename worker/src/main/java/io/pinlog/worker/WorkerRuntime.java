@@ -371,8 +371,9 @@ public final class WorkerRuntime implements AutoCloseable {
     }
 
     @Override
-    public void onQueueDelay(long delayNanos) {
-      throttle.setQueueDelay(delayNanos);
+    public void onNodeLoad(int cpuPercent, long queueDelayNanos) {
+      throttle.setCpuPercent(cpuPercent);
+      throttle.setQueueDelay(queueDelayNanos);
     }
 
     @Override

@@ -10,7 +10,10 @@ public enum LinkMessage {
   ACQUISITION,
   /** To the worker: a call ID, the slot and a validated {@code WorkflowRequest}. */
   WORKFLOW_REQUEST,
-  /** To the worker: how many nanoseconds the batch's first workflow request was queued. */
+  /**
+   * To the worker: the node's CPU use in percent, and how many nanoseconds the batch's first
+   * workflow request was queued.
+   */
   QUEUE_DELAY,
   /** To the worker: a call ID and any other {@code Request}. */
   EXTENSION_REQUEST,

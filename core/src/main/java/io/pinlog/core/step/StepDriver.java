@@ -254,7 +254,8 @@ public final class StepDriver {
       if (callCount++ == 0) {
         long delayNanos = nowNanos - call.arrivalNanos;
         host.recordStage(StepHost.Stage.QUEUE, delayNanos);
-        output.addMessage(LinkMessage.QUEUE_DELAY, 0, delayNanos, Empty.getDefaultInstance());
+        output.addMessage(
+            LinkMessage.QUEUE_DELAY, host.getCpuPercent(), delayNanos, Empty.getDefaultInstance());
       }
       dispatchedCalls.put(++lastCallId, call);
       output.addMessage(LinkMessage.WORKFLOW_REQUEST, lastCallId, call.slot, call.takeBody());

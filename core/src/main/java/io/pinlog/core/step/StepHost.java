@@ -12,6 +12,11 @@ import java.util.concurrent.CompletableFuture;
 public interface StepHost {
   long getNanoTime();
 
+  /** Returns the recent use of the node's cores, or 100 if that is unknown. */
+  default int getCpuPercent() {
+    return 100;
+  }
+
   /** Runs {@code task} later, on the driver's thread. Thread-safe. */
   void runOnDriver(Runnable task);
 

@@ -28,6 +28,7 @@ public final class NodeLoop implements RoundScheduler.Loop {
 
   private final EventLoop eventLoop = EventLoops.createGroup("pinlog-loop", 1).next();
   private final Consumer<Throwable> fatalErrorHandler;
+  private int cpuPercent = 100;
   private final RoundScheduler rounds;
   private volatile @Nullable Future<?> timer;
 
@@ -47,7 +48,13 @@ public final class NodeLoop implements RoundScheduler.Loop {
 
   /** Only the loop may call this. */
   public void adaptPacing(int peerCount, int cpuPercent) {
+    this.cpuPercent = cpuPercent;
     rounds.adaptPacing(CORE_COUNT, peerCount, cpuPercent);
+  }
+
+  /** Returns the last argument of {@link #adaptPacing}. Only the loop may call this. */
+  public int getCpuPercent() {
+    return cpuPercent;
   }
 
   @Override

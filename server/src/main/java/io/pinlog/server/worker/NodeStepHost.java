@@ -163,6 +163,11 @@ final class NodeStepHost implements StepHost {
   }
 
   @Override
+  public int getCpuPercent() {
+    return loop.getCpuPercent();
+  }
+
+  @Override
   public void sendBatch(ByteBuffer batch) {
     Channel target = requireNonNull(channel);
     ByteBuf frame = target.alloc().directBuffer(Integer.BYTES + batch.remaining());

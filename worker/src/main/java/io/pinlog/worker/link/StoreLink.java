@@ -59,7 +59,7 @@ public final class StoreLink {
 
     void onWorkflowRequest(long callId, int slot, WorkflowRequest request);
 
-    void onQueueDelay(long delayNanos);
+    void onNodeLoad(int cpuPercent, long queueDelayNanos);
 
     void onExtensionRequest(long callId, Request request);
   }
@@ -310,7 +310,7 @@ public final class StoreLink {
         case WORKFLOW_REQUEST ->
             listener.onWorkflowRequest(
                 id, (int) reader.getArgument(), parseBody(reader, WorkflowRequest.parser()));
-        case QUEUE_DELAY -> listener.onQueueDelay(reader.getArgument());
+        case QUEUE_DELAY -> listener.onNodeLoad((int) id, reader.getArgument());
         case EXTENSION_REQUEST ->
             listener.onExtensionRequest(id, parseBody(reader, Request.parser()));
         case COMMITTED -> {

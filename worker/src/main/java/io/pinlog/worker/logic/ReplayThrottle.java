@@ -40,6 +40,14 @@ public final class ReplayThrottle implements Executor {
   /** On an overloaded core a page mostly waits, so a share of the time would be next to no work. */
   static final long MAX_SCALED_INTERVAL_NANOS = 500_000_000;
 
+  /**
+   * Leaves replay half of the time. Appends on a single core that has idle time wait for something
+   * else, such as a slow follower.
+   */
+  static final long IDLE_CORE_INTERVAL_NANOS = 2 * NOMINAL_PAGE_NANOS;
+
+  private static final int MAX_IDLE_CORE_PERCENT = 85;
+
   /** From this mean latency of appends, the interval is at least the maximum one. */
   private static final long MIN_SEVERE_LATENCY_NANOS = 300_000_000;
 
@@ -63,6 +71,7 @@ public final class ReplayThrottle implements Executor {
   private static final long IDLE_NANOS = 1_000_000_000;
 
   private final WorkerEnvironment environment;
+  private final boolean hasOneCore;
   private final double toleranceNanos;
   private long windowStartNanos;
   private long latencySumNanos;
@@ -73,15 +82,21 @@ public final class ReplayThrottle implements Executor {
   private long intervalNanos;
   private long nextPageNanos;
   private long activityEndNanos;
+  private volatile int cpuPercent = 100;
   private volatile long queueDelayNanos;
   private long queueDelaySumNanos;
 
   public ReplayThrottle(WorkerEnvironment environment, int coreCount) {
     this.environment = environment;
+    hasOneCore = coreCount == 1;
     toleranceNanos = Math.max(MIN_TOLERANCE_NANOS, ONE_CORE_TOLERANCE_NANOS / coreCount);
     windowStartNanos = environment.getNanoTime();
     nextPageNanos = windowStartNanos - IDLE_NANOS;
     activityEndNanos = windowStartNanos;
+  }
+
+  public void setCpuPercent(int percent) {
+    cpuPercent = percent;
   }
 
   public void setQueueDelay(long delayNanos) {
@@ -139,6 +154,9 @@ public final class ReplayThrottle implements Executor {
     }
     if (appendCount > 0) {
       intervalNanos = computeInterval((double) latencySumNanos / appendCount);
+      if (hasOneCore && cpuPercent <= MAX_IDLE_CORE_PERCENT) {
+        intervalNanos = Math.min(intervalNanos, IDLE_CORE_INTERVAL_NANOS);
+      }
     } else if (nowNanos - activityEndNanos >= 0) {
       intervalNanos = 0;
     }

@@ -6,7 +6,7 @@ import io.pinlog.worker.environment.SystemEnvironment;
 import org.junit.jupiter.api.Test;
 
 class ReplayThrottleTest {
-  private final ReplayThrottle throttle = new ReplayThrottle(new SystemEnvironment(), 8);
+  private ReplayThrottle throttle = new ReplayThrottle(new SystemEnvironment(), 8);
   private long nowNanos = System.nanoTime();
 
   @Test
@@ -88,6 +88,16 @@ class ReplayThrottleTest {
     }
 
     assertThat(runWindows(3, 2_000)).isEqualTo(ReplayThrottle.MAX_SCALED_INTERVAL_NANOS);
+  }
+
+  @Test
+  void singleCoreWithIdleTimeReplaysDespiteSlowAppends() {
+    throttle = new ReplayThrottle(new SystemEnvironment(), 1);
+    runWindows(10, 20);
+    throttle.setCpuPercent(60);
+    assertThat(runWindows(3, 400)).isEqualTo(ReplayThrottle.IDLE_CORE_INTERVAL_NANOS);
+    throttle.setCpuPercent(95);
+    assertThat(runWindows(3, 400)).isEqualTo(ReplayThrottle.SEVERE_INTERVAL_NANOS);
   }
 
   private long measureInterval() {

@@ -117,11 +117,13 @@ final class RedundantReplay {
 
   /** Only the jobs of rollouts are copied, unless their operator has slowed them down. */
   private boolean isSlow(long elapsedNanos) {
-    return (job.getReplay().getWriteSnapshots() || job.getReplay().getFromSnapshots())
+    LocalScan current = local;
+    return current != null
+        && (job.getReplay().getWriteSnapshots() || job.getReplay().getFromSnapshots())
         && job.getReplay().getStreamId().isEmpty()
         && job.getReplay().getMinDurationMs() == 0
         && elapsedNanos >= MIN_LOCAL_DURATION.toNanos()
-        && getLiveProgress().getEstimatedRemainingMs() >= MIN_REMAINING_DURATION.toMillis();
+        && current.scan().estimateRemainingMs() >= MIN_REMAINING_DURATION.toMillis();
   }
 
   /** A replica at this index has every record that the job must verify. */

@@ -116,13 +116,27 @@ public final class StreamScan {
     JobProgress.Builder live = checkpoint.toBuilder();
     live.setUncheckpointedStreamCount(processedStreamCount.get() - live.getStreamCount())
         .setUncheckpointedRecordCount(processedRecordCount.get() - live.getRecordCount());
-    long scannedCount = live.getScannedCount() + live.getUncheckpointedStreamCount();
+    long minCount = Math.min(PAGE_STREAM_COUNT, live.getEstimatedScanCount() / 10);
+    // The rate of the first few streams would give an estimate of hours.
+    return countScannedStreams() - initialScannedCount < minCount
+        ? live.clearEstimatedRemainingMs().build()
+        : live.setEstimatedRemainingMs(estimateRemainingMs()).build();
+  }
+
+  /** Any thread may call it. */
+  long estimateRemainingMs() {
+    long scannedCount = countScannedStreams();
     double millisPerStream =
         (environment.getNanoTime() - startNanos)
             / 1e6
             / Math.max(1, scannedCount - initialScannedCount);
-    long remainingCount = Math.max(0, live.getEstimatedScanCount() - scannedCount);
-    return live.setEstimatedRemainingMs(Math.round(millisPerStream * remainingCount)).build();
+    return Math.round(
+        millisPerStream * Math.max(0, checkpoint.getEstimatedScanCount() - scannedCount));
+  }
+
+  private long countScannedStreams() {
+    JobProgress last = checkpoint;
+    return last.getScannedCount() + processedStreamCount.get() - last.getStreamCount();
   }
 
   void setMinDuration(Duration duration) {
