@@ -39,16 +39,16 @@ final class TraceCommand implements Callable<Integer> {
     NavigableMap<Long, String> phaseNames =
         MergeCommand.parsePhases(Files.readAllLines(phasesFile));
     EpisodeTracer tracer = new EpisodeTracer(inputDirectory);
-    phaseNames.forEach(
-        (second, name) -> {
-          Long endSecond = phaseNames.higherKey(second);
-          Range<Long> window =
-              Range.closed(second * 1_000, endSecond == null ? Long.MAX_VALUE : endSecond * 1_000);
-          System.out.printf(
-              "%s, %s%n",
-              name,
-              String.join("\n    ", new PhaseBreakdown(tracer.getServers(), window).formatLines()));
-        });
+    // The last line of the file marks the end of the schedule.
+    for (long second : phaseNames.headMap(phaseNames.lastKey()).keySet()) {
+      Range<Long> window =
+          Range.closed(
+              second * 1_000, Objects.requireNonNull(phaseNames.higherKey(second)) * 1_000);
+      System.out.printf(
+          "%s, %s%n",
+          phaseNames.get(second),
+          String.join("\n    ", new PhaseBreakdown(tracer.getServers(), window).formatLines()));
+    }
     List<Episode> episodes = tracer.traceEpisodes(minMs);
     Map<String, List<Episode>> episodesByPhase = new LinkedHashMap<>();
     List<String> lines = new ArrayList<>();
