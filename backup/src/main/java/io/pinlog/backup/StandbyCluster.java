@@ -1,5 +1,11 @@
 package io.pinlog.backup;
 
+import io.pinlog.api.v1.BackupFile;
+import io.pinlog.api.v1.BlobRequest;
+import io.pinlog.client.Futures;
+import org.jspecify.annotations.Nullable;
+import io.pinlog.client.ReleaseClient;
+import io.pinlog.api.v1.Request;
 import static io.pinlog.client.Futures.await;
 
 import com.google.common.base.Stopwatch;
@@ -168,7 +174,7 @@ public final class StandbyCluster {
     Optional<MetadataEntry> standbyEntry = findEntry(Protocol.STANDBY_KEY);
     if (standbyEntry.isPresent()) {
       progress.accept("Loading cut " + cut.getNumber());
-      Parallel.runAll(cut.getReleaseFilesList(), restorer::restoreRelease);
+      Parallel.runAll(cut.getReleaseFilesList(), file -> restoreRelease(restorer, file));
       adoptCut(restorer, cut);
       restorer.restoreTokens(progress);
       restorer.restoreMetadata(/* requiresStandby= */ true);
@@ -193,6 +199,17 @@ public final class StandbyCluster {
       restorer.restoreCallerToken(progress);
     } else {
       restorer.activatePartitions(inactive, progress);
+    }
+  }
+
+  /** The nodes have fetched all but the newest JARs. */
+  private void restoreRelease(BackupRestorer restorer, BackupFile file) throws IOException {
+    BlobRequest.Builder status =
+        BlobRequest.newBuilder().setRelease(file.getSha256()).setGetStatus(Empty.getDefaultInstance());
+    if (await(client.execute(Request.newBuilder().setBlob(status).build())).getBlob().getStored()) {
+      Futures.<@Nullable Void>await(new ReleaseClient(client).replicateRelease(file.getSha256()));
+    } else {
+      restorer.restoreRelease(file);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.pinlog.backup;
 
+import io.pinlog.api.v1.BackupFile;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
 import io.pinlog.api.BackupPieces;
@@ -84,8 +85,9 @@ public final class StandbyLocation {
     return new BackupVerifier(cuts).readIndex(partition);
   }
 
-  public byte[] readPiece(BackupPiece piece) throws IOException {
-    return cuts.readFile(BackupPieces.describeFile(piece));
+  /** Returns the verified content. */
+  public byte[] readFile(BackupFile file) throws IOException {
+    return cuts.readFile(file);
   }
 
   public Optional<PrimaryFence> findFence() throws IOException {

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * a standby before its promotion, and that of the primary after it.
  */
 public final class PassivePartitions {
+  public static final String STANDBY_MESSAGE =
+"The cluster is a standby; use the primary, or run `pinlog cluster promote`";
+
   private PassivePartitions() {}
 
   /**
@@ -36,7 +39,7 @@ public final class PassivePartitions {
     return new PinlogException(
         ErrorCode.UNAVAILABLE,
         isFollowing(catalog)
-            ? "The cluster is a standby; use the primary, or run `pinlog cluster promote`"
+            ? STANDBY_MESSAGE
             : "The cluster is being promoted; if `pinlog cluster promote` was interrupted, run it again");
   }
 

@@ -1,5 +1,6 @@
 package io.pinlog.server.backup;
 
+import io.pinlog.api.BackupPieces;
 import com.google.common.io.MoreFiles;
 import io.pinlog.api.v1.BackupFile;
 import io.pinlog.api.v1.BackupManifest;
@@ -194,7 +195,7 @@ final class FollowedStore {
     if (isStopped || lock.hasQueuedThreads()) {
       throw new IOException("The load was cancelled");
     }
-    byte[] content = location.readPiece(piece);
+    byte[] content = location.readFile(BackupPieces.describeFile(piece));
     loadedBytes.addAndGet(content.length);
     problem = "";
     return content;

@@ -101,6 +101,14 @@ public final class StandbyFollower implements AutoCloseable {
     }
   }
 
+  /** Returns the location that a replica follows. Does not block. */
+  public Optional<String> findUrl() {
+    return groups.getGroups().stream()
+        .filter(StandbyFollower::isFollowing)
+        .map(group -> getCatalog(group).getStandbyUrl())
+        .findAny();
+  }
+
   /** Returns a report with only the fields of a standby region. Does not block. */
   public ReplicaReport.Builder createReport(GroupRuntime group) {
     ReplicaReport.Builder report = ReplicaReport.newBuilder();

@@ -1,5 +1,6 @@
 package io.pinlog.server.cluster;
 
+import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.netty.channel.ChannelPipeline;
 import io.pinlog.api.v1.ClusterMap;
@@ -58,6 +59,9 @@ public interface ClusterNode extends AutoCloseable {
 
   /** Returns the groups, including the metadata group, in which this node is a serving leader. */
   List<LedGroup> getLedGroups();
+
+  /** Returns the location that the node's replicas follow, if the cluster is a standby. */
+  Optional<String> findStandbyUrl();
 
   /** Returns the configuration index of every local replica, by group ID. */
   Map<Integer, Long> getConfigurationIndexes();

@@ -307,6 +307,11 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   }
 
   @Override
+  public Optional<String> findStandbyUrl() {
+    return standby.findUrl();
+  }
+
+  @Override
   public void addLedGroupsListener(Consumer<List<LedGroup>> listener) {
     groups.addListener(listener);
   }

@@ -1,5 +1,6 @@
 package io.pinlog.server.dispatch;
 
+import io.pinlog.core.partition.PassivePartitions;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
@@ -47,6 +48,8 @@ public final class Dispatcher {
   private static final Response RESPONSES_OVERLOADED =
       Failures.createResponse(ErrorCode.OVERLOADED, "The node's response buffer is full");
 
+  private static final Response STANDBY_DEPLOY_RESPONSE =
+      Failures.createResponse(ErrorCode.CONFLICT, PassivePartitions.STANDBY_MESSAGE);
   private static final Response APPENDS_OVERLOADED =
       Failures.createResponse(
           ErrorCode.OVERLOADED, "The stream's slot has too many pending appends");
@@ -274,7 +277,10 @@ public final class Dispatcher {
 
     void addWorkerCall(Request request, List<WorkerCall> calls) {
       LocalGroup group = getGroup(request);
-      Response passiveRefusal = group.findPassiveRefusal();
+      Response passiveRefusal =
+          request.hasDeploy() && node.findStandbyUrl().isPresent()
+              ? STANDBY_DEPLOY_RESPONSE
+              : group.findPassiveRefusal();
       if (passiveRefusal != null && group.isLeader()) {
         sendResponse(request, passiveRefusal);
         return;

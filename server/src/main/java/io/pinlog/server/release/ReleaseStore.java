@@ -123,6 +123,11 @@ public final class ReleaseStore implements ScrubTarget, ReleaseMonitor, AutoClos
         MAINTENANCE_INTERVAL_SECONDS,
         MAINTENANCE_INTERVAL_SECONDS,
         SECONDS);
+    maintenanceExecutor.scheduleWithFixedDelay(
+        new StandbyReleases(node, files, collector)::fetchReleases,
+        StandbyReleases.INTERVAL_SECONDS,
+        StandbyReleases.INTERVAL_SECONDS,
+        SECONDS);
   }
 
   /** The future never fails: an error is a failure response. */

@@ -1,5 +1,6 @@
 package io.pinlog.systemtests.backup;
 
+import java.io.File;
 import static io.pinlog.client.Futures.await;
 import static io.pinlog.systemtests.worker.AccountClient.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,6 +29,8 @@ class StandbyLossTest extends StandbyTestBase {
     try (CliProcess _ = startShipper()) {
       startFollowing();
     }
+    File releases = standby.getCluster().getNode(0).getDataDirectory().resolve("releases").toFile();
+    waitUntil(() -> releases.list((_, name) -> name.endsWith(".jar")).length == 1);
     long lossTimeMs = System.currentTimeMillis();
     accounts.sendDeposit("account/a", 10);
 

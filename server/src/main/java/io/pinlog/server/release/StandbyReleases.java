@@ -1,0 +1,59 @@
+package io.pinlog.server.release;
+
+import io.pinlog.api.v1.BackupFile;
+import io.pinlog.server.cluster.ClusterNode;
+import java.io.IOException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import io.pinlog.backup.StandbyLocation;
+import java.util.concurrent.ThreadLocalRandom;
+import com.google.protobuf.UnsafeByteOperations;
+import io.pinlog.api.v1.WriteChunkRequest;
+/**
+ * In a standby, stores the JARs of the primary's latest cut on this node, so that a promotion does
+ * not have to copy them. Not thread-safe; blocks.
+ */
+final class StandbyReleases {
+  static final int INTERVAL_SECONDS = 5;
+
+  private static final Logger LOG = LoggerFactory.getLogger(StandbyReleases.class);
+
+  private final ClusterNode node;
+  private final ReleaseFiles files;
+  private final ReleaseCollector collector;
+  private @Nullable StandbyLocation location;
+
+  StandbyReleases(ClusterNode node, ReleaseFiles files, ReleaseCollector collector) {
+    this.node = node;
+    this.files = files;
+    this.collector = collector;
+  }
+
+  /** After a failure, the next call or the promotion copies the JAR. */
+  void fetchReleases() {
+    try {
+      Optional<String> url = node.findStandbyUrl();
+      if (url.isEmpty()) {
+        return;
+      } else if (location == null) {
+        location = StandbyLocation.openLocation(url.get());
+      }
+      for (BackupFile file : location.readLatestCut().getReleaseFilesList()) {
+        collector.markUsed(file.getSha256());
+        if (!files.containsRelease(file.getSha256())) {
+          files.writeChunk(
+              file.getSha256(),
+              WriteChunkRequest.newBuilder()
+                  .setUploadId(ThreadLocalRandom.current().nextLong())
+                  .setTotalSize(file.getSizeBytes())
+                  .setData(UnsafeByteOperations.unsafeWrap(location.readFile(file)))
+                  .build());
+        }
+      }
+    } catch (IOException | RuntimeException e) {
+      LOG.debug("Cannot fetch the primary's releases", e);
+    }
+  }
+}
