@@ -1,37 +1,57 @@
 # A standby region
 
-This is a design on top of [layers](backup-layers.md). None of it is built or measured. The goal is a lag of 5 s under load, and serving within 30 s of a promotion.
+## Problem
 
-## Why repeating `backup create` is not enough
+After the loss of a region, a restore took hours and lost everything since the last backup. The goal was a lag of 5 s under load, and serving within 30 s of a promotion.
+Repeating `backup create` does not do: each run flushes every replica and lists every piece, and a partition would gain 86,000 layers a day.
 
-Each run flushes every replica, lists and rewrites every index, and reads every catalog. At one run in two seconds, a partition would also gain 86,000 layers a day.
+## Shipping
 
-## Shipping: `backup create --continuous URL`
+The first three options were rejected on paper.
 
-| Part | Design |
+| Option | Verdict |
 |---|---|
-| Unit | A **step layer**: the records and state changes between two held commits. The leader keeps the last cut's view open. A memtable only appends, so the changes are the versions between two offsets, plus the runs that were flushed since |
-| Lost view | After a change of the leader, the step layer starts at the last marker, as a tail does. Its records start at the last cut |
-| Cut | `CutChoice` once a second. Deletions must become events of the cut, like signals, instead of repeating it |
-| Manifest | `cuts/N` names only the new pieces, and the catalogs and metadata that changed. It is created with `If-None-Match`, as manifests are |
-| Compaction | An ordinary backup every ten minutes replaces the step layers before it |
+| Ship the log | The standby would run the primary's state machine at the primary's level, could apply only up to a cut anyway, and could not have more partitions |
+| Layers between two held commits, without markers | No flush, but a new reader of memtables, and a second path for each change of a leader |
+| Manifests that name only what changed | Smaller, but a second format, which `verify` and `restore` could not read |
+| **An ordinary [layered backup](backup-layers.md) each second, with a marker every 4 s** | Chosen. `LayerWriter` runs in a loop and lists nothing. Between markers each cut repeats the tail, so a byte is uploaded about four times. An idle partition uploads nothing |
 
-Shipping the log was the first idea. The standby would then run the primary's state machine at the primary's level, could apply only up to a cut anyway, and could not have more partitions.
+The shipper merges small layers itself, in tiers of 32 KiB, 256 KiB and 2 MiB, so a chain has about 30 layers of a kind plus one for each 2 MiB (`LayerCompactionTest`).
+Having a leader upload the merged range again would be wrong for the state: the leader drops the deletion of a key that was created within the range, and a follower in the middle of that range would keep the key.
 
-## Following: `cluster init --standby-of URL`
+## Following
 
-The metadata group stores the URL, and its leader directs the staging as `backup restore` does. The cluster stays empty, so it runs no timer and no effect, and `begin` marks it as restoring to keep clients out.
-Three things change in `StagedStore`: its descriptor names the last cut that it has loaded, so that a restart continues; it stays open, so that merges run; and a full state layer replaces the state runs.
-A replica loads a cut only once its manifest exists, so any cut that one has loaded is available to all. A split of the primary needs a split of the standby first, because log indexes cannot merge.
+The first design had the metadata leader direct a restore's staging. Instead, each node polls the location for its own replicas, and `cluster status` carries their progress. There is no director that could fail or compete with a promotion.
+A replica loads only the chain. The tail follows at the promotion, so nothing is ever undone. A layer and the position after it are one write of the store's manifest.
 
-## Promotion: `cluster promote`
+A standby's partitions are "restoring", which keeps clients out, and are not assigned to workers. The metadata group needed a guard of its own: a deploy to the standby would have written keys that the promotion then skips.
+The same guard refuses the late writes of a second `promote`.
 
-1. Create `cuts/N+1` as a fence. If the primary's next cut wins that race, load it and try again. Afterwards the primary can add no cut.
-2. Stage cut `N` on a majority of each partition, then adopt and activate as a restore does. That is one log entry each, whatever the size.
-3. Report the time and the log indexes of cut `N`: everything later is lost.
+## The fence
 
-The shipper finds the fence at its next cut, and commits a flag to every partition that refuses writes and stops tasks.
+The first design made the fence the next cut's number. That breaks once old cuts are deleted: a promotion that pauses can create a number that was used and deleted.
+Now the fence is an object of its own. A promotion creates it and then lists the cuts; the shipper and the followers list or publish, and then look for it. So no deletion and no follower passes the promoted cut, whatever the timing.
 
-**What a cut-off primary still acknowledges.** One that cannot reach the store, or whose shipper has died, never sees the fence. It acknowledges writes and runs effects until an operator stops it.
-A lease would bound that: partitions refuse writes a fixed time after their last cut, and the promotion waits that long. It makes the store's availability the primary's, so it should be a choice.
-Effects that the primary decided after cut `N` repeat under a new key unless they have a [business key](backup.md#business-keys).
+That left the primary free to add cuts after the fence, and gave a planned switch for nothing: the shipper fences the partitions, and its next cut has every acknowledged write.
+The leaders look for the fence too, because a region that returns may do so without its shipper.
+
+A lease would bound what a cut-off primary acknowledges, but would make the store's availability the primary's. Holding each effect until its cut is shipped would prevent every new key, but would add the lag to each effect. Neither is built.
+
+## Measurements
+
+[Performance](../docs/performance.md#standby-region) has the six audited runs (seeds 24976, 28053 and 12247). The median lag of 0.85 s is mostly waiting: half of the cut interval, and half of the followers' poll.
+After a region's loss, 167, 181 and 420 effects without a business key, all decided after the cut, ran again under a new key. None with a business key did.
+A partition's directory had about 125 files in each run, most of them within their 30 s of retention.
+
+With both clusters on 3 contended cores, the lag was 3.7 s (highest 9.5 s) at 200 signals/s, and 7.9 s (12.1 s) at 500, where the primary's own p99 was 1.3 s before shipping. Those runs were not profiled.
+One run with `--faults --outage NONE` (seed 2) had no violation. The first run reported 7,762 violations, because the audit did not expect the senders' `SignalDelivered` records and so stopped waiting early.
+
+## Not done
+
+- The primary's p99 rose from about 13 to 21 ms. The standby shared its cores, so the shares of flushes, uploads and following are unknown.
+- Each cut reads all metadata twice, and writes each active partition's index with its catalog. That grows with the releases, and by about 25 KB for each GB of a partition.
+- Each node of a standby lists `cuts/` four times a second, which S3 bills. The shipper makes about five requests for each partition and cut, and it deletes in its own loop.
+- After a split, the standby loads both halves from the start, instead of linking the parent's runs.
+- A full copy of a large state stops the cuts until it ends. So only states of up to 32 MiB are copied again to drop their outdated changes.
+- A follower does not compare its records with the heads, as a restore does, and its store is not scrubbed before the promotion.
+- Nothing tells the primary's leaders to stop watching a location.

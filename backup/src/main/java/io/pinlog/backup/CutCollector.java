@@ -22,9 +22,6 @@ import java.util.stream.Stream;
  * blocks.
  */
 final class CutCollector {
-  /** A follower that needs longer for one layer continues with a later cut. */
-  private static final Duration RETENTION = Duration.ofSeconds(30);
-
   /** How often it lists the location, for the files of failed attempts and of earlier shippers. */
   private static final Duration LISTING_INTERVAL = Duration.ofMinutes(10);
 
@@ -35,6 +32,7 @@ final class CutCollector {
       Pattern.compile(
           "(partition-\\d+/[0-9a-f]{64}|[0-9a-f]{64}\\.(jar|metadata)|cuts/\\d+\\.manifest).*");
 
+  private final Duration retention;
   private final BackupLocation root;
   private final BackupLocation location;
 
@@ -44,7 +42,9 @@ final class CutCollector {
   private Set<String> usedNames = Set.of();
   private long listingNanos = System.nanoTime() - LISTING_INTERVAL.toNanos();
 
-  CutCollector(BackupLocation root) {
+  /** A file stays for {@code retention} after it was last needed. */
+  CutCollector(BackupLocation root, Duration retention) {
+    this.retention = retention;
     this.root = root;
     location = root.selectCuts();
   }
@@ -69,7 +69,7 @@ final class CutCollector {
     long nowNanos = System.nanoTime();
     List<String> dueNames =
         unusedNanosByName.entrySet().stream()
-            .takeWhile(entry -> nowNanos - entry.getValue() > RETENTION.toNanos())
+            .takeWhile(entry -> nowNanos - entry.getValue() > retention.toNanos())
             .limit((long) MAX_DELETIONS_PER_PARTITION * cut.getPartitionsCount())
             .map(Map.Entry::getKey)
             .toList();

@@ -33,6 +33,9 @@ public final class CutShipper {
   /** A marker makes every replica flush. Between two markers, each cut repeats the tail. */
   private static final Duration MARKER_INTERVAL = Duration.ofSeconds(4);
 
+  /** A follower that needs longer for one layer continues with a later cut. */
+  private static final Duration FILE_RETENTION = Duration.ofSeconds(30);
+
   private static final Duration CUT_RETRY_DELAY = Duration.ofMillis(50);
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
 
@@ -65,7 +68,7 @@ public final class CutShipper {
     this.progress = progress;
     location = new StandbyLocation(root);
     manifests = new BackupWriter(client, location.cuts);
-    collector = new CutCollector(root);
+    collector = new CutCollector(root, FILE_RETENTION);
     nodes = new NodeRequests(client, progress);
   }
 

@@ -1,5 +1,6 @@
 package io.pinlog.server.node;
 
+import io.pinlog.api.v1.LedGroup;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -153,7 +154,7 @@ public final class NodeServer implements AutoCloseable {
       throws IOException {
     NodeMetrics metrics = addResource(new NodeMetrics(node, workerLink));
     Optional.ofNullable(config.security()).ifPresent(metrics::addCertificateExpiry);
-    metrics.addCollector(new LeaderMetrics(client, node::getLedGroups, imports).createCollector());
+    metrics.addCollector(new LeaderMetrics(client, this::listActiveGroups, imports).createCollector());
     ReleaseStore releases =
         addResource(
             new ReleaseStore(
@@ -245,6 +246,13 @@ public final class NodeServer implements AutoCloseable {
     }
     addResource(listener::closePort);
     releases.startTasks();
+  }
+
+  /** Returns the led groups, without those of a standby or a fenced cluster, which report nothing. */
+  private List<LedGroup> listActiveGroups() {
+    return node.findStandbyUrl().isPresent()
+        ? List.of()
+        : node.getLedGroups().stream().filter(group -> !group.getIsPassive()).toList();
   }
 
   private Optional<String> findReadinessProblem() {
