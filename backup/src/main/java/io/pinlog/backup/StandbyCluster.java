@@ -1,11 +1,5 @@
 package io.pinlog.backup;
 
-import io.pinlog.api.v1.BackupFile;
-import io.pinlog.api.v1.BlobRequest;
-import io.pinlog.client.Futures;
-import org.jspecify.annotations.Nullable;
-import io.pinlog.client.ReleaseClient;
-import io.pinlog.api.v1.Request;
 import static io.pinlog.client.Futures.await;
 
 import com.google.common.base.Stopwatch;
@@ -13,9 +7,11 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.AdoptRequest;
+import io.pinlog.api.v1.BackupFile;
 import io.pinlog.api.v1.BackupManifest;
 import io.pinlog.api.v1.BackupRequest;
 import io.pinlog.api.v1.BackupResponse;
+import io.pinlog.api.v1.BlobRequest;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
@@ -23,16 +19,20 @@ import io.pinlog.api.v1.MetadataEntry;
 import io.pinlog.api.v1.PartitionBackup;
 import io.pinlog.api.v1.PrimaryFence;
 import io.pinlog.api.v1.Promotion;
+import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RestoreCommand;
 import io.pinlog.api.v1.StoredCatalog;
 import io.pinlog.client.ClusterClient;
+import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
+import io.pinlog.client.ReleaseClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a cluster a standby, and promotes it. Every step can be repeated, also by a concurrent
@@ -205,7 +205,9 @@ public final class StandbyCluster {
   /** The nodes have fetched all but the newest JARs. */
   private void restoreRelease(BackupRestorer restorer, BackupFile file) throws IOException {
     BlobRequest.Builder status =
-        BlobRequest.newBuilder().setRelease(file.getSha256()).setGetStatus(Empty.getDefaultInstance());
+        BlobRequest.newBuilder()
+            .setRelease(file.getSha256())
+            .setGetStatus(Empty.getDefaultInstance());
     if (await(client.execute(Request.newBuilder().setBlob(status).build())).getBlob().getStored()) {
       Futures.<@Nullable Void>await(new ReleaseClient(client).replicateRelease(file.getSha256()));
     } else {

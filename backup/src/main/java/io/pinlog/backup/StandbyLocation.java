@@ -1,15 +1,13 @@
 package io.pinlog.backup;
 
-import io.pinlog.api.v1.BackupFile;
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
-import io.pinlog.api.BackupPieces;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.PrivateFiles;
 import io.pinlog.api.Slots;
+import io.pinlog.api.v1.BackupFile;
 import io.pinlog.api.v1.BackupLayer;
 import io.pinlog.api.v1.BackupManifest;
-import io.pinlog.api.v1.BackupPiece;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.PartitionBackup;
 import io.pinlog.api.v1.PartitionIndex;

@@ -1,21 +1,22 @@
 package io.pinlog.backup;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pinlog.api.BackupPieces;
 import io.pinlog.api.v1.BackupFile;
 import io.pinlog.api.v1.BackupManifest;
 import io.pinlog.api.v1.BackupPiece;
-import io.pinlog.api.BackupPieces;
-import org.junit.jupiter.api.BeforeEach;
-import java.time.Duration;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.util.List;
 import io.pinlog.api.v1.PartitionBackup;
 import io.pinlog.api.v1.PartitionIndex;
-import java.nio.file.Path;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.io.TempDir;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
 
 class CutCollectorTest {
   @TempDir Path directory;
@@ -73,7 +74,8 @@ class CutCollectorTest {
   }
 
   private BackupPiece writePiece(String content) throws IOException {
-    BackupFile file = root.writeContent("partition-1/", content.getBytes(StandardCharsets.UTF_8), "");
+    BackupFile file =
+        root.writeContent("partition-1/", content.getBytes(StandardCharsets.UTF_8), "");
     return BackupPiece.newBuilder().setGroupId(1).setSha256(file.getSha256()).build();
   }
 

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PassivePartitions {
   public static final String STANDBY_MESSAGE =
-"The cluster is a standby; use the primary, or run `pinlog cluster promote`";
+      "The cluster is a standby; use the primary, or run `pinlog cluster promote`";
 
   private PassivePartitions() {}
 

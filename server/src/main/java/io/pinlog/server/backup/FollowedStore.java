@@ -1,7 +1,7 @@
 package io.pinlog.server.backup;
 
-import io.pinlog.api.BackupPieces;
 import com.google.common.io.MoreFiles;
+import io.pinlog.api.BackupPieces;
 import io.pinlog.api.v1.BackupFile;
 import io.pinlog.api.v1.BackupManifest;
 import io.pinlog.api.v1.BackupPiece;

@@ -1,6 +1,5 @@
 package io.pinlog.server.cluster;
 
-import java.util.Optional;
 import com.google.protobuf.ByteString;
 import io.netty.channel.ChannelPipeline;
 import io.pinlog.api.v1.ClusterMap;
@@ -20,6 +19,7 @@ import io.pinlog.storage.runs.StoreStatistics;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;

@@ -1,6 +1,5 @@
 package io.pinlog.server.dispatch;
 
-import io.pinlog.core.partition.PassivePartitions;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
@@ -13,6 +12,7 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.Response;
 import io.pinlog.client.internal.routing.MessageBatcher;
+import io.pinlog.core.partition.PassivePartitions;
 import io.pinlog.core.step.StepDriver;
 import io.pinlog.core.step.WorkerCall;
 import io.pinlog.server.cluster.ClusterNode;

@@ -1,6 +1,5 @@
 package io.pinlog.server.node;
 
-import io.pinlog.api.v1.LedGroup;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -10,6 +9,7 @@ import io.grpc.ServerServiceDefinition;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.LedGroup;
 import io.pinlog.client.Addresses;
 import io.pinlog.client.Credentials;
 import io.pinlog.client.PinlogClient;
@@ -154,7 +154,8 @@ public final class NodeServer implements AutoCloseable {
       throws IOException {
     NodeMetrics metrics = addResource(new NodeMetrics(node, workerLink));
     Optional.ofNullable(config.security()).ifPresent(metrics::addCertificateExpiry);
-    metrics.addCollector(new LeaderMetrics(client, this::listActiveGroups, imports).createCollector());
+    metrics.addCollector(
+        new LeaderMetrics(client, this::listActiveGroups, imports).createCollector());
     ReleaseStore releases =
         addResource(
             new ReleaseStore(
@@ -248,7 +249,9 @@ public final class NodeServer implements AutoCloseable {
     releases.startTasks();
   }
 
-  /** Returns the led groups, without those of a standby or a fenced cluster, which report nothing. */
+  /**
+   * Returns the led groups, without those of a standby or a fenced cluster, which report nothing.
+   */
   private List<LedGroup> listActiveGroups() {
     return node.findStandbyUrl().isPresent()
         ? List.of()

@@ -1,16 +1,17 @@
 package io.pinlog.server.release;
 
+import com.google.protobuf.UnsafeByteOperations;
 import io.pinlog.api.v1.BackupFile;
+import io.pinlog.api.v1.WriteChunkRequest;
+import io.pinlog.backup.StandbyLocation;
 import io.pinlog.server.cluster.ClusterNode;
 import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import io.pinlog.backup.StandbyLocation;
-import java.util.concurrent.ThreadLocalRandom;
-import com.google.protobuf.UnsafeByteOperations;
-import io.pinlog.api.v1.WriteChunkRequest;
+
 /**
  * In a standby, stores the JARs of the primary's latest cut on this node, so that a promotion does
  * not have to copy them. Not thread-safe; blocks.

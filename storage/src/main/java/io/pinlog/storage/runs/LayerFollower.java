@@ -1,6 +1,5 @@
 package io.pinlog.storage.runs;
 
-import com.google.common.primitives.Longs;
 import io.pinlog.api.v1.BackupLayer;
 import io.pinlog.api.v1.BackupPiece;
 import io.pinlog.api.v1.FollowerPosition;
@@ -8,15 +7,9 @@ import io.pinlog.api.v1.LayerKind;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.history.HistoryStore;
 import io.pinlog.core.history.StoredMessages;
-import io.pinlog.core.replica.CorruptDataException;
-import io.pinlog.storage.runs.file.Bytes;
-import io.pinlog.storage.runs.file.ChunkReader;
-import io.pinlog.storage.runs.file.Cursor;
 import io.pinlog.storage.runs.file.Manifest;
 import io.pinlog.storage.runs.file.PieceCursor;
-import io.pinlog.storage.runs.file.RequestIds;
 import io.pinlog.storage.runs.file.RunFile;
-import io.pinlog.storage.runs.file.RunKeys;
 import io.pinlog.storage.runs.file.RunKind;
 import io.pinlog.storage.runs.file.RunSet;
 import java.io.IOException;
@@ -29,9 +22,6 @@ import java.util.List;
  * blocks.
  */
 public final class LayerFollower {
-  /** The size of a run of request IDs, which is sorted in memory. */
-  private static final int REQUEST_RUN_BLOCK_COUNT = 2048;
-
   /** Returns a piece's verified content. */
   public interface PieceSource {
     byte[] readPiece(BackupPiece piece) throws IOException;
@@ -113,15 +103,8 @@ public final class LayerFollower {
     private final RunView earlier;
     private final DividingWriter writer;
     private final List<RunFile> outputs = new ArrayList<>();
-
-    /** The hash and the location of each request ID that has not been written. */
-    private long[] pairs = new long[0];
-
-    private int pairCount;
+    private final ChunkIndexer indexer;
     private boolean mayBeListed;
-    private byte[] streamKey = Bytes.EMPTY;
-    private long streamHash;
-    private boolean isStreamIncluded;
 
     LayerRuns(BackupLayer layer) {
       this.layer = layer;
@@ -137,29 +120,28 @@ public final class LayerFollower {
                   ? Long.MAX_VALUE
                   : Math.max(layer.getLowIndex(), position.getRecordsIndex()) + 1,
               isState ? 0 : layer.getHighIndex());
+      indexer = new ChunkIndexer(store, slots, hashSeed, position.getRecordsIndex());
       earlier = (RunView) store.openView();
     }
 
     void loadLayer(PieceSource source) throws IOException {
       EntryFilter filter =
           new EntryFilter(List.of(earlier.layout.runs.state), hashSeed, isState ? slots : null);
-      int maxPairCount =
-          REQUEST_RUN_BLOCK_COUNT
-              * store.files.environment.options.blockBytes()
-              / RequestIds.ITEM_BYTES;
       for (BackupPiece piece : layer.getPiecesList()) {
         if (!Merge.hasSpace(store, 4L * piece.getSizeBytes() + Merge.getStepBytes(store))) {
           throw new IOException("The disk of " + store.files.directory + " is full");
         }
         writer.copyEntries(
-            new PieceCursor(source.readPiece(piece), entry -> isState || indexChunk(entry)),
+            new PieceCursor(
+                source.readPiece(piece),
+                entry -> isState || indexer.indexChunk(layer, earlier, entry)),
             filter,
             Long.MAX_VALUE);
-        if (pairCount >= maxPairCount) {
-          writeRequestIds();
+        if (indexer.hasFullRun()) {
+          outputs.addAll(indexer.writeRun());
         }
       }
-      writeRequestIds();
+      outputs.addAll(indexer.writeRun());
       outputs.addAll(writer.finishRuns());
       installRuns();
     }
@@ -172,42 +154,6 @@ public final class LayerFollower {
         store.files.deleteRuns(outputs);
         writer.discardRuns();
       }
-    }
-
-    /** A merged layer may start with chunks that the store has, because merging joins none. */
-    private boolean indexChunk(Cursor chunk) {
-      if (!ChunkReader.hasStreamKey(chunk, streamKey)) {
-        streamKey = ChunkReader.copyStreamKey(chunk);
-        streamHash = earlier.hashKey(streamKey);
-        isStreamIncluded = RunKeys.containsKey(slots, chunk) && !earlier.isStreamDeleted(streamKey);
-      }
-      boolean hasLoadedRecord = false;
-      boolean hasNewRecord = false;
-      for (ChunkReader records = new ChunkReader(chunk);
-          isStreamIncluded && records.advanceRecord(); ) {
-        if (records.logIndex <= position.getRecordsIndex()) {
-          hasLoadedRecord = true;
-          continue;
-        }
-        hasNewRecord = true;
-        long hash = RunKeys.hashRequestId(records.readRequestId(), streamHash);
-        if (hash != 0) {
-          pairs = Longs.ensureCapacity(pairs, 2 * pairCount + 2, pairs.length);
-          pairs[2 * pairCount] = hash;
-          pairs[2 * pairCount++ + 1] =
-              RequestIds.createLocation(RunKeys.decodeSlot(streamKey), records.position);
-        }
-      }
-      if (hasLoadedRecord && hasNewRecord) {
-        throw new CorruptDataException(
-            "Expected a chunk to end at log index " + position.getRecordsIndex());
-      }
-      return hasNewRecord;
-    }
-
-    private void writeRequestIds() throws IOException {
-      outputs.addAll(RunWriter.writeRequestIds(store, hashSeed, slots, pairs, pairCount));
-      pairCount = 0;
     }
 
     private void installRuns() throws IOException {

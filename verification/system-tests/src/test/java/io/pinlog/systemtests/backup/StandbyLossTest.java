@@ -1,6 +1,5 @@
 package io.pinlog.systemtests.backup;
 
-import java.io.File;
 import static io.pinlog.client.Futures.await;
 import static io.pinlog.systemtests.worker.AccountClient.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,6 +10,7 @@ import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.client.StoreClient;
 import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.systemtests.worker.AccountClient;
+import java.io.File;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 

@@ -1,8 +1,8 @@
 package io.pinlog.systemtests.backup;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static io.pinlog.systemtests.worker.AccountClient.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.protobuf.ByteString;
@@ -40,7 +40,8 @@ class StandbyRegionTest extends StandbyTestBase {
     try (CliProcess _ = startShipper()) {
       startFollowing();
       assertRefused(standby, "The cluster is a standby");
-      assertThatThrownBy(() -> new AccountClient(standby.getClient()).deployVersion(1, temporaryDirectory))
+      assertThatThrownBy(
+              () -> new AccountClient(standby.getClient()).deployVersion(1, temporaryDirectory))
           .hasMessageContaining("The cluster is a standby");
       assertFailure(runBackupCommand(standby, "restore"), "found a standby");
       assertFailure(primary.runCommand("cluster", "promote"), "Expected a standby");
