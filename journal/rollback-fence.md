@@ -75,9 +75,17 @@ The first version let a withdrawn release decide whenever the former shadows fai
 So only a current shadow's failure shows a divergence. A rollback past two takeovers also tried the unverified release first for a diverged stream; the oldest shadow is now the last withdrawn release.
 
 Both came from reading, so `ClosedResultModelTest` now follows results through the real planners: only a rollback changes one, and it restores that of its target. It found one more case at seed 53,489, a rollback that kept
-the guard of a later takeover by the same release. Then 100,000 seeds of 14 steps passed. It has one logic version and no accepted fields, and exempts the case below.
+the guard of a later takeover by the same release. Then 100,000 seeds of 14 steps passed. It has one logic version and no accepted fields.
+
+At first the model exempted a closed, diverged stream that B reproduces, once C has ended B's shadow. A model tester then showed it on processes: the finalization passed, and 13 became 555.
+The former shadow fails on that history, but also on one that B has written since, where the withdrawn release must not decide.
+
+| What tells them apart | Verdict |
+|---|---|
+| The last record's writer | The old one may be a predecessor of the withdrawn release, and the new one a reverted takeover. The assignment names neither. A cancellation names the serving release |
+| **The time of the last step, against that of B's takeover** | Chosen. A rollback lies between an old step and that time, and a whole takeover between that time and a new step. The history is read only if a former shadow fails on it |
 
 ## Not done
 
-- If B reproduces a closed, diverged stream, and C ends B's shadow, nothing compares B's result with that of the release that had been withdrawn as faulty. Only a history's writers could tell that stream from one that B has written.
+- A rollback past two takeovers withdraws the first of them. If that one reproduces a stream that had diverged before, it answers in place of the release that was withdrawn then, although nothing has compared the two.
 - A stream with several segments is read from position 0, although its last segment is not executed again.

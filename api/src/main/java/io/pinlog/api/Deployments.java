@@ -181,26 +181,6 @@ public final class Deployments {
     return pending;
   }
 
-  /**
-   * Returns the releases that computed a stream's query result before the takeovers that are not
-   * finalized. The first that replays the stream overrules the serving release.
-   *
-   * @param isOpen omits the former shadows, because their successors are verified on open streams
-   */
-  public static List<ByteString> listBaselines(VersionAssignment assignment, boolean isOpen) {
-    Set<ByteString> baselines =
-        new LinkedHashSet<>(isOpen ? List.of() : listFormerShadows(assignment));
-    if (assignment.hasQueryCheck() && !assignment.getShadowRelease().isEmpty()) {
-      baselines.add(assignment.getShadowRelease());
-      // A history that the current shadow fails on has diverged. One that a former shadow fails on
-      // may be the serving release's own.
-      for (int index = assignment.getWithdrawnReleasesCount() - 1; index >= 0; index--) {
-        baselines.add(assignment.getWithdrawnReleases(index));
-      }
-    }
-    return List.copyOf(baselines);
-  }
-
   /** Returns the fields in which the serving release may differ from one of its baselines. */
   public static List<String> listAcceptedFields(VersionAssignment assignment, ByteString baseline) {
     return listPendingFinalizations(assignment).stream()

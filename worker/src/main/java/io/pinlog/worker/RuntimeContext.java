@@ -234,7 +234,7 @@ final class RuntimeContext implements WorkerContext {
       List<String> streamIds,
       int logicVersion,
       ByteString release,
-      Function<StreamHead, List<ByteString>> baselinesByHead,
+      Function<StreamHead, Iterable<ByteString>> baselinesByHead,
       Function<ComparingReplayer.Result, T> inspection) {
     List<ComparingReplayer.Result> results =
         comparingReplayer.replayStreams(
@@ -268,7 +268,7 @@ final class RuntimeContext implements WorkerContext {
   public List<ReplaySummary> verifyStreams(
       List<String> streamIds,
       BiFunction<String, StreamRecord, ByteString> releaseBySegment,
-      Function<StreamHead, List<ByteString>> baselinesByHead) {
+      Function<StreamHead, Iterable<ByteString>> baselinesByHead) {
     return comparingReplayer
         .replayStreams(
             Lists.transform(
@@ -290,7 +290,7 @@ final class RuntimeContext implements WorkerContext {
 
   @Override
   public List<ReplaySummary> prepareStreams(
-      List<Preparation> preparations, Function<StreamHead, List<ByteString>> baselinesByHead) {
+      List<Preparation> preparations, Function<StreamHead, Iterable<ByteString>> baselinesByHead) {
     List<ComparingReplayer.Result> results =
         comparingReplayer.replayStreams(
             Lists.transform(

@@ -9,11 +9,14 @@ import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.client.StoreClient;
 import io.pinlog.worker.deploy.job.DivergenceCheck;
 import io.pinlog.worker.extension.WorkerContext;
+import io.pinlog.worker.logic.Baselines;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -51,7 +54,13 @@ final class SegmentReleases {
               .setFirstPosition(start.getPosition())
               .setHash(
                   start.equals(starts.getLast())
-                      ? findDisagreeingShadow(check, start, assignment, release).orElse(release)
+                      ? findDisagreeingShadow(
+                              check,
+                              start,
+                              assignment,
+                              release,
+                              () -> new StoreClient(context.getExecutor()).scanRecords(streamId, 0))
+                          .orElse(release)
                       : release)
               .build());
     }
@@ -62,9 +71,14 @@ final class SegmentReleases {
    * The oldest shadow that replays a closed stream decides, as it does for the stream's queries.
    */
   private static Optional<ByteString> findDisagreeingShadow(
-      DivergenceCheck check, StreamRecord start, VersionAssignment assignment, ByteString release) {
+      DivergenceCheck check,
+      StreamRecord start,
+      VersionAssignment assignment,
+      ByteString release,
+      Supplier<Stream<StreamRecord>> history) {
     return check
-        .findReplayingRelease(start, Deployments.listBaselines(assignment, /* isOpen= */ false))
+        .findReplayingRelease(
+            start, Baselines.listBaselines(assignment, /* isOpen= */ false, history))
         .filter(
             shadow ->
                 !check.keepsQueryResult(

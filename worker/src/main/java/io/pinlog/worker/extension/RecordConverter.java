@@ -36,6 +36,7 @@ import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.engine.WorkflowResolver;
 import io.pinlog.engine.check.Bindings;
 import io.pinlog.engine.check.SchemaKey;
+import io.pinlog.worker.logic.Baselines;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.ownership.OwnedApplication;
 import java.util.Comparator;
@@ -170,7 +171,10 @@ public final class RecordConverter {
             VersionAssignment.getDefaultInstance());
     ByteString guardedState =
         HistoryReplayer.findFirstReplay(
-            Deployments.listBaselines(assignment, /* isOpen= */ false),
+            Baselines.listBaselines(
+                assignment,
+                /* isOpen= */ false,
+                () -> scanHistory(change.getStreamId()).limit(position + 1)),
             release -> {
               WorkflowInstance baseline = replayPrevious(change, segment, release);
               WorkflowInstance serving =

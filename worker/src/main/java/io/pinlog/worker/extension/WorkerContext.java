@@ -108,7 +108,7 @@ public interface WorkerContext {
   List<ReplaySummary> verifyStreams(
       List<String> streamIds,
       BiFunction<String, StreamRecord, ByteString> releaseBySegment,
-      Function<StreamHead, List<ByteString>> baselinesByHead);
+      Function<StreamHead, Iterable<ByteString>> baselinesByHead);
 
   /**
    * Rehydrates streams of one partition read-only, and passes each head and state to {@code
@@ -132,7 +132,7 @@ public interface WorkerContext {
       List<String> streamIds,
       int logicVersion,
       ByteString release,
-      Function<StreamHead, List<ByteString>> baselinesByHead,
+      Function<StreamHead, Iterable<ByteString>> baselinesByHead,
       Function<ComparingReplayer.Result, T> inspection);
 
   /** The arguments of {@link #prepareStreams}. */
@@ -157,7 +157,7 @@ public interface WorkerContext {
    * @param baselinesByHead as in {@link #verifyStreams}
    */
   List<ReplaySummary> prepareStreams(
-      List<Preparation> preparations, Function<StreamHead, List<ByteString>> baselinesByHead);
+      List<Preparation> preparations, Function<StreamHead, Iterable<ByteString>> baselinesByHead);
 
   SnapshotAdvancer getSnapshotAdvancer();
 

@@ -2,6 +2,7 @@ package io.pinlog.worker.logic;
 
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
@@ -59,7 +60,7 @@ public final class ComparingReplayer {
   public List<Result> replayStreams(
       List<HistoryStart> starts,
       ReplayStarter starter,
-      Function<StreamHead, List<ByteString>> baselinesByHead) {
+      Function<StreamHead, Iterable<ByteString>> baselinesByHead) {
     Map<String, Replay> baselines = new ConcurrentHashMap<>();
     BatchLimit limit =
         new BatchLimit(
@@ -88,7 +89,7 @@ public final class ComparingReplayer {
       for (StreamHead head : Lists.transform(replays, Replay::getHead)) {
         if (!baselines.containsKey(head.getStreamId())
             && !uncomparedIds.contains(head.getStreamId())) {
-          baselinesByHead.apply(head).stream()
+          Streams.stream(baselinesByHead.apply(head))
               .skip(rank)
               .findFirst()
               .ifPresent(

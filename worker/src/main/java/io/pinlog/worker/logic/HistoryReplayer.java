@@ -110,7 +110,7 @@ public final class HistoryReplayer {
    * history. Returns null if none does, or if an earlier one only lacked time or memory.
    */
   public static <T> @Nullable T findFirstReplay(
-      List<ByteString> releases, Function<ByteString, T> replay) {
+      Iterable<ByteString> releases, Function<ByteString, T> replay) {
     for (ByteString release : releases) {
       try {
         return replay.apply(release);

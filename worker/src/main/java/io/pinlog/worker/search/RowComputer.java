@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.FieldChanges;
@@ -15,17 +16,19 @@ import io.pinlog.api.v1.RowFailure;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.client.StoreClient;
 import io.pinlog.engine.SearchFields;
 import io.pinlog.worker.extension.WorkerContext;
+import io.pinlog.worker.logic.Baselines;
 import io.pinlog.worker.logic.ComparingReplayer;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.LogicWatchdog;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Computes the rows of one logic version, each with the release that would answer a query: the
@@ -62,21 +65,32 @@ final class RowComputer {
       return Lists.transform(
           rows, row -> createFailedRow(row, ErrorCode.UNKNOWN_VERSION, LONG_BACKOFF_MS));
     }
-    List<ByteString> releases = new ArrayList<>(List.of(assignment.getRelease()));
-    releases.addAll(Deployments.listBaselines(assignment, /* isOpen= */ false));
-    releases.addAll(assignment.getWithdrawnReleasesList().reversed());
     return computeRows(
         rows,
-        releases.stream().distinct().toList(),
-        head ->
-            Deployments.listBaselines(assignment, head.getStatus() == StreamStatus.STREAM_OPEN));
+        assignment.getRelease(),
+        this::listFallbacks,
+        head -> listBaselines(head.getStreamId(), head.getStatus() == StreamStatus.STREAM_OPEN));
   }
 
-  /** Uses the first of {@code releases} that replays a stream. */
+  private Iterable<ByteString> listBaselines(String streamId, boolean isOpen) {
+    return Baselines.listBaselines(
+        assignment, isOpen, () -> new StoreClient(context.getExecutor()).scanRecords(streamId, 0));
+  }
+
+  private List<ByteString> listFallbacks(String streamId) {
+    return Stream.concat(
+            Streams.stream(listBaselines(streamId, /* isOpen= */ false)),
+            assignment.getWithdrawnReleasesList().reversed().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** If a stream has diverged from {@code release}, uses the first fallback that replays it. */
   private List<IndexRow> computeRows(
       List<IndexRow> rows,
-      List<ByteString> releases,
-      Function<StreamHead, List<ByteString>> baselinesByHead) {
+      ByteString release,
+      Function<String, List<ByteString>> fallbacksByStreamId,
+      Function<StreamHead, Iterable<ByteString>> baselinesByHead) {
     Map<String, IndexRow> rowsById = Maps.uniqueIndex(rows, IndexRow::getStreamId);
     List<Attempt> attempts;
     try {
@@ -84,7 +98,7 @@ final class RowComputer {
           context.compareStreams(
               Lists.transform(rows, IndexRow::getStreamId),
               assignment.getLogicVersion(),
-              releases.getFirst(),
+              release,
               baselinesByHead,
               result ->
                   inspectResult(requireNonNull(rowsById.get(result.head().getStreamId())), result));
@@ -96,14 +110,23 @@ final class RowComputer {
         throw e;
       } else if (rows.size() > 1) {
         return rows.stream()
-            .map(row -> computeRows(List.of(row), releases, baselinesByHead).getFirst())
+            .map(
+                row ->
+                    computeRows(List.of(row), release, fallbacksByStreamId, baselinesByHead)
+                        .getFirst())
             .toList();
       } else if (isDeleted) {
         return List.of(IndexRow.getDefaultInstance());
       }
       boolean hasDiverged = HistoryReplayer.isDivergence(e);
-      if (hasDiverged && releases.size() > 1) {
-        return computeRows(rows, releases.subList(1, releases.size()), _ -> List.of());
+      List<ByteString> fallbacks =
+          hasDiverged ? fallbacksByStreamId.apply(rows.getFirst().getStreamId()) : List.of();
+      if (!fallbacks.isEmpty()) {
+        return computeRows(
+            rows,
+            fallbacks.getFirst(),
+            _ -> fallbacks.subList(1, fallbacks.size()),
+            _ -> List.of());
       }
       long backoffMs = hasDiverged || LogicWatchdog.isAbandonment(e) ? LONG_BACKOFF_MS : BACKOFF_MS;
       return List.of(createFailedRow(rows.getFirst(), e.getCode(), backoffMs));
@@ -115,7 +138,8 @@ final class RowComputer {
                     ? attempts.get(index).row()
                     : computeRows(
                             List.of(rows.get(index)),
-                            List.of(attempts.get(index).baseline()),
+                            attempts.get(index).baseline(),
+                            _ -> List.of(),
                             _ -> List.of())
                         .getFirst())
         .toList();

@@ -13,6 +13,7 @@ import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.engine.StateComparison;
 import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.worker.logic.Baselines;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.LogicRunner.CallKey;
@@ -53,7 +54,11 @@ final class ShadowQueries {
     return assignment == null
         ? null
         : HistoryReplayer.findFirstReplay(
-            Deployments.listBaselines(assignment, session.isOpen()), session::getState);
+            Baselines.listBaselines(
+                assignment,
+                session.isOpen(),
+                () -> session.services.store().scanRecords(session.streamId, 0)),
+            session::getState);
   }
 
   private static boolean isCurrentShadow(StreamSession session, HydratedState baseline) {

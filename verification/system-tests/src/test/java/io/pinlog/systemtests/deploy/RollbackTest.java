@@ -300,6 +300,23 @@ class RollbackTest {
     assertThat(List.of("0", "closed")).map(application::readTotal).containsExactly(14L, 13L);
   }
 
+  @Test
+  void secondTakeoverKeepsTheResultOfAClosedDivergedStream() {
+    SampleApplication application = finalizeFaultyTakeover("twice");
+    await(application.sendAdd("0", 13));
+    await(deploys.rollBackApplication("twice"));
+    await(deploys.deployTakeover(application.buildReleaseWithEvent(ORIGINAL, IGNORES_13)));
+    await(new WorkflowClient(CLUSTER.getClient()).cancelWorkflow("twice/0", "cancel", "test"));
+
+    await(deploys.deployTakeover(application.buildReleaseWithEvent(REFACTORED, IGNORES_13)));
+
+    // The withdrawn release replays this history too, but the later ones have written it.
+    closeStream(application, "late", 13);
+    assertThat(List.of("0", "late")).map(application::readTotal).containsExactly(1L, 13L);
+    assertThatThrownBy(() -> await(deploys.finalizeTakeover("twice")))
+        .hasMessageContainingAll("twice/0", "field value (1 -> 14)");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"cancel", "reset"})
   void recordDoesNotStoreAPreviousStateOnWhichTheShadowDisagrees(String operation) {

@@ -73,7 +73,8 @@ public final class DivergenceCheck {
   }
 
   /** See {@link HistoryReplayer#findFirstReplay}. */
-  public Optional<ByteString> findReplayingRelease(StreamRecord start, List<ByteString> releases) {
+  public Optional<ByteString> findReplayingRelease(
+      StreamRecord start, Iterable<ByteString> releases) {
     return Optional.ofNullable(
         HistoryReplayer.findFirstReplay(
             releases,

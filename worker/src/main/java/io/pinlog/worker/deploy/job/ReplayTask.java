@@ -26,6 +26,7 @@ import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.extension.ReplaySummary;
 import io.pinlog.worker.extension.WorkerContext;
+import io.pinlog.worker.logic.Baselines;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.VersionReleases;
 import java.time.Duration;
@@ -254,10 +255,12 @@ final class ReplayTask implements StreamTask {
   }
 
   /** A finalization compares with the oldest release, which covers the deferred ones too. */
-  private List<ByteString> listBaselines(StreamHead head) {
+  private Iterable<ByteString> listBaselines(StreamHead head) {
     if (job.getFromSnapshots() && !targets.getRelease(head).isEmpty()) {
-      return Deployments.listBaselines(
-          requireNonNull(findAssignment(head.getStreamId(), head.getPin())), job.getOpenOnly());
+      return Baselines.listBaselines(
+          requireNonNull(findAssignment(head.getStreamId(), head.getPin())),
+          job.getOpenOnly(),
+          () -> store.scanRecords(head.getStreamId(), 0));
     }
     ByteString baseline = baselines.getRelease(head);
     return baseline.isEmpty() ? List.of() : List.of(baseline);

@@ -165,6 +165,17 @@ final class DeploymentEditor {
         .build();
   }
 
+  /** A query check from below feature level 4 lacks the time of its takeover. */
+  void setCheckStartTimes(long timeMs) {
+    assignments.replaceAll(
+        (_, assignment) ->
+            assignment.hasQueryCheck()
+                ? assignment.toBuilder()
+                    .setQueryCheck(assignment.getQueryCheck().toBuilder().setStartTimeMs(timeMs))
+                    .build()
+                : assignment);
+  }
+
   /** Keeps each shadow ready for a rollback beyond the finalization. */
   void keepShadowsAsPreviousReleases() {
     assignments.replaceAll(

@@ -25,7 +25,7 @@ final class QueryChecks {
   /**
    * Returns the planned deployment with the fields that {@code request} lets its takeover change.
    */
-  static Deployment addChecks(Plan plan, RolloutRequest request) {
+  static Deployment addChecks(Plan plan, RolloutRequest request, long nowMs) {
     Set<VersionKey> takeovers =
         plan.changes().stream()
             .filter(change -> change.getKind() == VersionChangeKind.VERSION_TAKEN_OVER)
@@ -41,7 +41,9 @@ final class QueryChecks {
         if (takeovers.contains(
             new VersionKey(type.getStreamType(), assignment.getLogicVersion()))) {
           assignment.setQueryCheck(
-              QueryCheck.newBuilder().addAllAcceptedFields(request.getAcceptedFieldsList()));
+              QueryCheck.newBuilder()
+                  .addAllAcceptedFields(request.getAcceptedFieldsList())
+                  .setStartTimeMs(nowMs));
         }
       }
     }

@@ -81,7 +81,8 @@ final class RestoredShadows {
                       .setShadowRelease(previous.getRelease())
                       .setQueryCheck(
                           QueryCheck.newBuilder()
-                              .addAllAcceptedFields(request.getAcceptedFieldsList()))
+                              .addAllAcceptedFields(request.getAcceptedFieldsList())
+                              .setStartTimeMs(generation.getTimeMs()))
                       .build())
               : List.of();
         }

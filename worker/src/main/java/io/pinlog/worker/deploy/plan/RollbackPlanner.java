@@ -178,6 +178,7 @@ public final class RollbackPlanner {
   public static Plan planUpgrade(ApplicationState state, List<GenerationRecord> generations) {
     DeploymentEditor editor = new DeploymentEditor(state.getDeployment());
     if (!state.getDeployment().hasBindingTable()) {
+      editor.setCheckStartTimes(state.getTakeoverTimeMs());
       new RevertedReleases(generations)
           .findIncompleteReversal()
           .filter(

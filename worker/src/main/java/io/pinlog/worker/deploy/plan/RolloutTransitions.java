@@ -110,7 +110,7 @@ public final class RolloutTransitions {
     ApplicationState started =
         state.toBuilder()
             .setRollout(rollout)
-            .setPlannedDeployment(QueryChecks.addChecks(plan, request))
+            .setPlannedDeployment(QueryChecks.addChecks(plan, request, nowMs))
             .setPlannedParentGeneration(plan.parentGeneration())
             .setAbortGeneration(
                 request.hasRollback() && isAbortable(state)

@@ -52,6 +52,7 @@ final class ApplicationModel implements SchemaCheck.Environment {
   final List<LogicManifest> foreignLogic = new ArrayList<>();
   final List<Deployment> foreignDeployments = new ArrayList<>();
   int openCountPerVersion = 1;
+  long timeMs;
   private int requestCount;
 
   /** Defines a release with one logic version for each key of {@code fingerprints}. */
@@ -159,7 +160,7 @@ final class ApplicationModel implements SchemaCheck.Environment {
   }
 
   void completeJob(JobProgress outcome) {
-    applyTransition(RolloutTransitions.completeJob(state, outcome, 0));
+    applyTransition(RolloutTransitions.completeJob(state, outcome, timeMs));
   }
 
   /** Completes every job successfully, and returns the phases that had one. */
@@ -228,7 +229,7 @@ final class ApplicationModel implements SchemaCheck.Environment {
             this,
             release -> analyzedManifests.getOrDefault(release, getManifest(release)));
     applyTransition(
-        RolloutTransitions.startRollout(checked.state(), request.build(), checked.plan(), 0));
+        RolloutTransitions.startRollout(checked.state(), request.build(), checked.plan(), timeMs));
     return this;
   }
 

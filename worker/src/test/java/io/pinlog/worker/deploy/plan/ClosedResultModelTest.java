@@ -2,12 +2,14 @@ package io.pinlog.worker.deploy.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.v1.DeferredFinalization;
 import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.worker.logic.Baselines;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -52,9 +54,10 @@ class ClosedResultModelTest {
     private final Random random;
     private final ApplicationModel model = new ApplicationModel();
     private final Map<ByteString, Behavior> behaviors = new HashMap<>();
+    private final Map<Integer, StreamRecord> steps = new HashMap<>();
     private final List<String> trace = new ArrayList<>();
 
-    /** The result of each history that had not diverged, at the end of each generation. */
+    /** The result of each history that has not diverged since, at the end of each generation. */
     private final Map<Long, Map<Integer, Integer>> resultsByGeneration = new HashMap<>();
 
     private Map<Integer, Integer> results = new HashMap<>();
@@ -65,22 +68,22 @@ class ClosedResultModelTest {
     }
 
     void runStep() {
+      model.timeMs++;
       long generation = model.state.getDeployment().getGeneration();
-      resultsByGeneration.put(generation, new HashMap<>(Maps.filterKeys(results, this::isCurrent)));
+      resultsByGeneration.put(generation, new HashMap<>(results));
+      resultsByGeneration
+          .values()
+          .forEach(earlier -> earlier.keySet().removeIf(decision -> !isCurrent(decision)));
       Map<Integer, Integer> expected = new HashMap<>(results);
       switch (random.nextInt(8)) {
-        case 0, 1, 2 -> {
-          expected.keySet().removeIf(this::leavesWithdrawnRelease);
-          resultsByGeneration
-              .values()
-              .forEach(earlier -> earlier.keySet().removeIf(this::leavesWithdrawnRelease));
-          model.startTakeover(createRelease()).completeJobs();
-        }
+        case 0, 1, 2 -> model.startTakeover(createRelease()).completeJobs();
         case 3 -> {
           long target = 1 + random.nextLong(generation);
           trace.add("rollback --to " + target);
+          // A history that diverges now keeps its result. If it had diverged before, a release that
+          // this rollback withdraws may answer for it.
+          expected.keySet().removeIf(decision -> !isCurrent(decision));
           model.startRollback(target, false).completeJobs();
-          // A history that diverges keeps its result.
           expected.keySet().removeIf(this::isCurrent);
           expected.putAll(resultsByGeneration.get(target));
         }
@@ -117,6 +120,7 @@ class ClosedResultModelTest {
       ByteString shadow = assignment.getShadowRelease();
       if (!results.containsKey(decision) && (shadow.isEmpty() || canReplay(shadow, decision))) {
         trace.add("close " + decision);
+        steps.put(decision, StreamRecord.newBuilder().setTimeMs(model.timeMs).build());
         results.put(
             decision,
             findResult(Deployments.listShadows(assignment), decision)
@@ -127,25 +131,26 @@ class ClosedResultModelTest {
     /** Returns false for a diverged history, which the last withdrawn release answers for. */
     private boolean isCurrent(int decision) {
       VersionAssignment assignment = getAssignment();
-      return findResult(Deployments.listShadows(assignment), decision).isPresent()
-          || (assignment.getShadowRelease().isEmpty()
-              && canReplay(assignment.getRelease(), decision));
+      ByteString release = selectRelease(decision);
+      return release.equals(assignment.getRelease())
+          || Deployments.listShadows(assignment).contains(release);
     }
 
-    /** The end of a shadow gives a diverged history to a release that reproduces it. */
-    private boolean leavesWithdrawnRelease(int decision) {
-      return !isCurrent(decision) && canReplay(getAssignment().getRelease(), decision);
+    private int computeResult(int decision) {
+      return behaviors.get(selectRelease(decision)).result();
     }
 
     /** Mirrors {@code ShadowQueries}, and fails if no release replays the history. */
-    private int computeResult(int decision) {
+    private ByteString selectRelease(int decision) {
       VersionAssignment assignment = getAssignment();
       return Stream.of(
-              Deployments.listBaselines(assignment, /* isOpen= */ false),
+              Lists.newArrayList(
+                  Baselines.listBaselines(
+                      assignment, /* isOpen= */ false, () -> Stream.of(steps.get(decision)))),
               List.of(assignment.getRelease()),
               assignment.getWithdrawnReleasesList().reversed())
-          .map(releases -> findResult(releases, decision))
-          .flatMap(Optional::stream)
+          .flatMap(List::stream)
+          .filter(release -> canReplay(release, decision))
           .findFirst()
           .orElseThrow();
     }
