@@ -229,9 +229,8 @@ Not reviewed yet:
 Not reviewed yet: `LeadershipPolicyTest.overloadedNodeShedsNothingToPeersWithoutSpareCpuTime` required a node with a delay of 3 s to keep its partitions although its peers had none, which was [the bug](leadership-standby.md#a-slow-node-among-busy-peers).
 Its replacement requires no move at 1.4 s, or while the peers have a delay too. The load simulation's limits are unchanged.
 
-Not reviewed yet, with the rules for [slow machines](slow-machines.md):
+Reviewed by a non-author, with the rules for [slow machines](slow-machines.md). A change to that replacement was weaker, and hid the loss of its rule, so both are restored. These are as strict:
 
-- That replacement no longer requires a saturated node to keep its partitions for two minutes at a delay of 1.4 s while its peers have none. It requires the move a second earlier, but only once both peers have no delay.
 - `saturatedNodeThatWasBusierThanItsPeersRelievesOnlyALeaderWithADelay` raises the load with the peers' CPU use, and delays both peers. Otherwise the new rules make the moves that `SlowMachineTest` requires.
 - `OneCoreNodeTest` requires the lower priority of the store's other threads, and the default for its event loop.
 

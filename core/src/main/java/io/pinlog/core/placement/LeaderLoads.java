@@ -71,6 +71,15 @@ final class LeaderLoads {
             estimateCpuPercent(load, sumLoads(target.getLedPartitionsList()), requiredPercent));
   }
 
+  /**
+   * Returns whether a node that serves {@code readyLoad} without a delay is faster than one that
+   * {@code overloadingLoad} overloads. Otherwise a saturated cluster would pass its partitions
+   * around.
+   */
+  static boolean provesFaster(long readyLoad, long overloadingLoad) {
+    return readyLoad >= overloadingLoad;
+  }
+
   /** Moving a partition to a node that it does not fit would only move its backlog. */
   static boolean fitsTarget(NodeObservation node, long load, LeadershipReport target) {
     return target.getState() != LeadershipState.LEADERSHIP_SATURATED

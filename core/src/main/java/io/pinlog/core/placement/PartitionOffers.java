@@ -281,8 +281,22 @@ final class PartitionOffers {
             id ->
                 machine.isStolen()
                     ? isSafeTarget(node.getReport(id))
-                    : LeaderLoads.fitsTarget(node, load, node.getReport(id)))
+                    : LeaderLoads.fitsTarget(node, load, node.getReport(id))
+                        || isUrgentTarget(node, group, node.getReport(id)))
         .toList();
+  }
+
+  /**
+   * A peer without a delay has room for larger batches, whatever its CPU use. Only a preferred
+   * leader relies on that, so the partition does not move on in the same way.
+   */
+  private static boolean isUrgentTarget(
+      NodeObservation node, HostedGroup group, LeadershipReport target) {
+    return node.delayMillis() >= LeadershipPolicy.URGENT_DELAY_MS
+        && group.getPreferredId() == node.nodeId()
+        && target.getState() == LeadershipState.LEADERSHIP_READY
+        && LeaderLoads.provesFaster(
+            LeaderLoads.sumLoads(target.getLedPartitionsList()), node.sumLedLoads());
   }
 
   private static boolean isSafeTarget(LeadershipReport target) {

@@ -259,10 +259,20 @@ final class PartitionRequests {
         .filter(
             group ->
                 state == LeadershipState.LEADERSHIP_READY
-                    && group.getPreferredId() == node.nodeId()
+                    && (group.getPreferredId() == node.nodeId() || canRelieveLeader(node, group))
                     && node.getLeaderReport(group).getDelayMs() >= LeadershipPolicy.URGENT_DELAY_MS)
-        .map(HostedGroup::getId)
-        .min(Comparator.naturalOrder());
+        .min(
+            Comparator.comparing((HostedGroup group) -> group.getPreferredId() != node.nodeId())
+                .thenComparingInt(HostedGroup::getId))
+        .map(HostedGroup::getId);
+  }
+
+  /** A node takes only one such partition, because it has not shown that it has CPU time for it. */
+  private static boolean canRelieveLeader(NodeObservation node, HostedGroup group) {
+    return node.listLedGroups().stream().allMatch(led -> led.getPreferredId() == node.nodeId())
+        && LeaderLoads.provesFaster(
+            node.sumLedLoads(),
+            LeaderLoads.sumLoads(node.getLeaderReport(group).getLedPartitionsList()));
   }
 
   private boolean hasCapacity(NodeObservation node, HostedGroup group) {

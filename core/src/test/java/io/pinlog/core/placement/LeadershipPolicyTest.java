@@ -342,16 +342,17 @@ final class LeadershipPolicyTest extends LeadershipPolicyFixture {
   }
 
   @Test
-  void overloadedNodeShedsToPeersWithoutSpareCpuTimeOnlyIfTheyHaveNoDelay() {
+  void overloadedNodeShedsToPeersWithoutSpareCpuTimeOnlyUrgentlyAndIfTheyHaveNoDelay() {
     cpuPercents.putAll(Map.of(A, 100, B, 90, C, 90));
-    runFor(5_000);
+    delays.put(A, 1_400L);
+    runFor(120_000);
     delays.putAll(Map.of(A, 3_000L, B, 300L, C, 300L));
     runFor(120_000);
     assertThat(moves).isEmpty();
 
-    delays.putAll(Map.of(B, 0L, C, 0L));
-    runFor(1_500);
-    assertThat(moves).hasSize(1);
+    delays.put(C, 0L);
+    runFor(2_500);
+    assertThat(moves).extracting(Move::targetId).containsExactly(C);
   }
 
   @ParameterizedTest
