@@ -172,6 +172,7 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
             server.getClusterNode()::getConfigurationIndexes));
     Runtime.getRuntime().addShutdownHook(new Thread(server::close, "node-shutdown"));
     OptimizeCommand.scheduleIfMissing();
+    ThreadClassifier.startClassifier();
     if (!inProcessWorker) {
       ThreadPriorities.lowerStoreThreads();
     }

@@ -1,14 +1,12 @@
 package io.pinlog.cli.node;
 
+import io.pinlog.cli.warmup.KernelThreads;
 import io.pinlog.server.transport.ShortSliceThreadFactory;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -43,10 +41,10 @@ final class ThreadPriorities {
     }
     ShortSliceThreadFactory.setYieldingNiceness(NICENESS);
     List<String> command = new ArrayList<>(List.of("renice", Integer.toString(NICENESS), "-p"));
-    try (Stream<Path> threads = Files.list(Path.of("/proc/self/task"))) {
-      threads
-          .filter(thread -> hasMatchingName(thread, nameFilter))
-          .forEach(thread -> command.add(String.valueOf(thread.getFileName())));
+    KernelThreads.listThreadIds().stream()
+        .filter(threadId -> nameFilter.test(KernelThreads.readName(threadId)))
+        .forEach(threadId -> command.add(threadId.toString()));
+    try {
       new ProcessBuilder(command)
           .redirectErrorStream(true)
           .redirectOutput(Redirect.DISCARD)
@@ -56,14 +54,6 @@ final class ThreadPriorities {
     } catch (IOException e) {
       LoggerFactory.getLogger(ThreadPriorities.class)
           .warn("Cannot set thread priorities: {}", e.toString());
-    }
-  }
-
-  private static boolean hasMatchingName(Path thread, Predicate<String> nameFilter) {
-    try {
-      return nameFilter.test(Files.readString(thread.resolve("comm")));
-    } catch (IOException e) {
-      return false; // The thread has exited.
     }
   }
 }

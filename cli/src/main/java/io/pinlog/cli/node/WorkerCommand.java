@@ -104,6 +104,7 @@ public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
     NodeSecrets.redactStandardStreams();
     Precompiler.compileTrainedMethods(Precompiler.Role.WORKER);
     ThreadPriorities.lowerCompilerThreads();
+    ThreadClassifier.startClassifier();
     String firstLine = storePipe.readLine();
     if (firstLine == null) {
       return 1;

@@ -7,6 +7,7 @@ import io.netty.channel.EventLoop;
 import io.pinlog.api.PinlogException;
 import io.pinlog.client.Futures;
 import io.pinlog.server.transport.ShortSliceThreadFactory;
+import io.pinlog.server.transport.TimeSlices;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -76,7 +77,7 @@ public final class NodeThreads implements AutoCloseable {
   private final CoalescingExecutor followerExecutor;
   private final ExecutorService readPool =
       createReadPool(
-          createYieldingFactory("pinlog-read", ShortSliceThreadFactory.SHORT_SLICE_NANOS));
+          createYieldingFactory("pinlog-read", TimeSlices.SHORT_SLICE_NANOS));
   private final ExecutorService scanExecutor =
       createReadPool(createYieldingFactory("pinlog-scan", /* sliceNanos= */ 0));
   private final ExecutorService controlExecutor =
