@@ -174,6 +174,7 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
     OptimizeCommand.scheduleIfMissing();
     ThreadClassifier.startClassifier();
     if (!inProcessWorker) {
+      StoreHeap.raiseFreeRatio();
       ThreadPriorities.lowerStoreThreads();
     }
     Thread.currentThread().join();

@@ -4,6 +4,6 @@ package io.pinlog.storage.runs;
 public interface BackgroundExecutor {
   void scheduleTask(long delayNanos, Runnable task);
 
-  /** Delays the calling thread, which writes faster than the background tasks. */
+  /** Delays the calling thread: a writer that outpaces the flushes, or a flush that has time. */
   void delayCaller(long delayNanos);
 }

@@ -12,20 +12,42 @@ import io.pinlog.storage.runs.memtable.Memtable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /** Writes the frozen memtables of one store as runs, in order. Its monitor covers a flush. */
 final class Flusher {
   private static final byte[] FIRST_KEY = {0};
   private static final byte[] END_KEY = {RunKeys.TABLE_COUNT};
 
+  private static final long STEP_BYTES = 512 << 10;
+
+  /** About twice a step's CPU time, so an unhurried flush takes a third of a core. */
+  private static final long PAUSE_NANOS = 4_000_000;
+
   private final RunStore store;
+
+  /** The callers that wait for the running flush, or run it themselves. */
+  private final AtomicInteger waiterCount = new AtomicInteger();
 
   Flusher(RunStore store) {
     this.store = store;
   }
 
   /** Returns whether a memtable was flushed. A failure is reported to the store. */
-  synchronized boolean flushOldest() {
+  boolean flushOldest() {
+    waiterCount.incrementAndGet();
+    try {
+      return flushInBackground();
+    } finally {
+      waiterCount.decrementAndGet();
+    }
+  }
+
+  /**
+   * Like {@link #flushOldest}, but pauses between steps unless something waits for it. At full
+   * speed, flushes take cores from requests in bursts (journal/tail-latency.md).
+   */
+  synchronized boolean flushInBackground() {
     if (!store.state.isUsable()) {
       return false;
     }
@@ -62,7 +84,12 @@ final class Flusher {
       for (RunKind kind : RunKind.ALL.reversed()) {
         RunWriter writer = new RunWriter(store.files, kind, layout.hashSeed, origin);
         try {
-          writer.copyEntries(openCursor(kind, content), filter, Long.MAX_VALUE);
+          Cursor entries = openCursor(kind, content);
+          while (writer.copyEntries(entries, filter, STEP_BYTES) >= STEP_BYTES) {
+            if (waiterCount.get() == 0) {
+              store.files.environment.pauseFlush(PAUSE_NANOS);
+            }
+          }
           SlotRange slots = store.files.getManifest().slots();
           runs.addAll(
               kind == RunKind.STATE

@@ -42,6 +42,9 @@ public final class RunEnvironment {
 
   private static final long MAX_FLUSH_BYTES = 64 << 20;
 
+  /** The share of the memory budget from which flushes run at full speed. */
+  private static final double MAX_PAUSED_USAGE = 0.65;
+
   /** The delay per written byte just below the memory budget, which allows a store 20 MB/s. */
   private static final double MAX_DELAY_NANOS_PER_BYTE = 50;
 
@@ -230,7 +233,7 @@ public final class RunEnvironment {
     if (activeBytes.get() > budget / 2) {
       freezeLargestMemtable();
     }
-    double usage = (double) (activeBytes.get() + frozenBytes.get()) / budget;
+    double usage = getMemtableUsage();
     double pressure = Math.max(4 * usage - 3, writer.files.getMergePlan().writePressure);
     if (pressure <= 0 || writtenBytes == 0) {
       return;
@@ -252,6 +255,21 @@ public final class RunEnvironment {
       flushTaskCount++;
       scheduleTask(0, this::runNextFlush);
     }
+  }
+
+  /** Does not pause while another flush is queued, or writers are about to be slowed down. */
+  void pauseFlush(long pauseNanos) {
+    if (!hasQueuedFlush() && getMemtableUsage() < MAX_PAUSED_USAGE) {
+      executor.delayCaller(pauseNanos);
+    }
+  }
+
+  private synchronized boolean hasQueuedFlush() {
+    return !flushQueue.isEmpty();
+  }
+
+  private double getMemtableUsage() {
+    return (double) (activeBytes.get() + frozenBytes.get()) / options.memtableBytes();
   }
 
   void onRunsChanged(RunStore store) {
@@ -317,7 +335,7 @@ public final class RunEnvironment {
         return;
       }
     }
-    store.flusher.flushOldest();
+    store.flusher.flushInBackground();
     scheduleTask(0, this::runNextFlush);
   }
 

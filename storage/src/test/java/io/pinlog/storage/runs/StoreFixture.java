@@ -66,6 +66,10 @@ final class StoreFixture implements BackgroundExecutor {
     }
   }
 
+  void runNextTask() {
+    tasks.removeFirst().run();
+  }
+
   /** Runs one pending task, if there is any. */
   void runRandomTask(RandomGenerator random) {
     if (!tasks.isEmpty()) {

@@ -13,6 +13,7 @@ import io.pinlog.raft.RaftNode;
 import io.pinlog.raft.Role;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.jspecify.annotations.Nullable;
 
 /** Feeds committed entries to the state machine, one batch at a time, and compacts the log. */
@@ -116,7 +117,7 @@ final class Applier<R> {
    */
   void flushOldEntries() {
     if (intervalBytes < MIN_FLUSH_BYTES
-        || group.host.timeMs - intervalStartMs < FLUSH_INTERVAL_MS
+        || computeIntervalNumber(group.host.timeMs) == computeIntervalNumber(intervalStartMs)
         || !isStateUsable()) {
       return;
     }
@@ -130,6 +131,13 @@ final class Applier<R> {
             stateMachine.requestFlush();
           }
         });
+  }
+
+  /** Each replica has its own phase, or a node's flushes would all start at the same moment. */
+  private long computeIntervalNumber(long timeMs) {
+    long phaseMs =
+        new SplittableRandom(31 * group.host.nodeId + group.groupId).nextLong(FLUSH_INTERVAL_MS);
+    return Math.floorDiv(timeMs + phaseMs, FLUSH_INTERVAL_MS);
   }
 
   private void discardEntries(long durableIndex) {
