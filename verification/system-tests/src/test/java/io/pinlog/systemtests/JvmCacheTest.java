@@ -92,12 +92,14 @@ class JvmCacheTest {
     }
   }
 
+  /** Omits the collector's threads, which stay pinned. */
   private static Set<String> readAffinities(ProcessHandle process) throws IOException {
     Set<String> affinities = new HashSet<>();
     for (Path thread : MoreFiles.listFiles(Path.of("/proc/" + process.pid() + "/task"))) {
-      Files.readAllLines(thread.resolve("status")).stream()
-          .filter(line -> line.startsWith("Cpus_allowed:"))
-          .forEach(affinities::add);
+      List<String> status = Files.readAllLines(thread.resolve("status"));
+      if (!status.getFirst().startsWith("Name:\tGC Thread#")) {
+        status.stream().filter(line -> line.startsWith("Cpus_allowed:")).forEach(affinities::add);
+      }
     }
     return affinities;
   }
