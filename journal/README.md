@@ -64,6 +64,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [The worker's side of a step](worker-step-path.md) | Holds |
 | [The store drives the step](step-path.md) | Holds. [rounds](rounds.md) replaces its linger |
 | [Paced rounds](rounds.md) | Holds |
+| [What the slowest steps wait for](tail-latency.md) | Holds |
 | [Signals are routed through the store process](worker-link.md) | Signals still pass through the store. [step-path](step-path.md) replaces the link |
 | [The worker runtime](worker-runtime.md) | Partly replaced by [step-path](step-path.md) and [isolation](isolation.md) |
 | [The speed of a step](step-speed.md) | Partly replaced by [step-path](step-path.md) |

@@ -33,7 +33,7 @@ Release 0.3.0 and commit 09efa76a, with the [worker's changes](worker-step-path.
 | Counters, peak | 97,710, 140,958, 127,784 | 140,482, 124,955, 138,494 | 1.1, within the noise | 2 |
 | The mix's CPU time near 8,000/s, µs | 566 to 648, at 7,500 to 8,800/s | 420 and 432 at 8,845/s, in one run | | 150 |
 
-Every goal is missed, and the counters' rate at 25 ms is lower than on 0.3.0. Its cause was not traced. The trials lasted 1.5 s, so one pause fails a trial, and the run with 30,730 had 25 to 31 ms at 70,000/s.
+Every goal is missed, and the counters' rate at 25 ms is lower than on 0.3.0. [A later entry](tail-latency.md) traces the slow requests. The trials lasted 1.5 s, so one pause fails a trial, and the run with 30,730 had 25 to 31 ms at 70,000/s.
 A step also waits up to 5 ms for its round and 2 ms in the client, which leaves less room for such a pause.
 
 ### The first comparison

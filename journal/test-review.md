@@ -237,3 +237,5 @@ Reviewed by a non-author, with the rules for [slow machines](slow-machines.md). 
 Unreviewed: `ReplayThrottleTest` now expects the throttle's higher minimum.
 
 Reviewed by a non-author, as deliberately looser in time, with the same end value and a new lower bound: `SlotCreditTest.unusedCreditIsWithdrawn` required the idle credit after one tick, which was [the bug](many-connections.md#a-busy-streams-window). It now requires it after 50.
+Not reviewed yet: `SlotCreditTest.unusedCreditIsWithdrawn` required the idle credit after one tick, which was [the bug](many-connections.md#a-busy-streams-window). It now requires it after 50.
+Not reviewed yet: `JvmCacheTest` required one affinity for all threads after the start. It now omits the collector's threads, which are [pinned](tail-latency.md).

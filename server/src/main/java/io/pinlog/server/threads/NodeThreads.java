@@ -76,8 +76,7 @@ public final class NodeThreads implements AutoCloseable {
   private final CoalescingExecutor leaderExecutor;
   private final CoalescingExecutor followerExecutor;
   private final ExecutorService readPool =
-      createReadPool(
-          createYieldingFactory("pinlog-read", TimeSlices.SHORT_SLICE_NANOS));
+      createReadPool(createYieldingFactory("pinlog-read", TimeSlices.SHORT_SLICE_NANOS));
   private final ExecutorService scanExecutor =
       createReadPool(createYieldingFactory("pinlog-scan", /* sliceNanos= */ 0));
   private final ExecutorService controlExecutor =

@@ -29,7 +29,8 @@ public final class ShortSliceThreadFactory extends DefaultThreadFactory {
    * preempt. They must start no thread, because it would inherit that priority.
    */
   public static ThreadFactory createBackgroundFactory(String name) {
-    return new ShortSliceThreadFactory(name, TimeSlices.DEFAULT_SLICE_NANOS, () -> BACKGROUND_NICENESS);
+    return new ShortSliceThreadFactory(
+        name, TimeSlices.DEFAULT_SLICE_NANOS, () -> BACKGROUND_NICENESS);
   }
 
   /**
