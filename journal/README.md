@@ -360,6 +360,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [An older supplier replaced a stream's fixed handler](bugs/older-supplier-replaces-fixed-handler.md)
 - [One refusal made a backlog commit one signal per append](bugs/one-append-per-signal.md)
 - [Exact rows were reported as possibly incomplete](bugs/outage-marks-exact-rows-incomplete.md)
+- [Overlapping transactions kept a lost fence open](bugs/overlapping-transactions-keep-lost-fence-open.md)
 - [An oversized state did not revert a takeover](bugs/oversized-state-keeps-takeover.md)
 - [After `rollback --park`, an event of a later projector was skipped](bugs/parked-rollback-skips-event-of-later-projector.md)
 - [After `rollback --park`, a projection skipped records](bugs/parked-rollback-skips-events.md)

@@ -7,10 +7,8 @@ The scripts and harnesses that older entries cite under `verification/known-issu
 | Area | Lead |
 |---|---|
 | Clocks | A pause of a virtual machine that also stops its monotonic clock shifts its last majority. Both clocks of a tie may then match, which stops steps |
-| Import | A dump made with `--no-comments` lacks the comment that identifies the fence. The same import reports that, but a new one with another name at that URL may leave the old fences open |
 | Import | `SET role`, or another login, may deny the importer's `pg_terminate_backend` |
 | Import | Exchanged enum labels, or a column's `GRANT` before `VACUUM FULL`, may give a false gap |
-| Import | Overlapping long transactions may keep a lost fence open, if its attempts keep their shortest timeout |
 | Import | The marker SQL's key checks have not run on MariaDB |
 | Projections | A JDBC page that exhausts the handler's heap may be repeated unchanged, and end the process that runs the application's effects |
 | Resets | Nothing is known to bound the memory of concurrent background resets |
@@ -30,3 +28,4 @@ The scripts and harnesses that older entries cite under `verification/known-issu
 | A quarantined change meets a deleted stream | `ImportStateMachineTest#streamIsDeletedOnlyAfterItsImportAndLosesItsQuarantinedChanges` |
 | A failed search of an archive skips the other searches | [Archive keys](archive-keys.md) replaced those searches |
 | A retry that joins a background reset gets `duplicate: false` | No retry joins another attempt. Each looks its request ID up in the turn that would append |
+| After a dump with `--no-comments`, `import start` leaves the fences open without an error | `SourceFailoverTest#schemaWithoutItsCommentIsNotTakenForAnAbsentOne` |

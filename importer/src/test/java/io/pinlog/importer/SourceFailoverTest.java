@@ -1,6 +1,7 @@
 package io.pinlog.importer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import io.pinlog.api.v1.ErrorCode;
@@ -20,6 +21,9 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -232,6 +236,35 @@ final class SourceFailoverTest extends PostgresTestBase {
 
     assertFails(ErrorCode.IMPORT_GAP, PREFIX + "7:", this::resynchronizeImport);
     assertThat(administrator.getStatus().formatSummary()).contains("unverified", "lost 256 fences");
+  }
+
+  @Test
+  void overlappingTransactionsDoNotKeepALostFenceOpen() throws Exception {
+    RunningImporter importer = startStreaming();
+    createSnapshot();
+    administrator.requestCutover(256);
+    importer.awaitExit();
+    restoreSnapshot();
+    // These take the bucket's lock as a write does, but no row lock, so they overlap.
+    String sql = "SELECT pinlog_test.check_fence('" + PREFIX + "7'); SELECT pg_sleep(1.2)";
+    try (ScheduledExecutorService writers = Executors.newScheduledThreadPool(4)) {
+      for (int index = 0; index < 4; index++) {
+        Connection connection = openSession("SELECT 1");
+        var _ =
+            writers.scheduleWithFixedDelay(
+                () -> catchThrowable(() -> executeSql(connection, sql)),
+                300L * index,
+                1,
+                TimeUnit.MILLISECONDS);
+      }
+      awaitCondition("(SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep') > 2");
+
+      try (FenceWatchdog _ = startWatchdog()) {
+        await()
+            .atMost(Duration.ofSeconds(40))
+            .until(() -> queryLong("SELECT " + CLOSED_FENCE_COUNT) == 256);
+      }
+    }
   }
 
   @Test

@@ -13,6 +13,9 @@ public sealed interface Fence {
    * change nothing, if it belongs to another import than that of {@code owner}.
    */
   non-sealed interface Automatic extends Fence {
+    /** How long the new legacy writes of a live bucket may wait for their refusal. */
+    Duration LIVE_DRAIN_TIMEOUT = Duration.ofSeconds(10);
+
     /**
      * Waits briefly for the buckets' open transactions, then closes their fences for their current
      * attempts. An attempt that was already reopened stays open. Returns false on a timeout.
@@ -24,10 +27,19 @@ public sealed interface Fence {
 
     /**
      * Closes one bucket per call, so that a long legacy transaction keeps only its own buckets
-     * open. Returns those.
+     * open. Returns those. The buckets must be live, so that no legacy write is worth letting pass.
+     * Not thread-safe.
      */
     default List<BucketState> closeEachBucket(SourceOwner owner, List<BucketState> buckets) {
-      return buckets.stream().filter(state -> !closeBuckets(owner, List.of(state))).toList();
+      List<BucketState> busy =
+          buckets.stream().filter(state -> !closeBuckets(owner, List.of(state))).toList();
+      // Overlapping transactions never leave a bucket idle, so new ones must wait.
+      return busy.stream()
+          .filter(
+              state ->
+                  !drainBucket(state.getBucket(), LIVE_DRAIN_TIMEOUT)
+                      || !closeBuckets(owner, List.of(state)))
+          .toList();
     }
 
     /**
