@@ -125,10 +125,17 @@ class ReplicaReplayTest extends WorkerTestBase {
   }
 
   @Test
-  void onlyTheLeaderReportsAMismatch() {
+  void leaderReplaysTheStreamThatAReplicaFailsOnBeforeItRefuses() {
     createShortStreams();
     worker.sendDeposit(STREAM, 13);
-    interceptReads(_ -> true, () -> readsAllowed);
+    CompletableFuture<Boolean> checkAllowed = new CompletableFuture<>();
+    worker.network =
+        request ->
+            switch (request.getStoreQuery().getReadHistories().getStartsCount()) {
+              case 0 -> routeRequest(request);
+              case 1 -> checkAllowed.thenCompose(_ -> partition.execute(request));
+              default -> readsAllowed.thenCompose(_ -> partition.execute(request));
+            };
     startPreparation(DIVERGENT);
 
     waitUntil(() -> replicaReports.stream().anyMatch(JobProgress::getFinished));
@@ -136,13 +143,35 @@ class ReplicaReplayTest extends WorkerTestBase {
     for (int count = 0; count < 5; count++) {
       assertThat(pollPreparation().getFinished()).isFalse();
     }
-    readsAllowed.complete(true);
+    checkAllowed.complete(true);
 
     assertThat(awaitPreparation().getFailuresList())
         .singleElement()
         .satisfies(
             failure ->
                 assertThat(failure.getFailure().getCode()).isEqualTo(ErrorCode.DIGEST_MISMATCH));
+  }
+
+  @Test
+  void failureOfAReplicaAloneRefusesNothing() {
+    createShortStreams();
+    replica.network =
+        request ->
+            request.getStoreQuery().hasReadHistories()
+                ? TestWorker.createFailure(ErrorCode.INTERNAL)
+                : partition.execute(request);
+    interceptReads(
+        read -> read.getStoreQuery().getReadHistories().getStartsCount() > 1, () -> readsAllowed);
+    worker.readRecordCount.set(0);
+    startPreparation(FIXED);
+
+    waitUntil(() -> worker.readRecordCount.get() > 0);
+    assertThat(replicaReports.getLast().getFailureCount()).isPositive();
+    readsAllowed.complete(true);
+
+    JobProgress outcome = awaitPreparation();
+    assertThat(outcome.getFailuresList()).isEmpty();
+    assertThat(outcome.getStreamCount()).isEqualTo(SHORT_STREAM_COUNT);
   }
 
   @Test
@@ -239,6 +268,7 @@ class ReplicaReplayTest extends WorkerTestBase {
     JobRequest.Builder job = JobRequest.newBuilder().setJobId("preparation");
     job.getReplayBuilder()
         .setWriteSnapshots(true)
+        .setStopOnMismatch(true)
         .addAllTargets(RolloutJobs.listPreparedTargets(application.getRollout()));
     preparation = job.build();
     leaderJobs = new PartitionJobs(worker.runtime.getContext(), () -> List.of(application));

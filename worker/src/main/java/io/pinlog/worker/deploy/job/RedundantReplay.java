@@ -2,8 +2,10 @@ package io.pinlog.worker.deploy.job;
 
 import static io.pinlog.client.Futures.await;
 
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.JobRequest;
+import io.pinlog.api.v1.ReplayJob;
 import io.pinlog.api.v1.ReplicaReplayJob;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.environment.WorkerEnvironment;
@@ -11,6 +13,9 @@ import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.replay.ReplicaJobs;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -24,7 +29,7 @@ import org.slf4j.LoggerFactory;
  * finished their own partitions. The leader stops while a replica is ahead, which leaves its CPU
  * time to steps, and takes the first result (journal/takeover-tail.md).
  *
- * <p>A replica's failures are ignored, so only the leader can refuse a rollout.
+ * <p>Only the leader can refuse a rollout: it replays the first stream that a replica fails on.
  */
 final class RedundantReplay {
   private static final Logger LOG = LoggerFactory.getLogger(RedundantReplay.class);
@@ -46,6 +51,7 @@ final class RedundantReplay {
   private final WorkerEnvironment environment;
   private final String jobId;
   private final Semaphore batchPermits;
+  private final Set<String> checkedStreamIds = new HashSet<>();
   private ReplicaReplayJob job;
 
   /** Null while a replica is ahead. */
@@ -101,6 +107,11 @@ final class RedundantReplay {
             return report;
           } else if (report.getFailureCount() == 0) {
             adoptIfAhead(report);
+          } else if (checkedStreamIds.add(report.getFailures(0).getStreamId())) {
+            Optional<JobProgress> refusal = confirmFailure(report.getFailures(0).getStreamId());
+            if (refusal.isPresent()) {
+              return refusal.get();
+            }
           }
         }
         if (local == null
@@ -150,25 +161,54 @@ final class RedundantReplay {
     return progress.getScannedCount() + progress.getUncheckpointedStreamCount();
   }
 
+  /** Returns the job's outcome if the stream fails here too, and that failure ends the job. */
+  private Optional<JobProgress> confirmFailure(String streamId) {
+    if (!job.getReplay().getStopOnMismatch()) {
+      return Optional.empty();
+    }
+    // The scan's batches would take turns with this stream.
+    checkpoint = getLiveProgress();
+    stopLocalScan();
+    LocalScan check =
+        startScan(
+            job.getReplay().toBuilder().setStreamId(streamId).build(),
+            JobProgress.getDefaultInstance());
+    try {
+      JobProgress outcome = await(check.result());
+      if (outcome.getFailureCount() > 0) {
+        return Optional.of(outcome);
+      }
+    } catch (PinlogException e) {
+      LOG.debug("Job {}: cannot replay {} ahead of the scan", jobId, streamId, e);
+    } finally {
+      check.threads().shutdownNow();
+    }
+    startLocalScan();
+    return Optional.empty();
+  }
+
   private void startLocalScan() {
+    local = startScan(job.getReplay(), checkpoint);
+  }
+
+  private LocalScan startScan(ReplayJob replay, JobProgress start) {
     ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor();
     WorkerContext source =
         HistoryReplayer.PREFERS_LINK
             ? context.withLocalReplica(job.getGroupId(), job.getMinAppliedIndex())
             : context;
     StreamScan scan =
-        new StreamScan(source, job.getGroupId(), job.getSlots(), batchPermits, threads, checkpoint);
-    ReplayTask task = new ReplayTask(source, job.getGroupId(), job.getReplay());
-    local =
-        new LocalScan(
-            scan,
-            threads,
-            CompletableFuture.supplyAsync(
-                () -> {
-                  task.replayStreams(scan);
-                  return scan.getProgress();
-                },
-                threads));
+        new StreamScan(source, job.getGroupId(), job.getSlots(), batchPermits, threads, start);
+    ReplayTask task = new ReplayTask(source, job.getGroupId(), replay);
+    return new LocalScan(
+        scan,
+        threads,
+        CompletableFuture.supplyAsync(
+            () -> {
+              task.replayStreams(scan);
+              return scan.getProgress();
+            },
+            threads));
   }
 
   private void stopLocalScan() {
