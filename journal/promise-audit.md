@@ -281,3 +281,49 @@ Still only in other tests: revocation, bindings, business keys, rate limits, tri
 | `Last-Event-ID` repeats its event | 12 of 106 events |
 
 The checks of completions and of awaited replies have failed only in `FindingsTest`.
+
+### Runs and further tests
+
+The same model ran these on three cores, which are too few to judge the limits of 2 s. The scripts used HTTP and the command line.
+
+| Defect | Outcome |
+|---|---|
+| After two takeovers that reproduce a closed, diverged stream with another state, the finalization passed and its result changed. 1 of 300 random sequences found it; 0.3.0 needs only one takeover | Fixed in 3ab91c18, and checked again |
+| `rollback --to` past those two takeovers changes that result too | A [known issue](../docs/known-issues.md#deploys-and-replay) |
+| A changed case of `LeadershipPolicyTest` hid that a node with a delay of 3 s no longer moved a partition if only one peer had no delay | Fixed in c3f8efaf |
+| A finalization was not refused within 200 s, although both followers had found the mismatch: the slow leader had to find it again | Changed in 3708457e. Not repeated with that logic |
+
+| Test | Size | Result |
+|---|---|---|
+| The new clients alone | 12 faults, 1,249 remote effects, 275 scheduled runs, 156 migrated timers | No violation |
+| `scripts/audit --nodes 3 --small-jvms --faults 5 --seed 470201`, on 752e4441 | 87,124 calls | P6 violated, by up to 9.1 s. P13: the `CRASHING_EFFECTS` trial saw no crash, and was not diagnosed. All else holds |
+| The same with `--seed 470202 --kinds SLOW_NODE,WIPE_DISK,KILL_NODE,KILL_DURING_SPLIT,POWER_OFF`, on 3ab91c18 | 3 faults | **No verdict.** 120 s after `WIPE_DISK`: "Node is unreachable: no response within 2000 ms". All nodes ran, and the new one had led groups for a minute. A build shared the three cores for part of that time |
+| Random takeovers, finalizations, rollbacks and retirements with six faulty releases. Closed workflows must keep their results in queries, searches and archives | 200 sequences, of which 80 began on 0.3.0 | No violation. Before 752e4441, 1 of 60 failed |
+| Takeovers and finalizations that differ on one of 6,001 streams, on one-core nodes whose leader's worker ran under half of the time, with kills, a pause, deletions and a split | 7, on dda2ee73 | Each had the right outcome, in 14 to 27 s |
+| A standby region in a directory: a wiped, a killed and a paused standby node, a killed shipper, splits, a purge, a killed promotion, and a failback. Histories, request IDs, rows, a consumer group, a schedule and erasure were compared | 3 promotions on c6888c3f, 18,416 records | No violation. With one standby node down, a split of the primary prevented the promotion until that node returned, as documented |
+| Three scripts that race for stop permits and restart their nodes | 28 permits | Twice a permit preceded the script's probe of the restarted node. Its log shows that it had returned its own permit and was listening |
+| One node's clock off by 5 s to 2 h, during those restarts | 457 timers, 110 scheduled runs | No early timer, run or expiry, and no wrong record time |
+| The same on changing nodes | 427 timers | Some records were 40 s early or 5 s late, and timers fired early. Both times, a node had stopped while its clock was wrong and so kept that vote, and then a second clock went wrong. [That leaves no majority](../docs/reference/node.md#clocks) |
+| `projection wait`'s route, then a read of the row, during those faults and rebuilds | 1,513 waits | Each row had the record |
+| The console in Chromium: a search, a rollback, a parked and a deleted workflow, an import with a paused importer, and an outage of one, two and three nodes | 27 screenshots | No wrong state. "Records on all disks" omits the unreachable nodes, and a listing without a quorum says that the answering node "did not respond" |
+
+Not tried: a standby with S3, security or a rival standby, and `projection wait` with PostgreSQL.
+
+### Where the guarantees promise less than those of 0.3.0
+
+| Place | Did 0.3.0 keep it? | Must it be so? |
+|---|---|---|
+| Processors and memory are correct | No: a known issue | [Argued](write-hashes.md#what-no-check-can-prevent), except that answers from a majority would prevent it, which was rejected for its cost |
+| P2: a wiped member can found a second cluster | No: a known issue, and a wider one | [Shown](cluster-identity.md#a-second-cluster) for this setup. A required `--cluster-id` would be safe, and was rejected as inconvenient |
+| P3: determinism includes the state, on every runtime | No: known issues | [Proved](background-replay.md#what-no-check-can-exclude) |
+| P3: before a finalization, closed histories replay only on an earlier release | Partly. The same held, but the next takeover finalized first | No. It is [a trade-off](rollback-fence.md#a-hotfix-before-the-finalization) for fast hotfixes, and the cause of the defects above |
+| P3: the cluster's time tells a diverged history from a later one | No: its result changed after one takeover | No. It was [the simplest evidence](rollback-fence.md), and makes a result depend on clocks |
+| P8: a restored copy or a cascaded standby accepts legacy writes | No: a known issue | No proof is written down, though a server that no node has reached cannot be fenced |
+| P9 and deletion: `allowIncomplete`, and reads that fail | The waiver existed. Rows were returned with an error | The new promise is stronger |
+| P10: a rejected request ID can no longer succeed later | Yes | [Shown](request-outcomes.md#problem): it contradicts a final refusal |
+| P10: no error is final at feature level 3 | **Yes, for the Java client and the command** | No. The attempt fences were deleted, so a cluster loses that promise between its upgrade and `finalize-upgrade` |
+| P10: no attempt may be delayed for more than seven days | Yes, for those clients | Only for bounded storage, which the journal assumes |
+| P10: a refusal reflects a state since the first attempt | Yes: it was current | It follows from stored refusals |
+| P10: an effect that is decided again can get another key | No: a known issue | No proof is written down |
+| P12: `--keep` beyond the last deploy | Yes | No. It refuses an ambiguous command, and changes no outcome |
+| P6: an upgrade and a cutover on 400 machines, and releases that a successor has not loaded | Not measured, and a known issue | No. These are open bugs |

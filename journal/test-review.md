@@ -226,7 +226,7 @@ Not reviewed yet:
 - The transfer model counts `EVENT_DROPPED` more broadly.
 - The supplier tests that `BindingModelTest` and the text scenarios replace, and the projection tests that `LifecycleTest` replaces.
 
-Not reviewed yet: `LeadershipPolicyTest.overloadedNodeShedsNothingToPeersWithoutSpareCpuTime` required a node with a delay of 3 s to keep its partitions although its peers had none, which was [the bug](leadership-standby.md#a-slow-node-among-busy-peers).
+Reviewed by a non-author, as deliberately the opposite on that one input, and as strict on the others: `LeadershipPolicyTest.overloadedNodeShedsNothingToPeersWithoutSpareCpuTime` required a node with a delay of 3 s to keep its partitions although its peers had none, which was [the bug](leadership-standby.md#a-slow-node-among-busy-peers).
 Its replacement requires no move at 1.4 s, or while the peers have a delay too. The load simulation's limits are unchanged.
 
 Reviewed by a non-author, with the rules for [slow machines](slow-machines.md). A change to that replacement was weaker, and hid the loss of its rule, so both are restored. These are as strict:
@@ -234,8 +234,16 @@ Reviewed by a non-author, with the rules for [slow machines](slow-machines.md). 
 - `saturatedNodeThatWasBusierThanItsPeersRelievesOnlyALeaderWithADelay` raises the load with the peers' CPU use, and delays both peers. Otherwise the new rules make the moves that `SlowMachineTest` requires.
 - `OneCoreNodeTest` requires the lower priority of the store's other threads, and the default for its event loop.
 
-Unreviewed: `ReplayThrottleTest` now expects the throttle's higher minimum.
+The same model, which wrote none of these changes, also reviewed these:
 
-Reviewed by a non-author, as deliberately looser in time, with the same end value and a new lower bound: `SlotCreditTest.unusedCreditIsWithdrawn` required the idle credit after one tick, which was [the bug](many-connections.md#a-busy-streams-window). It now requires it after 50.
-Not reviewed yet: `SlotCreditTest.unusedCreditIsWithdrawn` required the idle credit after one tick, which was [the bug](many-connections.md#a-busy-streams-window). It now requires it after 50.
-Not reviewed yet: `JvmCacheTest` required one affinity for all threads after the start. It now omits the collector's threads, which are [pinned](tail-latency.md).
+| Test | Verdict |
+|---|---|
+| `ReplayThrottleTest.latencySpikeDoesNotBecomeTheBaseline` | As strict: the same exact assertion, of a deliberately shorter interval. A baseline that had absorbed the spike would still fail it. Two cases were added later |
+| `RowTablesTest.repeatedListingEqualsAScanWhileRowsChange` | Its floor of 50 cached listings only shows that the comparison runs, and 100 was never committed. The four seeds have 64, 77, 151 and 285 of 300. Listings that miss the cache are not compared |
+| `SlotCreditTest.unusedCreditIsWithdrawn` | Deliberately looser in time: the idle credit after one tick was [the bug](many-connections.md#a-busy-streams-window). The same exact value after 50, and a new lower bound |
+| `JvmCacheTest` | Slightly looser: it omits the collector's threads, which are [pinned](tail-latency.md), and does not assert their affinities |
+| `RolloutSimulationTest` | Stricter: it expects exactly the restored shadows among the withdrawn releases, and has two more invariants |
+| `ReleaseScrubTest`, in place of `UnusedReleaseIssueTest` | Stricter: the scrub must still fail for a deployed JAR |
+| `ClosedResultModelTest` | Stricter for takeovers. Looser for `rollback --to`, where it exempts a history that had diverged before. That hides a [known issue](../docs/known-issues.md#deploys-and-replay), which `RollbackTest` shows |
+| `SlowMachineTest` | Deliberately looser in time: a saturated machine has 50 s instead of 30 to give up its partitions |
+| `EntryCacheTest`, `ReplicaReplayTest` | The same assertions, and one more case each |

@@ -21,6 +21,7 @@ import io.pinlog.client.WorkflowClient;
 import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.local.cluster.Polling;
 import io.pinlog.systemtests.ClusterExtension;
+import io.pinlog.systemtests.KnownIssue;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
@@ -298,6 +299,22 @@ class RollbackTest {
         .hasMessageContainingAll("cannot be finalized", "field value");
     CLUSTER.runCommand("finalize", "rewritten", "--accept-change", "value").requireSuccess();
     assertThat(List.of("0", "closed")).map(application::readTotal).containsExactly(14L, 13L);
+  }
+
+  @Test
+  @KnownIssue(symptom = "the result after the second rollback")
+  void rollbackPastTwoTakeoversKeepsTheResultOfAStreamThatHadDiverged() {
+    SampleApplication application = finalizeFaultyTakeover("again");
+    closeStream(application, "0", 13);
+    await(deploys.rollBackApplication("again"));
+    long generation = application.readState().getDeployment().getGeneration();
+    await(deploys.deployTakeover(application.buildReleaseWithEvent(ORIGINAL, IGNORES_13)));
+    await(deploys.deployTakeover(application.buildReleaseWithEvent(REFACTORED, IGNORES_13)));
+    assertThat(application.readTotal("0")).isEqualTo(1);
+
+    CLUSTER.runCommand("rollback", "again", "--to", Long.toString(generation)).requireSuccess();
+
+    assertThat(application.readTotal("0")).as("the result after the second rollback").isEqualTo(1);
   }
 
   @Test
