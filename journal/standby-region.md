@@ -44,7 +44,7 @@ After a region's loss, 167, 181 and 420 effects without a business key, all deci
 A partition's directory had about 125 files in each run, most of them within their 30 s of retention.
 
 With both clusters on 3 contended cores, the lag was 3.7 s (highest 9.5 s) at 200 signals/s, and 7.9 s (12.1 s) at 500, where the primary's own p99 was 1.3 s before shipping. Those runs were not profiled.
-One run with `--faults --outage NONE` (seed 2) had no violation. The first run reported 7,762 violations, because the audit did not expect the senders' `SignalDelivered` records and so stopped waiting early.
+Two runs with `--faults` on those cores had no violation: seed 2 with `--outage NONE` served after 18 s, and seed 3 with `REGION` after 27 s. The first run reported 7,762 violations, because the audit did not expect the senders' `SignalDelivered` records and so stopped waiting early.
 
 ## Not done
 
@@ -55,3 +55,4 @@ One run with `--faults --outage NONE` (seed 2) had no violation. The first run r
 - A full copy of a large state stops the cuts until it ends. So only states of up to 32 MiB are copied again to drop their outdated changes.
 - A follower does not compare its records with the heads, as a restore does, and its store is not scrubbed before the promotion.
 - Nothing tells the primary's leaders to stop watching a location.
+- No run has had a network partition between the primary and the store, a real S3, or a tester other than the author.
