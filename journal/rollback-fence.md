@@ -85,7 +85,8 @@ The former shadow fails on that history, but also on one that B has written sinc
 | The last record's writer | The old one may be a predecessor of the withdrawn release, and the new one a reverted takeover. The assignment names neither. A cancellation names the serving release |
 | **The time of the last step, against that of B's takeover** | Chosen. A rollback lies between an old step and that time, and a whole takeover between that time and a new step. The history is read only if a former shadow fails on it |
 
+A rollback past both takeovers withdraws B, which then answered for the old stream. So each withdrawn release that was never finalized keeps that time too, and is tried last for an older history.
+
 ## Not done
 
-- A rollback past two takeovers withdraws the first of them. If that one reproduces a stream that had diverged before, it answers in place of the release that was withdrawn then, although nothing has compared the two.
 - A stream with several segments is read from position 0, although its last segment is not executed again.

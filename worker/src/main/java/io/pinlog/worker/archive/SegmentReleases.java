@@ -32,6 +32,8 @@ final class SegmentReleases {
       WorkerContext context, String streamId, Deployment deployment) {
     DivergenceCheck check = new DivergenceCheck(context, streamId);
     List<StreamRecord> starts = check.listSegments();
+    Supplier<Stream<StreamRecord>> history =
+        () -> new StoreClient(context.getExecutor()).scanRecords(streamId, 0);
     List<ArchiveReference> references = new ArrayList<>();
     for (StreamRecord start : starts) {
       VersionAssignment assignment =
@@ -44,7 +46,7 @@ final class SegmentReleases {
           Stream.of(
                   List.of(assignment.getRelease()),
                   Deployments.listShadows(assignment),
-                  assignment.getWithdrawnReleasesList().reversed())
+                  Baselines.listWithdrawn(assignment, history))
               .flatMap(List::stream)
               .filter(candidate -> check.canReplay(start, candidate))
               .findFirst()
@@ -54,12 +56,7 @@ final class SegmentReleases {
               .setFirstPosition(start.getPosition())
               .setHash(
                   start.equals(starts.getLast())
-                      ? findDisagreeingShadow(
-                              check,
-                              start,
-                              assignment,
-                              release,
-                              () -> new StoreClient(context.getExecutor()).scanRecords(streamId, 0))
+                      ? findDisagreeingShadow(check, start, assignment, release, history)
                           .orElse(release)
                       : release)
               .build());

@@ -8,8 +8,10 @@ import io.pinlog.api.v1.DeferredFinalization;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.api.v1.UnverifiedRelease;
 import io.pinlog.api.v1.VersionAssignment;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Supplier;
@@ -32,26 +34,50 @@ public final class Baselines {
   public static Iterable<ByteString> listBaselines(
       VersionAssignment assignment, boolean isOpen, Supplier<Stream<StreamRecord>> history) {
     List<ByteString> formerShadows = Deployments.listFormerShadows(assignment);
-    List<ByteString> withdrawn =
-        assignment.getWithdrawnReleasesList().reversed().stream()
-            .filter(release -> !formerShadows.contains(release))
-            .toList();
     Supplier<Long> stepTimeMs = Suppliers.memoize(() -> findLastStepTimeMs(history.get()));
     List<Supplier<List<ByteString>>> groups = new ArrayList<>();
     if (!isOpen) {
+      boolean hasWithdrawn = !formerShadows.containsAll(assignment.getWithdrawnReleasesList());
       for (DeferredFinalization deferred : assignment.getDeferredFinalizationsList()) {
         long startTimeMs = deferred.getQueryCheck().getStartTimeMs();
         groups.add(() -> List.of(deferred.getShadowRelease()));
         groups.add(
-            () -> withdrawn.isEmpty() || stepTimeMs.get() < startTimeMs ? withdrawn : List.of());
+            () ->
+                hasWithdrawn && stepTimeMs.get() < startTimeMs
+                    ? orderWithdrawn(assignment, stepTimeMs).stream()
+                        .filter(release -> !formerShadows.contains(release))
+                        .toList()
+                    : List.of());
       }
     }
     if (assignment.hasQueryCheck() && !assignment.getShadowRelease().isEmpty()) {
       // No step that the current shadow fails on can commit.
       groups.add(() -> List.of(assignment.getShadowRelease()));
-      groups.add(() -> assignment.getWithdrawnReleasesList().reversed());
+      groups.add(() -> orderWithdrawn(assignment, stepTimeMs));
     }
     return () -> groups.stream().flatMap(group -> group.get().stream()).distinct().iterator();
+  }
+
+  /**
+   * Returns the withdrawn releases. The first that replays a diverged stream answers for it.
+   *
+   * @param history blocks; is read only if one of them was never finalized
+   */
+  public static List<ByteString> listWithdrawn(
+      VersionAssignment assignment, Supplier<Stream<StreamRecord>> history) {
+    return orderWithdrawn(assignment, Suppliers.memoize(() -> findLastStepTimeMs(history.get())));
+  }
+
+  private static List<ByteString> orderWithdrawn(
+      VersionAssignment assignment, Supplier<Long> stepTimeMs) {
+    List<ByteString> unverified =
+        assignment.getUnverifiedReleasesList().stream()
+            .filter(entry -> stepTimeMs.get() < entry.getStartTimeMs())
+            .map(UnverifiedRelease::getRelease)
+            .toList();
+    return assignment.getWithdrawnReleasesList().reversed().stream()
+        .sorted(Comparator.comparing(unverified::contains))
+        .toList();
   }
 
   /** Ignores the records that run no logic, because a diverged stream accepts them too. */

@@ -14,6 +14,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.IndexRow;
 import io.pinlog.api.v1.RowFailure;
 import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.StoreClient;
@@ -73,14 +74,17 @@ final class RowComputer {
   }
 
   private Iterable<ByteString> listBaselines(String streamId, boolean isOpen) {
-    return Baselines.listBaselines(
-        assignment, isOpen, () -> new StoreClient(context.getExecutor()).scanRecords(streamId, 0));
+    return Baselines.listBaselines(assignment, isOpen, () -> scanHistory(streamId));
+  }
+
+  private Stream<StreamRecord> scanHistory(String streamId) {
+    return new StoreClient(context.getExecutor()).scanRecords(streamId, 0);
   }
 
   private List<ByteString> listFallbacks(String streamId) {
     return Stream.concat(
             Streams.stream(listBaselines(streamId, /* isOpen= */ false)),
-            assignment.getWithdrawnReleasesList().reversed().stream())
+            Baselines.listWithdrawn(assignment, () -> scanHistory(streamId)).stream())
         .distinct()
         .toList();
   }

@@ -2,6 +2,7 @@ package io.pinlog.worker.stream;
 
 import io.pinlog.api.Hashes;
 import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.worker.logic.Baselines;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +18,9 @@ final class DivergedStreams {
   static @Nullable HydratedState findWithdrawnState(
       StreamSession session, VersionAssignment assignment) {
     return HistoryReplayer.findFirstReplay(
-        assignment.getWithdrawnReleasesList().reversed(), session::getState);
+        Baselines.listWithdrawn(
+            assignment, () -> session.services.store().scanRecords(session.streamId, 0)),
+        session::getState);
   }
 
   /** Returns the reason for parking if divergence explains the failed rehydration, or null. */

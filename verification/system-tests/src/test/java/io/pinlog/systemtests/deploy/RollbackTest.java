@@ -21,7 +21,6 @@ import io.pinlog.client.WorkflowClient;
 import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.local.cluster.Polling;
 import io.pinlog.systemtests.ClusterExtension;
-import io.pinlog.systemtests.KnownIssue;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
@@ -302,7 +301,6 @@ class RollbackTest {
   }
 
   @Test
-  @KnownIssue(symptom = "the result after the second rollback")
   void rollbackPastTwoTakeoversKeepsTheResultOfAStreamThatHadDiverged() {
     SampleApplication application = finalizeFaultyTakeover("again");
     closeStream(application, "0", 13);
@@ -332,6 +330,9 @@ class RollbackTest {
     assertThat(List.of("0", "late")).map(application::readTotal).containsExactly(1L, 13L);
     assertThatThrownBy(() -> await(deploys.finalizeTakeover("twice")))
         .hasMessageContainingAll("twice/0", "field value (1 -> 14)");
+
+    CLUSTER.runCommand("rollback", "twice", "--to", "1").requireSuccess();
+    assertThat(List.of("0", "late")).map(application::readTotal).containsExactly(1L, 13L);
   }
 
   @ParameterizedTest

@@ -227,7 +227,10 @@ final class DeploymentEditor {
             .clearWithdrawnReleases()
             .addAllWithdrawnReleases(withdrawn)
             .clearDeferredFinalizations()
-            .addAllDeferredFinalizations(formerShadows));
+            .addAllDeferredFinalizations(formerShadows)
+            .clearUnverifiedReleases()
+            .addAllUnverifiedReleases(
+                RestoredShadows.listUnverifiedReleases(previous, formerShadows, withdrawn)));
   }
 
   /** Ends the use of a withdrawn release, after every history has been verified without it. */
@@ -322,6 +325,7 @@ final class DeploymentEditor {
         .setSchemaVersion(getLogic(key, release).getSchemaVersion())
         .setRelease(release.getRelease())
         .addAllWithdrawnReleases(replaced.getWithdrawnReleasesList())
+        .addAllUnverifiedReleases(replaced.getUnverifiedReleasesList())
         .addAllDeferredFinalizations(replaced.getDeferredFinalizationsList());
   }
 

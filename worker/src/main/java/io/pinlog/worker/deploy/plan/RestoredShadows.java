@@ -6,11 +6,14 @@ import io.pinlog.api.v1.DeferredFinalization;
 import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.QueryCheck;
 import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.api.v1.UnverifiedRelease;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionRelease;
 import io.pinlog.worker.deploy.plan.DeploymentEditor.VersionKey;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -49,6 +52,44 @@ final class RestoredShadows {
     }
     return listPredecessors(shadows, release).stream()
         .map(shadow -> shadow.toBuilder().setRestored(true).build())
+        .toList();
+  }
+
+  /**
+   * Selects the {@code withdrawn} releases that are unverified after a rollback from {@code
+   * current}.
+   */
+  static List<UnverifiedRelease> listUnverifiedReleases(
+      VersionAssignment current,
+      List<DeferredFinalization> formerShadows,
+      Set<ByteString> withdrawn) {
+    Map<ByteString, Long> startTimesMs = new HashMap<>();
+    current
+        .getUnverifiedReleasesList()
+        .forEach(entry -> startTimesMs.put(entry.getRelease(), entry.getStartTimeMs()));
+    List<DeferredFinalization> replaced =
+        new ArrayList<>(Deployments.listPendingFinalizations(current));
+    // A current shadow is withdrawn in place of the release under it.
+    if (current.getShadowRelease().isEmpty()) {
+      replaced.add(
+          DeferredFinalization.newBuilder().setShadowRelease(current.getRelease()).build());
+    }
+    for (List<DeferredFinalization> chain : List.of(formerShadows, replaced)) {
+      // Each entry has the time of the next one's takeover, and the first is verified.
+      for (int index = chain.size() - 1; index >= 0; index--) {
+        startTimesMs.put(
+            chain.get(index).getShadowRelease(),
+            index == 0 ? 0 : chain.get(index - 1).getQueryCheck().getStartTimeMs());
+      }
+    }
+    return withdrawn.stream()
+        .map(
+            release ->
+                UnverifiedRelease.newBuilder()
+                    .setRelease(release)
+                    .setStartTimeMs(startTimesMs.getOrDefault(release, 0L))
+                    .build())
+        .filter(entry -> entry.getStartTimeMs() > 0)
         .toList();
   }
 

@@ -3,6 +3,7 @@ package io.pinlog.worker.deploy.plan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.v1.DeferredFinalization;
@@ -57,7 +58,7 @@ class ClosedResultModelTest {
     private final Map<Integer, StreamRecord> steps = new HashMap<>();
     private final List<String> trace = new ArrayList<>();
 
-    /** The result of each history that has not diverged since, at the end of each generation. */
+    /** The result of each history that had not diverged, at the end of each generation. */
     private final Map<Long, Map<Integer, Integer>> resultsByGeneration = new HashMap<>();
 
     private Map<Integer, Integer> results = new HashMap<>();
@@ -70,20 +71,15 @@ class ClosedResultModelTest {
     void runStep() {
       model.timeMs++;
       long generation = model.state.getDeployment().getGeneration();
-      resultsByGeneration.put(generation, new HashMap<>(results));
-      resultsByGeneration
-          .values()
-          .forEach(earlier -> earlier.keySet().removeIf(decision -> !isCurrent(decision)));
+      resultsByGeneration.put(generation, Map.copyOf(Maps.filterKeys(results, this::isCurrent)));
       Map<Integer, Integer> expected = new HashMap<>(results);
       switch (random.nextInt(8)) {
         case 0, 1, 2 -> model.startTakeover(createRelease()).completeJobs();
         case 3 -> {
           long target = 1 + random.nextLong(generation);
           trace.add("rollback --to " + target);
-          // A history that diverges now keeps its result. If it had diverged before, a release that
-          // this rollback withdraws may answer for it.
-          expected.keySet().removeIf(decision -> !isCurrent(decision));
           model.startRollback(target, false).completeJobs();
+          // A history that is diverged afterwards keeps its result.
           expected.keySet().removeIf(this::isCurrent);
           expected.putAll(resultsByGeneration.get(target));
         }
@@ -148,7 +144,7 @@ class ClosedResultModelTest {
                   Baselines.listBaselines(
                       assignment, /* isOpen= */ false, () -> Stream.of(steps.get(decision)))),
               List.of(assignment.getRelease()),
-              assignment.getWithdrawnReleasesList().reversed())
+              Baselines.listWithdrawn(assignment, () -> Stream.of(steps.get(decision))))
           .flatMap(List::stream)
           .filter(release -> canReplay(release, decision))
           .findFirst()
