@@ -80,6 +80,32 @@ Both now prepare the next piece during the write. Three alternating runs of 2 GB
 The goal of 0.5 is missed. At this size it allows about 3 s, of which a command without data takes 1.8. SHA-256 is the largest CPU cost, and the backup also reads from the disk that it writes to.
 Six runs of 7 GB on 32 cores timed out on a contended host. The latency of steps during a backup was not measured again.
 
+### Several pieces in flight
+
+A backup of 1.8 GB costs a node 6 s of CPU time, and 10 s when the virtual machine has to fault in new page cache. In a profile of the latter, writes were 22%, reads 16%, SHA-256 16%, collections 10% and the piece's final copy 5%.
+The command needs 1.9 s on busy cores before its first backup request, for loading 5,000 classes; the requests of a backup without new data take 0.5 s.
+
+One thread read and hashed, so two partitions used two cores. Hashing and writing now overlap for up to four pieces, and so do a restore's reads. Three alternating runs on 32 idle cores, with a disk of 1.9 to 2.2 GB/s:
+
+| | One piece in flight | Up to four |
+|---|---|---|
+| Backup, s | 4.19; 4.30; 3.97 | 3.36; 3.54; 3.54 |
+| Against the disk | 0.21; 0.22; 0.20 | 0.24; 0.25; 0.25 |
+| Increment of a tenth, s | 2.12; 2.32; 2.02 | 2.07; 2.28; 2.00 |
+| Restore, s | 4.65; 4.77; 4.46 | 4.46; 5.12; 4.46 |
+
+On 3 saturated cores the backup gained nothing, and neither did evicting each written piece from the page cache, which was removed. The restore gained nothing anywhere: its reads were not the limit on a local disk. They may be with S3, which was not measured.
+
+**The goal of 0.5 is still missed.** At this size it allows 1.7 s, which is less than an increment takes. The difference between the full backup and the increment gives 1.05 to 1.28 GB/s, or 0.52 to 0.62 of the disk, which is an extrapolation to large backups.
+The same subtraction leaves a restore about 0.35. One thread per partition copies, checksums and writes its runs, and waits for each direct write; overlapping those is the next step.
+On one core, SHA-256 alone allows about 1.3 GB/s, so no node of that size reaches half of such a disk.
+
+### Reads of an increment
+
+At 15M records, the stores read 2.83 times the new bytes during an increment. The benchmark counts all their reads, after it has evicted their files.
+By thread, in one node with 1.5M records and increments of about 45 MB, the backup's encoders read 33 and 22 MB. The threads that answer queries read 74 and 16 MB; in a profile, their requests were reads of histories, as the background replay sends.
+The run at 15M was not divided in this way, and the benchmark was left as it is.
+
 ## Checking the chain
 
 An increment cannot both read every earlier file and read at most twice the new bytes. It now lists them, compares their sizes, and reads those that are newer than their manifest.
@@ -100,7 +126,7 @@ The same path covers missing S3 credentials and a failed upload.
 ## Not done
 
 - `backup verify` reads everything in one process.
-- A layer is read through the page cache, and one partition's is read and hashed by one thread.
+- A layer is read through the page cache, and one partition's is read by one thread.
 - An index lists every piece, and is written again by each backup: about 6 KB for each GB.
 - Chains are never merged, so a location grows until it is replaced.
 - A restarted node builds its unfinished partitions from the start.

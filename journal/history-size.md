@@ -37,16 +37,44 @@ The flat CPU time suggests that the shared disk caused the low ratios, but that 
 The first runs that reached their audit had 4M records and 3 cores; docs/performance.md has them. Their small trial is not warm, so their step ratio proves little.
 The store's CPU time per step was 49 to 57 µs at the larger size. A run of 15M records on 32 cores timed out, on a host that withheld almost half of the CPU time.
 
-### Why a catch-up is slower than the copy of 0.3.0
+### The default size, with a warm baseline
 
-It is bound by CPU time. 0.3.0 copied files, and the log's entries are applied one by one. On 3 cores, 2.4M missed records took 19 s without a change of leader, and 34 s of the returning store's CPU time.
-With that change, 2M took 30 s, and 0.8M took 19 to 30 s, so the restarts of two nodes are a large fixed part. A profile of the 2M has no single cause:
+The smaller size used to be measured once, right after a different load, so its closed loop was still being compiled. That loop now writes all of the first 1.5M records, and its fastest third is the baseline.
+One run of each release, on 14 cores with steady CPU time, while isolation trials used 16 others and no disk:
 
-| Applying | Collections, of a 128 MiB heap | JIT compilation | Flushes and merges | Network and log |
+| | 0.3.0 | New |
+|---|---|---|
+| Steps/s in the thirds of the first 1.5M records | 72,400; 97,000; 115,300 | 72,900; 122,200; 130,500 |
+| Steps/s at 15M records | 11,000 | 134,900 |
+| Store CPU per step at the two sizes, µs | 52; 491 | 48; 43 |
+| Catch-up of 3M records | Not reached within 290 s, so this run has no audit | 16.1 s |
+
+The CPU time per step still fell by a tenth after the baseline, so a little compilation remains in the ratio of 1.03.
+
+### Where the time of a catch-up goes
+
+The 51 s above were taken on shared cores. With steady ones, the node answers after 3.7 s, has applied 3M records 10.5 s later, and the cluster is healthy after another 1.9 s.
+0.3.0's copy took 19 s on the shared cores and has no figure on these, so **the two were not compared on equal terms**. The limit is not the 1.1 GB, which the disk writes in a second, but CPU time.
+
+Short outages are all start: with 30,000 missed records on 3 shared cores, the node had applied them after 3.8 s, and the two restarted nodes and their workers were healthy after 11.6 s.
+The same holds for one-core machines. In the logs of a typical and two of the slowest of 400 nodes, the start took 10, 19 and 21 s, and the warm-up 23, 48 and 55 s.
+Everything between them, the catch-up included, took 2, 4 and 5 s.
+
+For 1.8M records, a returning store with a heap of 128 MiB used 12 µs of CPU time per record after its start:
+
+| Applying | Collections | JIT compilation | Flushes and merges | Network and log |
 |---|---|---|---|---|
-| 31% | 21% | 19% | 14% | 8% |
+| 25% | 23% | 17% | 14% | 12% |
 
-Nothing was changed. The cache of entries keeps the newest ones, which a lagging applier never reaches; dropping them could save a part of the collections, and was not tried.
+The cache of entries kept the newest ones, which a lagging applier never reaches. They are now evicted once they are durable. Three alternating runs of 2M records, with a heap of 1 GiB on 3 saturated cores:
+
+| | Before | After |
+|---|---|---|
+| Young pauses, ms | 1,065; 1,658; 964 | 896; 781; 835 |
+| CPU time of the store with its start, s | 26.4; 29.1; 26.2 | 26.9; 25.2; 27.2 |
+| Until all is applied, s | 17.7; 21.6; 20.0 | 21.5; 19.6; 21.0 |
+
+So it shortens the pauses, and not the catch-up. With 128 MiB, the entries that are not yet durable still fill the heap: up to 4 MiB for each group. A smaller window would halve the rate over a slow link, and was not tried.
 
 ## Deduplication
 

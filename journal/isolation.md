@@ -75,3 +75,35 @@ Wrong guesses and open problems:
 - The new faults found two bugs. A preempted replay reused its iterator and failed, and a restore that got no permit discarded its snapshot.
 - On one-core nodes, a faulty backlog counts as the node's delay, so partitions move away and back. A young collection took up to 1.8 s on the slowest machine.
 - A one-core machine was lost during a third run of `TIMER_BURST`. Whether it ran out of memory is unknown.
+
+## A share of the collector's pauses
+
+`LARGE_STATES` still failed the audit (seed 20270110: a timer 1,031 ms late). In one node on 3 shared cores, with `--seconds 20 --size-percent 20`, the worker was paused for 20 of 55 s,
+and the collector's threads had half of its CPU time. Young pauses of 30 to 220 ms followed each other, and 12 full collections took up to 564 ms. No single pause reached a limit:
+a timer needs a scan, a load, a step and an append, and each waited for another pause. The limit for this fault is therefore one pause, if the pauses are far enough apart.
+
+| Option | Result |
+|---|---|
+| Delay every long call while the collector is behind | Rejected on paper: an innocent call of 300 ms would get only the offender's duty cycle |
+| Select the offender by its state sizes | Rejected on paper: it misses a runaway call and the replays of a takeover |
+| **Sample the running releases during pauses, measure their allocations on platform threads, and charge them** | Chosen. A wrong sample costs 32 thread starts |
+| A share of a fifth, for pauses of 30 ms or more | 4 full collections; step 774 ms, timer 946 ms, against 1,004 and 846 without. The first burst consists of shorter pauses |
+| The same with `-XX:G1ReservePercent=25` | 3 full collections; 619 and 684 ms. Not kept: a full cache would be marked continuously |
+| **A tenth, also for frequent short pauses** | No full collection, 8 s of pauses; 550 and 723 ms |
+| One measured call of a release at a time | Two nodes on 3 saturated cores: timers 1,452 and 1,348 ms against 1,784 and 1,063, and the fix's takeover took twice as long. Removed |
+
+Those are single runs. These pairs ran simultaneously, each on 8 cores with steady CPU time and in tmpfs, and differed only in whether `CollectorShares` was active:
+
+| `LARGE_STATES` | | Without | With |
+|---|---|---|---|
+| Three nodes, 30 s, full size | Worst step, ms | 1,327; 2,072 | 688; 737 |
+| | Worst timer, ms | 1,238; 1,560 | 478; 635 |
+| | The faulty application's steps | 738; 735 | 588; 554 |
+| | Takeover of the fix, s | 50; 51 | 54; 60 |
+| Five nodes, 6 s, 20% | Worst step, ms | 2,496; 1,368; 1,774 | 932; 945; 952 |
+| | Worst timer, ms | 1,785; 1,153; 1,371 | 960; **1,030; 1,044** |
+| | Takeover of the fix, s | 25; 25; 23 | 17; 19; 22 |
+
+**The five nodes still miss the limit of timers**, and the audit itself was not repeated for this entry. In the local runs, the slowest steps were in the fault's first three seconds.
+The code is cold then, the heap grows from 47 MB, and each of the workers assumes that it has all cores. Which of these matters was not separated.
+The 2.002 s of `LOOPING_LOGIC` did not recur in two runs of 45 s (661 and 344 ms); nothing was changed for it, so it is unexplained.

@@ -1,6 +1,6 @@
 # One application delays another on few cores
 
-Found by `scripts/bench isolation` and `scripts/audit`. **Still open**; the delay by large states is shorter.
+Found by `scripts/bench isolation` and `scripts/audit`. **Still open** on crowded cores; the delay by large states is shorter, and was halved again by a [share of the pauses](../isolation.md#a-share-of-the-collectors-pauses).
 
 ## How it showed
 
