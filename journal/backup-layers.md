@@ -98,7 +98,7 @@ On 3 saturated cores the backup gained nothing, and neither did evicting each wr
 
 **The goal of 0.5 is still missed.** At this size it allows 1.7 s, which is less than an increment takes. The difference between the full backup and the increment gives 1.05 to 1.28 GB/s, or 0.52 to 0.62 of the disk, which is an extrapolation to large backups.
 The same subtraction leaves a restore about 0.35. One thread per partition copies, checksums and writes its runs, and waits for each direct write; overlapping those is the next step.
-On one core, SHA-256 alone allows about 1.3 GB/s, so no node of that size reaches half of such a disk.
+SHA-256 ran at about 1.3 GB/s per core, so at half of such a disk it alone would take four fifths of a one-core node.
 
 ### Reads of an increment
 
