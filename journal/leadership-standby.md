@@ -87,7 +87,7 @@ It also took a partition back three times, because its own 98% was "about the le
 | The same, and only the preferred leader sheds in this way | Seed 82 failed: two slow nodes gave all of their partitions to peers that steps had saturated |
 | The same, and a follower takes only one such partition | Chosen. Seeds 1 to 800 pass. The simulation has no background work, so only `LeadershipPolicyTest` shows the gain |
 
-Neither rule has run on real machines.
+[Later rules](slow-machines.md) act before these two.
 
 Light partitions used to return all at once. With 1,024 partitions on 18 nodes, a restarted node was elected in 52 within about a second, and steps waited up to 1.9 s. They now return four at a time, which was not timed.
 

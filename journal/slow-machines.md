@@ -41,16 +41,63 @@ Each row counts the seeds of `scripts/simulate --load` that fail, nearly all by 
 | It transfers a third, unless it has proved slower | 3 of 200. The backlog moved with the partition, and its target shed everything in turn |
 | An inherited backlog does not count | 1 of 200 |
 | Also the evidence of delays, and of stolen time | 2 of 400. In one, a slow node never took back a partition that overloaded its peer |
-| Also from 1.5 s if only one peer has no delay, as the previous rule did | 13 of 600. Not adopted |
-| Peers count only after a second without a delay. Only a slow machine transfers all | 1 of 600 |
+| Also from 1.5 s if only one peer has no delay, without any proof that it is faster | 13 of 600. Not adopted |
+| Peers count only after a second without a delay. Only a slow machine transfers all | 1 of 600. Peers that had shed their partitions made a healthy node seem busier |
+| CPU use is compared only at similar loads | 0 of 800 |
+| The [previous rule](leadership-standby.md#a-slow-node-among-busy-peers) stays, for a single peer without a delay | 0 of 800 |
 
 ## A slow follower
 
 While a zone is down, every commit waits for the only follower. On the starved node, the event loop had the same weight as four compilers and the threads that apply entries.
-A round trip took 100 to 600 ms, and its leader's elections, acquisitions and commits waited for that. The loops and the log now keep the default priority, and a round trip takes 2 to 60 ms.
+A round trip took 100 to 600 ms, and its leader's elections, acquisitions and commits waited for that. The loops and the log now keep the default priority. A round trip then mostly takes 2 to 60 ms, and up to 360 ms in a burst. Those runs did not alternate.
+Commits still took 300 to 490 ms while that node was the only follower and led two partitions.
 That node's state machines lag instead, which no step waits for. On nodes of ordinary speed, alternating both priorities every 6 s changed neither p50 nor p99 at 1,000 steps/s each, and at 10,000 the backlog hid any difference.
+
+## Results
+
+`scripts/fleet local --nodes 4 --first-core 0 --partitions 8 --streams 40000 --rate 4000 --phases steady:15,rate=12000:8,rate=4000:2`, on five cores of a machine with a load average of about 75.
+Three busy loops start on one node's core 3 s into the first phase. The builds alternated, and differ by other changes too. Every audit passed.
+
+| Build | Worst step before the burst, s | From the burst on, s |
+|---|---|---|
+| dc271088 | 1.1, 1.6, 1.7 | **7.0, 8.2, 5.7** |
+| c3f8efaf | **3.0**, 0.7, 0.6 | 0.3, 1.2, 1.9 |
+
+In the run with 3.0 s, the node shed one partition and then stalled, so the second left 1.9 s later. In the run with 1.2 s, it had shed one partition while the streams were created, before the loops started.
+With a takeover, a zone's restart and a kill after the burst, 2819ed57 stayed within 0.4 s in those three phases, and 1.7 s in the burst. Builds on the way to it had up to 6.5 s.
+
+On 96 machines, 2819ed57 marked nodes for stolen time and for saturation. Through a takeover and a rollback, the worst step took 1.85 s. No run without the rules was made there.
+Six healthy nodes were marked while they compiled after their start, so the evidence of CPU use now needs 30 s instead of 10. One such move, to another node that had just restarted, cost 2.5 s.
+
+## Slow links
+
+`scripts/bench faults --kinds SLOW_NODE,SLOW_LINKS --faults 8 --small-jvms --heap 768m --no-import --seed 20270110`, on the same five cores. Both runs failed P6, and lost nothing.
+
+| Build | `SLOW_LINKS` | `SLOW_NODE` |
+|---|---|---|
+| 2819ed57 | **2,983 ms**, 5.8 s into a delay of 240 ms each way | 1,394 ms |
+| c3f8efaf | **2,853 ms**, 1.9 s into a delay of 222 ms | **2,050 ms**, 1.8 s into pauses of 184 ms |
+
+In the first, a rollback reached the slow leader just as that noticed its links:
+
+```
+07:05:19.557 Avoiding leadership: ... A round trip to its fastest peer takes 482 ms
+07:05:19.673 Acquired counter generation 7 in partition 16     (another leader)
+07:05:21.373 Acquired counter generation 7 in partition 11     (the slow leader)
+```
+
+The acquisition took three and a half round trips, and the write's load, commit and own trip explain the rest. A node with round trips of 300 ms now leaves after three samples instead of five, and without standbys.
+That shortens the exposure from about 7 s to 3 s, by calculation, but the second run's waits began within it. They were not traced.
+
+## What stands in the way
+
+- **Slow links.** A handoff needs fewer round trips, or leadership must leave within a second. The latter would also move partitions at every brief delay.
+- **A starved node reports late.** Its own loop ran only every 400 to 650 ms, and its delay read 500 ms while clients had waited for 1 to 2 s, because requests in its sockets are not counted. Followers would have to judge their leader.
+- **Cold application code.** In the realistic schedule on 24 machines, at 945b2bf9, restarted nodes had loaded all releases, and then took three partitions back within 3 to 10 s. They stayed at 98% for over a minute:
+  35 to 40% in the store and 25 to 30% in the worker, against 20 and 10% on their peers, beside two new handler processes. Steps took up to 17.5 s. Two such nodes shed nothing, so their own delay did not show those waits; the reason was not found.
 
 ## Wrong guesses
 
 - **That stalls of 160 ms identify a throttled node.** A healthy node had five in a row while it compiled, and went on probation. The limit stays at 350 ms.
 - **That a long round trip means slow links.** A node's own warm-up caused a probation of 27 s, just when it was the only alternative to the slow node. Steps waited 37 s.
+- **That pools could always lower their own priority on one core.** `pinlog optimize` lowers no other thread, so its replay starved.
