@@ -92,12 +92,14 @@ final class Snapshots {
               content.getStatus(),
               content.getImporting(),
               tasks);
+      Codec codec = definition.getStateCodec();
+      // Without shared collections, each replayed record of the tail would copy the whole state.
       return UserCode.callLogic(
           () ->
               new WorkflowInstance(
                   progress,
                   definition,
-                  definition.getStateCodec().decodeJson(content.getStateJson())));
+                  codec.shareValue(codec.decodeJson(content.getStateJson()), null)));
     } catch (PinlogException e) {
       throw UserCode.addLocation(streamId, snapshot.getPosition(), e);
     }

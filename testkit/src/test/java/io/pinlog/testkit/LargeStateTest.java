@@ -3,6 +3,7 @@ package io.pinlog.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import com.sun.management.ThreadMXBean;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.engine.Inputs;
@@ -10,13 +11,16 @@ import io.pinlog.engine.Release;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.zip.CRC32C;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -159,13 +163,44 @@ class LargeStateTest {
     }
   }
 
+  @Test
+  void replayAfterASnapshotCopiesNoUntouchedElements() {
+    int lineCount = 5000;
+    int recordCount = 200;
+    StreamRecord addLines = createInput(Collections.nCopies(lineCount / 100, 10), 1, false);
+    WorkflowInstance instance = LOGIC.createInstance("large/a");
+    for (int index = 0; index < 100; index++) {
+      instance = ((StepResult.Accepted) instance.executeInput(addLines)).instance();
+    }
+    WorkflowInstance restored = RELEASE.restoreSnapshot(instance.createSnapshot());
+    List<StreamRecord> tail = new ArrayList<>();
+    for (int index = 0; index < recordCount; index++) {
+      var accepted =
+          (StepResult.Accepted) instance.executeInput(createInput(List.of(17), 1, false));
+      instance = accepted.instance();
+      tail.add(accepted.record());
+    }
+
+    ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long startBytes = threads.getCurrentThreadAllocatedBytes();
+    WorkflowInstance replayed = restored.replayRecords(tail, pin -> LOGIC);
+    long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - startBytes;
+
+    assertThat(replayed.getStateJson()).isEqualTo(instance.getStateJson());
+    // The copy of a line allocates over 16 bytes.
+    assertThat(allocatedBytes).isLessThan(16L * lineCount * recordCount);
+  }
+
   private static StreamRecord createInput(Random random) {
+    return createInput(
+        random.ints(1 + random.nextInt(4), 0, OPERATION_COUNT).boxed().toList(),
+        random.nextInt(1_000_000),
+        random.nextInt(8) == 0);
+  }
+
+  private static StreamRecord createInput(List<Integer> operations, int number, boolean fails) {
     String json =
-        "{\"operations\":%s,\"number\":%d,\"fails\":%b}"
-            .formatted(
-                random.ints(1 + random.nextInt(4), 0, OPERATION_COUNT).boxed().toList(),
-                random.nextInt(1_000_000),
-                random.nextInt(8) == 0);
+        "{\"operations\":%s,\"number\":%d,\"fails\":%b}".formatted(operations, number, fails);
     Payload payload =
         Payload.newBuilder()
             .setType("Change")
