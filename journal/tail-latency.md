@@ -36,7 +36,7 @@ We did not trace 0.3.0. It has the same flushes and collectors, so the regressio
 | Each collector thread is pinned to a core | Busy, the mix at 6,500/s: a worker's mean pause fell from 27 to 18 and 20 ms, and p99 from 56 to 36 and 42. With the slices, on the idle machine: 11 to 10 ms, and 7 to 5 for counters |
 | Short slices for the collector and the link, long ones for background work, and niceness for flushes (`ThreadClassifier`, with the row above) | Idle, counters at 75,000/s: the median second's p99 fell from 28 to 21 ms. The mix at 17,000/s: 21 and 24 ms, so no gain. Busy: 7.0% of the mix took over 25 ms before, 5.9% without the niceness, and 1.6% with 10, which scans and marking had too |
 | A store's heap has five times its live data (`StoreHeap`) | Idle, counters: 2.7 pauses a second in the three stores at 75,000/s, against 5.7 at 80,000/s on another machine. No fewer for the mix |
-| Flushes pause, and each replica's interval has its own phase | Not measured yet |
+| Flushes pause, and each replica's interval has its own phase | Busy, the mix at 6,000/s, four alternating pairs: the busiest half second of flushes used 0.26, 0.22, 0.23 and 0.31 cores, against 0.56, 0.41, 0.31 and 0.40. But p99 was 157, 103, 64 and 117 ms against 61, 105, 55 and 78, and followed the machine's p50 of 11 to 19 ms. So no gain in latency is shown. We kept it because on the idle machine, the variants whose seconds had the most flushes had the worst p99 |
 
 Niceness cannot be undone without a privilege, and new threads inherit it. So compilers, followers and the worker's carriers get none: each must catch up after a failover, when the cores are full.
 With niceness 7 on compilers, they were still behind after the warm-up, and the first second at 14,000/s had a p99 of 213 ms, against 57.
