@@ -127,6 +127,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | Entry | Status |
 |---|---|
 | [The promise audit](promise-audit.md) | Holds |
+| [The reproductions of earlier bugs](regression-scripts.md) | Review record |
 | [Review of the changed fault tests](test-review.md) | Review record |
 | [What the fixes of 0.3.0 cost](fix-costs.md) | Measurements |
 | [Simulating the worker](workflow-simulation.md) | Holds |

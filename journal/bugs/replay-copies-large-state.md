@@ -15,3 +15,6 @@ Found by a model tester of handoffs.
 **It returned with shared collections.** They made these steps 17 times cheaper, so the tail again had its full length. But only a live step shared a state's collections, so the replay still copied every item for each record.
 On five saturated cores, the first signal waited 20.7 and 19.8 s on 235f00ab, and 0.4 s on 0.3.0. A restored snapshot is now shared too, which costs one copy of a mutable state for each restore.
 The wait was then 0.5 s in one run, and the engine alone replayed the 1,087 records in 25 to 38 ms of CPU time instead of 2.4 to 5.6 s. The test is `LargeStateTest.replayAfterASnapshotCopiesNoUntouchedElements`.
+
+**Still open.** An iteration turns the list into a plain one, and a replay never shares it again. With one such record at the start of the tail, the engine needs 4.8 to 5.9 s again, against 0.14 s for the live steps (`TailReplayIssueTest`).
+Not tried: sharing the state at every 16th record if `Execution.setState` has visited many objects.
