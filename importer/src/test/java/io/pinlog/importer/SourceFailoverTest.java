@@ -252,7 +252,9 @@ final class SourceFailoverTest extends PostgresTestBase {
         Connection connection = openSession("SELECT 1");
         var _ =
             writers.scheduleWithFixedDelay(
-                () -> catchThrowable(() -> executeSql(connection, sql)),
+                () -> {
+                  var _ = catchThrowable(() -> executeSql(connection, sql));
+                },
                 300L * index,
                 1,
                 TimeUnit.MILLISECONDS);
