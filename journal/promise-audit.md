@@ -289,7 +289,7 @@ The same model ran these on three cores, which are too few to judge the limits o
 | Defect | Outcome |
 |---|---|
 | After two takeovers that reproduce a closed, diverged stream with another state, the finalization passed and its result changed. 1 of 300 random sequences found it; 0.3.0 needs only one takeover | Fixed in 3ab91c18, and checked again |
-| `rollback --to` past those two takeovers changes that result too | A [known issue](../docs/known-issues.md#deploys-and-replay) |
+| `rollback --to` past those two takeovers changes that result too | Fixed in 5532080d, and checked again |
 | A changed case of `LeadershipPolicyTest` hid that a node with a delay of 3 s no longer moved a partition if only one peer had no delay | Fixed in c3f8efaf |
 | A finalization was not refused within 200 s, although both followers had found the mismatch: the slow leader had to find it again | Changed in 3708457e. Not repeated with that logic |
 
@@ -298,6 +298,7 @@ The same model ran these on three cores, which are too few to judge the limits o
 | The new clients alone | 12 faults, 1,249 remote effects, 275 scheduled runs, 156 migrated timers | No violation |
 | `scripts/audit --nodes 3 --small-jvms --faults 5 --seed 470201`, on 752e4441 | 87,124 calls | P6 violated, by up to 9.1 s. P13: the `CRASHING_EFFECTS` trial saw no crash, and was not diagnosed. All else holds |
 | The same with `--seed 470202 --kinds SLOW_NODE,WIPE_DISK,KILL_NODE,KILL_DURING_SPLIT,POWER_OFF`, on 3ab91c18 | 3 faults | **No verdict.** 120 s after `WIPE_DISK`: "Node is unreachable: no response within 2000 ms". All nodes ran, and the new one had led groups for a minute. A build shared the three cores for part of that time |
+| The same seed on 4b7efb38, with no build until the faults had ended | 128,319 calls, 53,273 of them indeterminate | **Failed**, with no loss or wrong answer. P6: up to 30 s. P13: timers 1.2 and 1.6 s late, and again no crash in `CRASHING_EFFECTS`. Two rollouts exceeded 150 s: "Finished REPLAY: 1 streams and 25 records in 86391 ms". P11: 68 waits for a reply exceeded the client's 120 s, although every effect ended once. No migration met a timer |
 | Random takeovers, finalizations, rollbacks and retirements with six faulty releases. Closed workflows must keep their results in queries, searches and archives | 200 sequences, of which 80 began on 0.3.0 | No violation. Before 752e4441, 1 of 60 failed |
 | Takeovers and finalizations that differ on one of 6,001 streams, on one-core nodes whose leader's worker ran under half of the time, with kills, a pause, deletions and a split | 7, on dda2ee73 | Each had the right outcome, in 14 to 27 s |
 | A standby region in a directory: a wiped, a killed and a paused standby node, a killed shipper, splits, a purge, a killed promotion, and a failback. Histories, request IDs, rows, a consumer group, a schedule and erasure were compared | 3 promotions on c6888c3f, 18,416 records | No violation. With one standby node down, a split of the primary prevented the promotion until that node returned, as documented |

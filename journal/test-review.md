@@ -244,6 +244,7 @@ The same model, which wrote none of these changes, also reviewed these:
 | `JvmCacheTest` | Slightly looser: it omits the collector's threads, which are [pinned](tail-latency.md), and does not assert their affinities |
 | `RolloutSimulationTest` | Stricter: it expects exactly the restored shadows among the withdrawn releases, and has two more invariants |
 | `ReleaseScrubTest`, in place of `UnusedReleaseIssueTest` | Stricter: the scrub must still fail for a deployed JAR |
-| `ClosedResultModelTest` | Stricter for takeovers. Looser for `rollback --to`, where it exempts a history that had diverged before. That hides a [known issue](../docs/known-issues.md#deploys-and-replay), which `RollbackTest` shows |
+| `ClosedResultModelTest` | Stricter. For a while it exempted a history that had diverged before a `rollback --to`, which hid a wrong answer. 5532080d fixed that, and removed the exemption |
 | `SlowMachineTest` | Deliberately looser in time: a saturated machine has 50 s instead of 30 to give up its partitions |
+| `scripts/bench history` | Stricter: its baseline is the fastest of three intervals, and a catch-up must also have applied the missed entries |
 | `EntryCacheTest`, `ReplicaReplayTest` | The same assertions, and one more case each |
