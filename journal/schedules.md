@@ -32,3 +32,4 @@ Half of a round's workflows had started after 160 to 510 ms, and the last after 
 
 `ScheduleMachineTest` has each rule in virtual time, and `CronExpressionTest` a year of days in every zone. `ScheduleTest` requires one workflow for every second of 12 schedules,
 through a kill, a split, a pause, a restart of all nodes and a restore. `StoredScheduleTest` has the cut between a run and its workflow.
+`scripts/simulate --jobs` passed seeds 1 to 400, and its six mutants each failed within five seeds. One of them, a timeout taken for a refusal, showed as a refused trigger and not as a missing run.
