@@ -388,6 +388,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A purge missed the stream IDs in a gate's refusal](bugs/purge-misses-unnamed-streams.md)
 - [A pause or a replacement dropped the times that were due](bugs/schedule-edit-drops-due-times.md)
 - [A corrupt JAR that nothing used failed every scrub](bugs/scrub-fails-on-unused-release.md)
+- [A standby accepted tokens that the primary had revoked](bugs/standby-accepts-revoked-token.md)
 - [`unpark` did not run a step that had timed out](bugs/unpark-keeps-cached-timeout.md)
 - [`projection wait` trusted a checkpoint that it had read before a failover](bugs/wait-trusts-a-hung-database.md)
 - [Callers that had timed out kept every client from connecting](bugs/abandoned-connections-fill-the-accept-queue.md)

@@ -23,6 +23,9 @@ public final class Protocol {
 
   public static final String TOKEN_KEY_PREFIX = "token/";
 
+  /** In a token's metadata key, between the hash of the signing key and the revoked name. */
+  public static final String REVOCATION_KEY_INFIX = "/revoked/";
+
   /** The reason of an {@code UNAVAILABLE} that names the groups which lack a revocation. */
   public static final String REVOCATION_INCOMPLETE_REASON = "REVOCATION_INCOMPLETE";
 

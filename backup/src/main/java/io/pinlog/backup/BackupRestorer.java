@@ -303,12 +303,22 @@ public final class BackupRestorer {
       return;
     }
     List<MetadataEntry> entries = listMissingTokenEntries();
-    String callerSuffix = "/revoked/" + TokenRevocations.findCallerName(client).orElse("");
+    String callerSuffix =
+        Protocol.REVOCATION_KEY_INFIX + TokenRevocations.findCallerName(client).orElse("");
     Predicate<MetadataEntry> isCaller = entry -> entry.getKey().endsWith(callerSuffix);
     Parallel.runAll(
         entries.stream().filter(isCaller.negate()).toList(),
         entry -> writeMetadataEntry(entry, /* requiresStandby= */ false));
     TokenRevocations.listCaller(client);
+  }
+
+  /** A standby that shares its key file with the primary must refuse the same tokens. */
+  void restoreRevocations() {
+    Parallel.runAll(
+        listMissingTokenEntries().stream()
+            .filter(entry -> entry.getKey().contains(Protocol.REVOCATION_KEY_INFIX))
+            .toList(),
+        entry -> writeMetadataEntry(entry, /* requiresStandby= */ false));
   }
 
   private boolean hasTokenEntries() {

@@ -91,6 +91,8 @@ public final class StandbyCluster {
         report ->
             report.getProblem().isEmpty()
                 && (report.getLoadedBytes() > 0 || report.getCutTimeMs() > 0));
+    // The nodes copy the later ones.
+    repeatOnConcurrentChange(restorer::restoreRevocations, /* repeatsConflict= */ true);
   }
 
   /** Returns the cut that a promotion would now choose without a final one. Changes nothing. */

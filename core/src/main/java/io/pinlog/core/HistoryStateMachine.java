@@ -26,6 +26,7 @@ import java.io.UncheckedIOException;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.RandomAccess;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -138,6 +139,11 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
 
   /** Called after a transaction has become visible to queries. */
   protected void onCommit() {}
+
+  /** Returns why a revocation that this group has just stored must not be acknowledged. */
+  protected Optional<PinlogException> findRevocationFailure(HistoryTransaction transaction) {
+    return Optional.empty();
+  }
 
   /**
    * Called after an import, a split or a deletion has replaced the state, which invalidates every
@@ -376,7 +382,9 @@ public abstract class HistoryStateMachine implements GroupStateMachine {
       return applyDecodedCommand(
           current, index, new Command.Parsed(request.toBuilder().clearOperation().build()));
     }
-    Response response = revokedTokens.revokeToken(current, getSlots(), request);
+    Response stored = revokedTokens.revokeToken(current, getSlots(), request);
+    Response response =
+        findRevocationFailure(current).map(PinlogException::toResponse).orElse(stored);
     return () -> response;
   }
 

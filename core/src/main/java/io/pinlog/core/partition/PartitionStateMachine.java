@@ -4,6 +4,7 @@ import static io.pinlog.core.partition.Refusals.createRefusal;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestValidator;
 import io.pinlog.api.Slots;
 import io.pinlog.api.Splits;
@@ -265,6 +266,12 @@ public final class PartitionStateMachine extends HistoryStateMachine {
   @Override
   protected boolean areRecordsOrdered() {
     return appliedCatalog != null && !appliedCatalog.getStored().getRestoring();
+  }
+
+  @Override
+  protected Optional<PinlogException> findRevocationFailure(HistoryTransaction transaction) {
+    return PassivePartitions.findRevocationFailure(
+        appliedCatalog == null ? loadCachedState(transaction) : appliedCatalog);
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RestoreCommand;
 import io.pinlog.api.v1.StoredCatalog;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +42,18 @@ public final class PassivePartitions {
         isFollowing(catalog)
             ? STANDBY_MESSAGE
             : "The cluster is being promoted; if `pinlog cluster promote` was interrupted, run it again");
+  }
+
+  /** The final cut may precede a revocation that follows the fence. */
+  static Optional<PinlogException> findRevocationFailure(Catalog catalog) {
+    return Optional.of(catalog.getStored().getFencedBy())
+        .filter(standbyId -> !standbyId.isEmpty())
+        .map(
+            standbyId ->
+                createRefusal(
+                    ErrorCode.CONFLICT,
+                    "The token is revoked only in this cluster, whose standby %s was promoted; repeat the command there",
+                    standbyId));
   }
 
   /** Returns whether it is a standby's partition whose promotion has not begun. */

@@ -124,7 +124,7 @@ public final class ReleaseStore implements ScrubTarget, ReleaseMonitor, AutoClos
         MAINTENANCE_INTERVAL_SECONDS,
         SECONDS);
     maintenanceExecutor.scheduleWithFixedDelay(
-        new StandbyReleases(node, files, collector)::fetchReleases,
+        new StandbyReleases(node, files, collector, new MetadataClient(client))::fetchReleases,
         StandbyReleases.INTERVAL_SECONDS,
         StandbyReleases.INTERVAL_SECONDS,
         SECONDS);

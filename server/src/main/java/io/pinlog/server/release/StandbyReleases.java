@@ -1,12 +1,20 @@
 package io.pinlog.server.release;
 
 import com.google.protobuf.UnsafeByteOperations;
+import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.BackupFile;
+import io.pinlog.api.v1.BackupManifest;
+import io.pinlog.api.v1.MetadataEntry;
 import io.pinlog.api.v1.WriteChunkRequest;
 import io.pinlog.backup.StandbyLocation;
+import io.pinlog.client.Futures;
+import io.pinlog.client.internal.MetadataClient;
 import io.pinlog.server.cluster.ClusterNode;
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -14,7 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * In a standby, stores the JARs of the primary's latest cut on this node, so that a promotion does
- * not have to copy them. Not thread-safe; blocks.
+ * not have to copy them. It also copies that cut's revocations, because the two clusters may share
+ * their token key. Not thread-safe; blocks.
  */
 final class StandbyReleases {
   static final int INTERVAL_SECONDS = 5;
@@ -24,9 +33,13 @@ final class StandbyReleases {
   private final ClusterNode node;
   private final ReleaseFiles files;
   private final ReleaseCollector collector;
+  private final MetadataClient metadata;
+  private final Set<String> copiedRevocationKeys = new HashSet<>();
   private @Nullable StandbyLocation location;
 
-  StandbyReleases(ClusterNode node, ReleaseFiles files, ReleaseCollector collector) {
+  StandbyReleases(
+      ClusterNode node, ReleaseFiles files, ReleaseCollector collector, MetadataClient metadata) {
+    this.metadata = metadata;
     this.node = node;
     this.files = files;
     this.collector = collector;
@@ -41,7 +54,9 @@ final class StandbyReleases {
       } else if (location == null) {
         location = StandbyLocation.openLocation(url.get());
       }
-      for (BackupFile file : location.readLatestCut().getReleaseFilesList()) {
+      BackupManifest cut = location.readLatestCut();
+      copyRevocations(cut);
+      for (BackupFile file : cut.getReleaseFilesList()) {
         collector.markUsed(file.getSha256());
         if (!files.containsRelease(file.getSha256())) {
           files.writeChunk(
@@ -55,6 +70,18 @@ final class StandbyReleases {
       }
     } catch (IOException | RuntimeException e) {
       LOG.debug("Cannot fetch the primary's releases", e);
+    }
+  }
+
+  private void copyRevocations(BackupManifest cut) {
+    for (MetadataEntry entry : cut.getTokenEntriesList()) {
+      String key = entry.getKey();
+      if (key.contains(Protocol.REVOCATION_KEY_INFIX) && !copiedRevocationKeys.contains(key)) {
+        // A conflict means that another node has copied it.
+        Futures.await(
+            metadata.writeUnlessChanged(List.of(entry.toBuilder().clearRevision().build())));
+        copiedRevocationKeys.add(key);
+      }
     }
   }
 }

@@ -78,7 +78,14 @@ record RevocationSender(RequestExecutor client, Function<String, RequestExecutor
             keys.stream()
                 .map(key -> Partitions.callEach(List.of(group), half -> sendCommand(half, key)))
                 .toArray(CompletableFuture<?>[]::new))
-        .handle((_, error) -> error == null ? Optional.empty() : Optional.of(group.getGroupId()));
+        .handle(
+            (_, error) -> {
+              if (error != null && PinlogException.from(error).getCode() == ErrorCode.CONFLICT) {
+                // The partition is fenced, which no repetition changes.
+                throw PinlogException.from(error);
+              }
+              return error == null ? Optional.empty() : Optional.of(group.getGroupId());
+            });
   }
 
   private CompletableFuture<Response> sendCommand(GroupInfo group, String key) {

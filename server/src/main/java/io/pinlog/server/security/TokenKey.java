@@ -47,7 +47,7 @@ final class TokenKey {
 
   /** Returns the prefix of the metadata keys whose presence revokes a token. */
   String getRevocationPrefix() {
-    return metadataPrefix + "/revoked/";
+    return metadataPrefix + Protocol.REVOCATION_KEY_INFIX;
   }
 
   String signToken(Identity identity) {

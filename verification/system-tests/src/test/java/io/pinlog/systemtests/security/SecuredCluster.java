@@ -57,11 +57,7 @@ public final class SecuredCluster {
       authority.createAuthority();
       nodeDirectory = authority.issueNodeCertificate(List.of("localhost"));
       adminToken = Files.readString(authority.getAdminTokenFile()).strip();
-      extension =
-          new ClusterExtension(
-              options ->
-                  configurer.accept(
-                      options.setSecurity(nodeDirectory, createCredentials(adminToken))));
+      extension = createExtension(configurer);
       var tls =
           (JdkSslContext)
               SslContextBuilder.forClient().trustManager(authority.getCaFile().toFile()).build();
@@ -77,6 +73,13 @@ public final class SecuredCluster {
 
   public static SecuredCluster createSingleNode() {
     return new SecuredCluster(options -> options.setNodeCount(1).setPartitionCount(1));
+  }
+
+  /** Returns a cluster with this one's security directory. The test must register it. */
+  ClusterExtension createExtension(Consumer<LocalClusterOptions> configurer) {
+    return new ClusterExtension(
+        options ->
+            configurer.accept(options.setSecurity(nodeDirectory, createCredentials(adminToken))));
   }
 
   /** Returns the name of the error code with which {@code future} fails, or OK. */
