@@ -69,6 +69,18 @@ With a takeover, a zone's restart and a kill after the burst, 2819ed57 stayed wi
 On 96 machines, 2819ed57 marked nodes for stolen time and for saturation. Through a takeover and a rollback, the worst step took 1.85 s. No run without the rules was made there.
 Six healthy nodes were marked while they compiled after their start, so the evidence of CPU use now needs 30 s instead of 10. One such move, to another node that had just restarted, cost 2.5 s.
 
+## Three nodes
+
+`scripts/bench failover --node-cores 1 --heap 1g --streams 30000 --survivor-seconds 0` failed twice at c3f8efaf, on the same five cores. The pause cost 3.5 s with seed 124406720, and 2.1 s in a run whose audit our time limit ended.
+In both, a node without any injected fault had been marked as slow 5 to 9 s earlier, at 70% of the peak, so one survivor led nearly everything:
+
+```
+07:32:56.567 node-2 This node is far slower than its peers: ... 99% of its CPU time, 0% is stolen, and its delay is 500 ms
+07:33:01.110 Fault 1: PAUSE_NODE, target node-3
+```
+
+The evidence of delays and CPU use now needs three peers. The same mistake remains possible among more nodes, where it costs a smaller share of the capacity.
+
 ## Slow links
 
 `scripts/bench faults --kinds SLOW_NODE,SLOW_LINKS --faults 8 --small-jvms --heap 768m --no-import --seed 20270110`, on the same five cores. Both runs failed P6, and lost nothing.
@@ -92,6 +104,7 @@ That shortens the exposure from about 7 s to 3 s, by calculation, but the second
 ## What stands in the way
 
 - **Slow links.** A handoff needs fewer round trips, or leadership must leave within a second. The latter would also move partitions at every brief delay.
+- **A node that is only somewhat slower.** After shedding one of three partitions, it serves 67% of its peers' load, which is no proof. It keeps the rest until its delay reaches 750 ms.
 - **A starved node reports late.** Its own loop ran only every 400 to 650 ms, and its delay read 500 ms while clients had waited for 1 to 2 s, because requests in its sockets are not counted. Followers would have to judge their leader.
 - **Cold application code.** In the realistic schedule on 24 machines, at 945b2bf9, restarted nodes had loaded all releases, and then took three partitions back within 3 to 10 s. They stayed at 98% for over a minute:
   35 to 40% in the store and 25 to 30% in the worker, against 20 and 10% on their peers, beside two new handler processes. Steps took up to 17.5 s. Two such nodes shed nothing, so their own delay did not show those waits; the reason was not found.

@@ -25,6 +25,9 @@ final class SlowMachineDetector {
    */
   static final int MIN_BUSY_CPU_PERCENT = 70;
 
+  /** Without one of three nodes, the failure of another would leave all load to the third. */
+  private static final int MIN_PEER_COUNT = 3;
+
   /** Longer than a flush, a merge or the compilation after a start. */
   private static final long CPU_OBSERVATION_MS = 30_000;
 
@@ -110,9 +113,13 @@ final class SlowMachineDetector {
       spareStartMs = nowMs;
     }
 
+    if (node.peers().size() < MIN_PEER_COUNT) {
+      busierStartMs = nowMs;
+    }
     if (nowMs - busierStartMs >= CPU_OBSERVATION_MS) {
       expiryMs = nowMs + RETENTION_MS;
-    } else if (isDelayPersistent()
+    } else if (node.peers().size() >= MIN_PEER_COUNT
+        && isDelayPersistent()
         && node.delayMillis() < MAX_OWN_DELAY_MS
         && LeaderLoads.isOutpaced(node)) {
       expiryMs =

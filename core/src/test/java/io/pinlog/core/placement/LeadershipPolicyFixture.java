@@ -49,6 +49,10 @@ abstract class LeadershipPolicyFixture {
   final Set<Integer> laggingGroupIds = new HashSet<>();
   final List<Move> moves = new ArrayList<>();
   long entriesPerSecond = 100;
+
+  /** Adds a peer without replicas, which repeats the reports of node C. */
+  boolean hasFourthNode;
+
   long nowMs = -2_000_000;
 
   LeadershipPolicyFixture() {
@@ -89,6 +93,9 @@ abstract class LeadershipPolicyFixture {
   NodeObservation observeNode(long nodeId) {
     Map<Long, LeadershipReport> peers = new HashMap<>();
     decisions.forEach((peerId, decision) -> peers.put(peerId, decision.report()));
+    if (hasFourthNode && peers.containsKey(C)) {
+      peers.put(C + 1, peers.get(C));
+    }
     peers.remove(nodeId);
     List<HostedGroup> groups = new ArrayList<>();
     leaderIds.forEach((groupId, leaderId) -> groups.add(observeGroup(nodeId, groupId, leaderId)));

@@ -69,6 +69,7 @@ final class SlowMachineTest extends LeadershipPolicyFixture {
 
   @Test
   void machineThatAnOrdinaryLoadSaturatesGivesUpItsPartitionsUntilItHasSpareCpuTime() {
+    hasFourthNode = true;
     policies.remove(A);
     cpuPercents.put(A, 95);
     runFor(50_000);
@@ -88,6 +89,16 @@ final class SlowMachineTest extends LeadershipPolicyFixture {
   }
 
   @Test
+  void oneOfThreeNodesIsNotMarkedForItsDelay() {
+    policies.clear();
+    NODE_IDS.forEach(nodeId -> cpuPercents.put(nodeId, 95));
+    runFor(5_000);
+    delays.put(A, 450L);
+    runFor(10_000);
+    assertThat(getDecision(A).report().getSlowMachine()).isFalse();
+  }
+
+  @Test
   void backgroundWorkOfOneNodeMovesNothing() {
     cpuPercents.put(A, 99);
     runFor(300_000);
@@ -96,6 +107,8 @@ final class SlowMachineTest extends LeadershipPolicyFixture {
 
   @Test
   void machineThatKeepsHavingADelayLeadsNothingAlthoughAllCoresAreEquallyBusy() {
+    hasFourthNode = true;
+    OWN_GROUP_IDS.forEach(groupId -> loads.put(groupId, LOAD * 4 / 5));
     policies.clear();
     NODE_IDS.forEach(nodeId -> cpuPercents.put(nodeId, 95));
     runFor(5_000);
@@ -110,6 +123,7 @@ final class SlowMachineTest extends LeadershipPolicyFixture {
 
   @Test
   void slowMachineThatIsElectedPrefersAPeerThatIsWarmingUp() {
+    hasFourthNode = true;
     policies.remove(A);
     cpuPercents.put(A, 95);
     runFor(50_000);
