@@ -46,6 +46,20 @@ A partition's directory had about 125 files in each run, most of them within the
 With both clusters on 3 contended cores, the lag was 3.7 s (highest 9.5 s) at 200 signals/s, and 7.9 s (12.1 s) at 500, where the primary's own p99 was 1.3 s before shipping. Those runs were not profiled.
 Two runs with `--faults` on those cores had no violation: seed 2 with `--outage NONE` served after 18 s, and seed 3 with `REGION` after 27 s. The first run reported 7,762 violations, because the audit did not expect the senders' `SignalDelivered` records and so stopped waiting early.
 
+## An independent test
+
+A model tester used separate processes and a shared directory. Three promotions in a row between clusters of one node (two `complete`, one after the shipper was killed) ran 8,878 signals, with signals between workflows, timers, children, rejections and 681 deletions.
+Between them came killed nodes and shippers, a paused standby, a second shipper, purges, takeovers, rollbacks, and killed and concurrent `promote` commands. A fourth, between clusters of three nodes, followed two splits.
+Histories, repeated requests, sums, a projection, a search's count, the change feed and a replay were exact in each.
+After a lossy promotion, the old primary's later leases, receipt, cursor and epoch were refused. A schedule started each time once, and a purge of the promoted cluster removed the deleted streams that it had loaded.
+
+The finds share a cause: only the partitions were followed and fenced, not the metadata group.
+
+- A standby [accepted revoked tokens](bugs/standby-accepts-revoked-token.md), and a fenced primary acknowledged a revocation. Both are fixed.
+- Open: a `rollback` on a fenced primary gives a waiting deploy a final refusal, and the promoted cluster completes that request ID (2 of 2 runs; before the `rollback`, the caller had no answer for 70 s).
+  To reproduce it, stop the shipper, start `promote --wait 90`, deploy to the fenced primary, start the shipper, and roll back on the primary.
+- Open: a fenced primary acknowledges `token create`. A fence in the metadata group, before the final cut, would close both.
+
 ## Not done
 
 - The primary's p99 rose from about 13 to 21 ms. The standby shared its cores, so the shares of flushes, uploads and following are unknown.
@@ -55,4 +69,4 @@ Two runs with `--faults` on those cores had no violation: seed 2 with `--outage 
 - A full copy of a large state stops the cuts until it ends. So only states of up to 32 MiB are copied again to drop their outdated changes.
 - A follower does not compare its records with the heads, as a restore does, and its store is not scrubbed before the promotion.
 - Nothing tells the primary's leaders to stop watching a location.
-- No run has had a network partition between the primary and the store, a real S3, or a tester other than the author.
+- No run has had a network partition between the primary and the store, or a real S3.
