@@ -69,3 +69,17 @@ Three one-core nodes at 8,000 steps/s, each with another process that takes abou
 
 The CPU cost is unchanged: 136,000 records per core and second in one profiled run on 3 cores, and 165,000 in its last round. In the worker, the digest takes 22%, parsing records 16%, the logic with its JSON 25% and the
 network 12%. The store has 28% of the total. Reaching 300,000 needs all of them halved.
+
+## Reading through the link
+
+One node on four shared cores needed 5.3 µs for a record: SHA-256 0.5, the rest of the digest 0.6, parsing 0.7, the logic with its JSON 0.8, gRPC on both sides 1.0, the store's read 0.6, compilers 0.3, and 0.8 elsewhere.
+The engine alone needs 1.7 to 2.3 µs, with no method above 13%. So the goal of 3.3 µs leaves about 1.3 µs for reading and moving a record, where the kernel alone takes 0.7.
+
+| Attempt | Result |
+|---|---|
+| On one core, a leader reads its replica through the link (kept) | 232,000 and 192,000 records/s against 156,000 and 141,000, in two pairs side by side. With more cores it would occupy the threads of steps |
+| Parsing and replaying 16 or 24 records at a time, to stay in the cache | 3 to 7% in the engine alone, and within the noise of the whole path |
+| Aliasing the page instead of copying each record | 670 B less allocation, and no gain |
+| The default inlining limits; more allocation prefetching | Within the noise |
+
+The goal is still missed. The full scenario on 32 cores gave 135,000, with 26% in the stores.

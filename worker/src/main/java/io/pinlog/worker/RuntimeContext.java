@@ -298,7 +298,7 @@ final class RuntimeContext implements WorkerContext {
                 stream -> HistoryReplayer.createStart(stream.streamId(), stream.release())),
             (index, page, runner) -> startPreparation(preparations.get(index), page, runner),
             baselinesByHead);
-    return replayer.runCalls(
+    return replayer.runFinalCalls(
         runner -> results.stream().map(result -> createSummary(result, runner)).toList());
   }
 

@@ -112,7 +112,7 @@ public final class ComparingReplayer {
         replays.stream()
             .map(replay -> alignHeads(replay, baselines.get(replay.getHead().getStreamId())))
             .toList();
-    return replayer.runCalls(
+    return replayer.runFinalCalls(
         runner ->
             alignedReplays.stream()
                 .map(

@@ -186,6 +186,16 @@ public final class HistoryReplayer {
     }
   }
 
+  /**
+   * Runs the short calls that follow a batch's replay. They are throttled only on one core: each
+   * counts as a page, which would triple the duration of a large node's job.
+   */
+  public <T> T runFinalCalls(Function<LogicRunner, T> caller) {
+    return Runtime.getRuntime().availableProcessors() == 1
+        ? runCalls(caller)
+        : watchdog.runCalls(caller);
+  }
+
   public static HistoryStart createStart(String streamId, ByteString release) {
     return HistoryStart.newBuilder().setStreamId(streamId).setRelease(release).build();
   }

@@ -20,7 +20,7 @@ public final class ReplayThrottle implements Executor {
   private static final long NOMINAL_PAGE_NANOS = 2_000_000;
 
   /** A longer page has probably waited, for a download or for logic that timed out. */
-  private static final long MAX_PAGE_NANOS = 100_000_000;
+  private static final long MAX_PAGE_NANOS = 50_000_000;
 
   /** Leaves replay a tenth of the time, so jobs advance on a saturated machine too. */
   static final long MAX_INTERVAL_NANOS = 10 * NOMINAL_PAGE_NANOS;
@@ -48,7 +48,7 @@ public final class ReplayThrottle implements Executor {
 
   private static final int MAX_IDLE_CORE_PERCENT = 85;
 
-  /** From this mean latency of appends, the interval is at least the maximum one. */
+  /** From this mean latency of appends on one core, the interval is at least the maximum one. */
   private static final long MIN_SEVERE_LATENCY_NANOS = 300_000_000;
 
   /** Requests wait this long in the store only if the worker has a full window. */
@@ -105,7 +105,7 @@ public final class ReplayThrottle implements Executor {
 
   public synchronized void recordAppend(long startNanos, long nowNanos) {
     closeWindow(nowNanos);
-    // Slow appends end in bursts, so a window without one does not show that the node is idle.
+    // Slow appends end in bursts, so a window without one does not show that a single core is idle.
     activityEndNanos = nowNanos + Math.max(MIN_ACTIVITY_NANOS, 4 * (nowNanos - startNanos));
     latencySumNanos += nowNanos - startNanos;
     queueDelaySumNanos += queueDelayNanos;
@@ -157,7 +157,7 @@ public final class ReplayThrottle implements Executor {
       if (hasOneCore && cpuPercent <= MAX_IDLE_CORE_PERCENT) {
         intervalNanos = Math.min(intervalNanos, IDLE_CORE_INTERVAL_NANOS);
       }
-    } else if (nowNanos - activityEndNanos >= 0) {
+    } else if (!hasOneCore || nowNanos - activityEndNanos >= 0) {
       intervalNanos = 0;
     }
     windowStartNanos = nowNanos;
@@ -178,7 +178,7 @@ public final class ReplayThrottle implements Executor {
       baselineNanos += CONGESTED_BASELINE_WEIGHT * (meanNanos - baselineNanos);
     }
     boolean isCongested = meanNanos > baselineNanos + Math.max(toleranceNanos, baselineNanos / 2);
-    if (meanNanos >= MIN_SEVERE_LATENCY_NANOS) {
+    if (hasOneCore && meanNanos >= MIN_SEVERE_LATENCY_NANOS) {
       return isCongested ? SEVERE_INTERVAL_NANOS : MAX_INTERVAL_NANOS;
     } else if (queueDelaySumNanos / appendCount > MAX_QUEUE_DELAY_NANOS) {
       return MAX_INTERVAL_NANOS;

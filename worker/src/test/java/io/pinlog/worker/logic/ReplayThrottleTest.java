@@ -64,6 +64,7 @@ class ReplayThrottleTest {
 
   @Test
   void windowWithoutAnAppendKeepsTheIntervalWhileSlowAppendsMayBeInFlight() {
+    throttle = new ReplayThrottle(new SystemEnvironment(), 1);
     runWindows(10, 5);
     runWindows(10, 200);
 
@@ -74,7 +75,15 @@ class ReplayThrottleTest {
   }
 
   @Test
-  void verySlowAppendsLimitReplayEvenAsTheBaseline() {
+  void verySlowAppendsBecomeTheBaselineOnSeveralCores() {
+    runWindows(10, 5);
+    assertThat(runWindows(3, 600)).isEqualTo(ReplayThrottle.MAX_INTERVAL_NANOS);
+    assertThat(runWindows(1_000, 600)).isLessThan(100_000);
+  }
+
+  @Test
+  void verySlowAppendsLimitReplayOnOneCoreEvenAsTheBaseline() {
+    throttle = new ReplayThrottle(new SystemEnvironment(), 1);
     runWindows(10, 5);
     assertThat(runWindows(3, 600)).isEqualTo(ReplayThrottle.SEVERE_INTERVAL_NANOS);
     assertThat(runWindows(1_000, 600)).isEqualTo(ReplayThrottle.MAX_INTERVAL_NANOS);
@@ -82,6 +91,7 @@ class ReplayThrottleTest {
 
   @Test
   void overloadedCoreReplaysTwoPagesASecond() {
+    throttle = new ReplayThrottle(new SystemEnvironment(), 1);
     runWindows(10, 5);
     for (int pageCount = 0; pageCount < 50; pageCount++) {
       throttle.recordPage(300_000_000);
