@@ -181,11 +181,17 @@ The restarts are much better than with 0.2.0 for a typical client (2.8 and 3.6 s
 |---|---|
 | 400 | [Where does the time go](time-budget.md) in each phase, and which machines finish last? Do the two new leadership rules hold among real slow machines? Does the floor wait as long on the same machines? |
 | 1,000 | Is nothing lost, and what is the worst step, with 30M workflows at 1M steps/s through a takeover, a rollback and a killed zone? |
+| 96 | Do paced clients, the rules for slow machines and the new takeover work on real hosts, before 1,000 nodes are paid for? |
+| 24, realistic | Do one-core machines carry the mix, which has never started on them? |
 | 24 | What does a node serve under the same load for each node, as the base of that run's throughput? |
 
 | Nodes | Answer |
 |---|---|
 | 400 | [The table](time-budget.md), and [the plot](fleet-latency.svg). Every audit and readiness check passed, and the cutover kept its limit. The first 0.3.0 zone's stop cost 1.5 s, so the earlier 8 s were not its rule. Steps still miss the limit, where the host steals most of a machine's CPU time. The floor had 1.07 s in 54 s |
+| 96, two on each machine | Yes: 34M writes audited, and 1.9 s until the kill, whose returning nodes cost 2.6 s. The takeover took 125 s with 37% of the CPU time idle, and its estimate swung from 26 s to two days. The CPU rule marked six nodes that were still compiling. All three were changed before the next run |
+| 24, realistic | Until a zone returns. With 520 releases, because 1,040 would have needed 17 minutes, a takeover and a lost node cost under 1 s. After the power failure, returning leaders cost 17.5 s. The counters' 2.9M writes were audited. **The mix was not:** its audit ran out of memory, because two generators with 10 GB heaps shared 16 GB |
+| 1,000, four on each machine | The cluster formed in 33 s, and 484M writes were audited without a violation. The limit is missed; see [the table](time-budget.md#1000-nodes-commit-3ab91c18) |
+| 24, four on each machine | It served all 3,000 steps/s a node that were offered, so its capacity is higher, and the ratio of 93% is only an upper bound on that of the capacities |
 
 ## The control plane at 1,000 nodes
 

@@ -49,8 +49,37 @@ The previous run, on other machines and without two leadership rules, had 28 s a
 
 | Finding | Kind | Work |
 |---|---|---|
-| The takeover is 40 times its limit. Two thirds of it are tail, and machines idle before that | Tail, and waiting | [Repeat a slow leader's replay on its followers](takeover.md), replay a long history once, and open the throttle |
-| Leaders with stolen CPU time are the whole miss of 2 s on the servers | Tail | [Hand partitions off at the first sign](gray-failures.md) |
-| A load machine spends 200 µs on a step, mostly on its packets | Busy | Pace the connections of a client with many, before 1,000 nodes |
-| The cutover is mostly its start and end | Waiting | Trace both |
+| The takeover is 40 times its limit. Two thirds of it are tail, and machines idle before that | Tail, and waiting | Repeat a slow leader's replay on its followers, replay a long history once, and open the throttle |
+| Leaders with stolen CPU time are the whole miss of 2 s on the servers | Tail | [Hand partitions off at the first sign](slow-machines.md) |
+| A load machine spends 200 µs on a step, mostly on its packets | Busy | [Pace the connections](many-connections.md) of a client with many, before 1,000 nodes |
+| The cutover is mostly its start and end | Waiting | Not done |
 | A restart is 20 times its limit | Busy | None. No step waits for it, and the warm-up is what keeps returning leaders under 2 s |
+
+## 1,000 nodes, commit 3ab91c18
+
+One run after that work, with 30M workflows at 1M steps/s, and [its plot](fleet-1000-latency.svg). No more than 500 machines were available, so 250 machines of four cores each had four pinned nodes of one zone.
+Thirty machines of eight cores made the load. The 400-node schedule was not run again.
+
+| Phase | Took | Limit | Half | 90% | Last | Computing | Sending | Disk wait | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|---|---|
+| A step, without a fault | p50 110 ms; a typical client's p99 184 ms | 54 and about 200 ms | | | 19 s | 20% | 19% | 0% | 8% | 53% |
+| A step, at 3M offered a second | p50 143 ms, p99 4.6 s; 2.79M served | Not measured | | | 11.7 s | 25% | 20% | 0% | 10% | 45% |
+| Takeover, by node | 123 s | 2.6 s | 27 s | 45 s | 109 s | 40% | 22% | 0% | 6% | 32% |
+| Rollback | 8 s | 0.6 s | Not recorded | | | 20% | 19% | 1% | 11% | 49% |
+| A zone killed for 10 s, until ready | 117 s | 14 s | 64 s | 84 s | 117 s | 62% | 16% | 0% | 4% | 18% |
+
+The limits are counted as above: 185M records on the idle 53% of 1,000 cores, and the floor's median client, over 30 s. The floor sends a packet for each step, which overloads the load machines, so it is no lower bound here.
+
+| Finding | Evidence |
+|---|---|
+| Six of the 30 clients had steps of 4.9 to 81 s at 1M steps/s, so the p99 of all steps was 17 to 74 s. The others' worst stayed under 2.5 s, and the median client's was 1.8 s | The host stole 18 to 56% of those six machines' CPU time on average, and their requests waited before they were sent. The floor did not finish within 75 s on four of them, and on one other |
+| The takeover's tail is no shorter in proportion: 90% after 45 s, the last after 109 s. It has 2.5 times the records, with 3.3 times the load on each node | The last nodes were 84% busy, and their partitions of 100,000 records took 95 to 103 s. Why their followers did not finish those sooner was not traced. On 24 nodes with the same load each, it took 40 s |
+| Until the 90%, a third of the CPU time is still idle | The throttle follows the latency of appends, which slow followers raise |
+| At 3M steps/s, every client waited 5 s or more, for one node | It was 98% busy, had 3.7 s of collections in 10 s, and kept its partitions. The median node was half idle, so placement is the limit |
+| 476 nodes called themselves far slower than their peers at some time, and 163 finished no partition's replay | The steal rule fires often on these hosts. No step at 1M/s waited over 2 s for eight or more clients at once; the cost of the moves was not isolated |
+
+## What stands in the way
+
+- **A client on a starved machine.** No server can help it. It is most of the worst figures in both runs.
+- **The takeover is 47 times its limit.** Replay gets a small share of a busy node by design, so that steps do not wait. The tail needs idle machines to take a share of a partition's streams, instead of repeating all of them.
+- **A restarted node is cold.** It needs 80 s to be ready under load, and still has not compiled the applications' code: the realistic schedule had [steps of 17.5 s](slow-machines.md#what-stands-in-the-way).
