@@ -79,7 +79,8 @@ In both, a node without any injected fault had been marked as slow 5 to 9 s earl
 07:33:01.110 Fault 1: PAUSE_NODE, target node-3
 ```
 
-The evidence of delays and CPU use now needs three peers. The same mistake remains possible among more nodes, where it costs a smaller share of the capacity.
+The evidence of delays and CPU use now needs three peers. One more run of that seed passed, with 0.9 s for the pause and 0.4 s for the kill, but its peak was 19,937 steps/s instead of 26,752, so it proves little.
+The same mistake remains possible among more nodes, where it costs a smaller share of the capacity.
 
 ## Slow links
 
