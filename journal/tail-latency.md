@@ -27,7 +27,7 @@ The servers used 4.4 to 5.1 of their 6 cores. The worker's threads waited for a 
   flush and merge threads used 1.3 s of CPU time, and a worker sent nothing for 155 ms. A busy stream then needs several slow rounds, because it has one append in flight.
 - A store's heap stayed at 320 to 500 MB of 3 GB. Its head caches kept that above G1's marking threshold, so cycles followed each other, with a remark pause of 12 ms each.
 
-We did not trace 0.3.0. It has the same flushes and collectors, so the regression is probably the rounds' 4 ms together with the chance that a trial of 1.5 s meets a flush.
+We did not trace 0.3.0. It has the same flushes and collectors, and a p50 that is 3 ms lower. So the regression is probably those 3 ms, together with the chance that a trial of 1.5 s meets a flush.
 
 ## Changes
 
@@ -55,6 +55,22 @@ With niceness 7 on compilers, they were still behind after the warm-up, and the 
 | Short slices for carriers, and the worker's output at least every 4 ms | Counters: 2.0% over 25 ms against 3.1%. The mix: 6.7% against 0.9%, in seconds with more flushes. Unproven, so not kept |
 
 Three clusters side by side on 32 cores were useless for the tail again: the host withheld 460 s of CPU time in 290 s.
+
+## Result: the goals are missed, and no gain is shown
+
+Release 0.3.0 and commit dd94df3b alternated on an idle machine: `steps --mix --seconds 10` three times, and `steps --seconds 6` once. Every audit passed.
+
+| | 0.3.0 | Now | Ratio | Before these changes, on another machine | Goal |
+|---|---|---|---|---|---|
+| Mix at a p99 of 25 ms | 7,734, 8,472, 5,363 | 13,143, 7,879, 10,400 | 1.3 | 1.8 | 5.5 |
+| Mix, peak | 30,936, 33,889, 34,330 | 35,050, 36,022, 36,980 | 1.06 | 1.2 | 2.7 |
+| Counters at a p99 of 25 ms | 63,244, with a p50 of 5.9 ms | 51,741, with 8.9 ms | **0.82** | 0.75 | 2.7 |
+| Counters, peak | 119,049 | 127,364 | 1.07 | 1.1 | 2 |
+| The mix's CPU time from 7,700 to 8,800/s, µs | 566 to 712 | 385 to 423 | | 430 | 150 |
+
+The counters' regression remains. The mix's ratios are lower than before. The two builds did not alternate, other changes lie between them, and two slow trials at one rate halve a search's result,
+so we cannot tell whether these changes cost anything. One suspicion: flushes that are spread out touch every trial, while synchronized ones spoiled one in four, which the search forgives.
+`deploy` was not compared with and without them. Its two runs that had them failed, on a host that withheld 577 and 1,195 s of CPU time.
 
 ## What stands in the way
 
