@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.systemtests.ClusterExtension;
+import io.pinlog.systemtests.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -78,6 +79,17 @@ class StandbyTokenTest {
 
     assertThat(revocation.exitCode()).isNotZero();
     assertThat(revocation.errorOutput()).contains("CONFLICT", "was promoted");
+  }
+
+  @Test
+  @KnownIssue(symptom = "exit code of `token create` on a fenced primary")
+  void fencedPrimaryAcknowledgesNoTokenThatThePromotedClusterLacks() {
+    CliProcess.Result creation =
+        PRIMARY.runCommand(PRIMARY.adminToken, "token", "create", "late", "--role", "admin");
+
+    assertThat(creation.exitCode())
+        .as("exit code of `token create` on a fenced primary")
+        .isNotZero();
   }
 
   private static CliProcess.Result runOnStandby(String token, String... arguments) {
