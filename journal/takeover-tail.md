@@ -41,6 +41,7 @@ If every replica is saturated, nothing helps: at half speed the takeover took 10
   We suspect the one-core rules, which at first applied to every node: three throttled calls for each batch instead of one give 310 s at a tenth of the time. An audit on three saturated cores also had a job of 25 records that took 86 s.
   Those rules now apply to one core only. **That is unverified:** one node with 300,000 streams on four cores needed 20 s with them and 18 s without the two calls, and was never overloaded.
   The full-size run then passed once on a quiet host: 26 s, and a worst step of 151 ms. The host and the throttle both changed, so the cause stays open.
+  The failed run's 7.4M violations were probably refusals: `bench steps` on a disk of 3 GB had 1.65M, all `DISK_FULL`, and its audit found all 830,389 acknowledged writes.
 - A thirtieth of the time without a limit on the pause stopped a takeover on an overloaded core, where a page's duration is mostly waiting.
 - A leader at first ignored a replica's failures, which delayed a refusal by minutes. It now replays that stream at once.
 - A replay thread at a low priority would get exactly the idle time. It was not built: a carrier thread that it happens to start would inherit the priority, and cannot raise it.

@@ -248,3 +248,5 @@ The same model, which wrote none of these changes, also reviewed these:
 | `SlowMachineTest` | Deliberately looser in time: a saturated machine has 50 s instead of 30 to give up its partitions |
 | `scripts/bench history` | Stricter: its baseline is the fastest of three intervals, and a catch-up must also have applied the missed entries |
 | `EntryCacheTest`, `ReplicaReplayTest` | The same assertions, and one more case each |
+| `JvmCacheTest` | As strict for the compilers, which it tests. It omits the collector's threads, which are now pinned on purpose |
+| `SlowMachineTest`, with a fourth node | Deliberately narrower: one of three nodes is no longer marked for its delay, and a new case asserts that |
