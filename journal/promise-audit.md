@@ -328,3 +328,8 @@ Not tried: a standby with S3, security or a rival standby, and `projection wait`
 | P10: an effect that is decided again can get another key | No: a known issue | No proof is written down |
 | P12: `--keep` beyond the last deploy | Yes | No. It refuses an ambiguous command, and changes no outcome |
 | P6: an upgrade and a cutover on 400 machines, and releases that a successor has not loaded | Not measured, and a known issue | No. These are open bugs |
+
+### The audit of the last product changes
+
+Seed 1208056341 had 33 faults and 701,377 invocations on five nodes and 16 cores, beside other tests. Only P6 failed: 5.1 s between a paused worker and a one-way link, and for imported streams 4.5 s during a latent corruption and 2.5 s in a move.
+None is traced. One handoff job took 5.5 s for 363 records. The restored cluster's node was killed by mistake and restarted, and its checks then passed.
