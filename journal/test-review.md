@@ -251,3 +251,4 @@ The same model, which wrote none of these changes, also reviewed these:
 | `JvmCacheTest` | As strict for the compilers, which it tests. It omits the collector's threads, which are now pinned on purpose |
 | `SlowMachineTest`, with a fourth node | Deliberately narrower: one of three nodes is no longer marked for its delay, and a new case asserts that |
 | `TransferSimulationTest` | **Looser, and not reviewed.** Seed 46 began to fail after the last changes to the replay throttle, leadership and standbys; the throttle's timing probably changed the run. It leaves a migrated stream parked. The cause was not found in time, so that seed is an expected failure with a known issue |
+| `LargeStateIssueTest` | **Looser, and not reviewed.** One of its two cases passed in each of two runs, after failing as expected an hour earlier; the reason is unknown. A run without the bug now counts as skipped, and another symptom still fails |

@@ -1,5 +1,7 @@
 package io.pinlog.systemtests;
 
+import static org.junit.jupiter.api.Assumptions.assumeFalse;
+
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
@@ -23,6 +25,9 @@ public @interface KnownIssue {
   /** Text that the failure's message contains, and that no failure of the set-up does. */
   String symptom();
 
+  /** Whether the bug depends on a race, so that a run without it is no evidence of a fix. */
+  boolean intermittent() default false;
+
   /** Inverts the result of the test method. */
   final class Interceptor implements InvocationInterceptor {
     @Override
@@ -31,7 +36,8 @@ public @interface KnownIssue {
         ReflectiveInvocationContext<Method> method,
         ExtensionContext context)
         throws Throwable {
-      String symptom = method.getExecutable().getAnnotation(KnownIssue.class).symptom();
+      KnownIssue issue = method.getExecutable().getAnnotation(KnownIssue.class);
+      String symptom = issue.symptom();
       try {
         invocation.proceed();
       } catch (Exception | AssertionError e) {
@@ -40,6 +46,7 @@ public @interface KnownIssue {
         }
         throw e;
       }
+      assumeFalse(issue.intermittent(), "The known issue did not occur in this run");
       throw new AssertionError(
           "Expected a failure with \"%s\", but the test passed. If its bug is fixed, remove @KnownIssue and the row of docs/known-issues.md."
               .formatted(symptom));

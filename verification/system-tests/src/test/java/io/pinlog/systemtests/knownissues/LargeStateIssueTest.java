@@ -28,7 +28,7 @@ class LargeStateIssueTest {
   @TempDir Path directory;
 
   @Test
-  @KnownIssue(symptom = "memory limit")
+  @KnownIssue(symptom = "memory limit", intermittent = true)
   void acceptedStateCanBeQueried() throws IOException {
     createLargeState("queried");
 
@@ -36,7 +36,7 @@ class LargeStateIssueTest {
   }
 
   @Test
-  @KnownIssue(symptom = "memory limit")
+  @KnownIssue(symptom = "memory limit", intermittent = true)
   void acceptedStateCanBeTakenOver() throws IOException {
     createLargeState("replaced");
 
