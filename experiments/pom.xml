@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.pinlog</groupId>
     <artifactId>pinlog-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>pinlog-experiments</artifactId>
   <description>Designs that lost a comparison. Not on the server's class path.</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.pinlog</groupId>
     <artifactId>pinlog-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>pinlog-local-cluster</artifactId>
   <description>Clusters on one machine, and the demo's load and legacy database.</description>

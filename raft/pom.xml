@@ -5,7 +5,7 @@
   <parent>
     <groupId>io.pinlog</groupId>
     <artifactId>pinlog-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>pinlog-raft</artifactId>
   <description>Consensus without I/O.</description>

@@ -1,4 +1,4 @@
-# Build in an unpacked distribution: docker build --tag pinlog:0.4.0 --file examples/kubernetes/Dockerfile .
+# Build in an unpacked distribution: docker build --tag pinlog:0.5.0 --file examples/kubernetes/Dockerfile .
 FROM eclipse-temurin:25-jdk
 RUN useradd --system --uid 7400 --user-group --home-dir /var/lib/pinlog pinlog
 COPY bin /opt/pinlog/bin

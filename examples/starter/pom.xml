@@ -7,7 +7,7 @@
   <version>1</version>
 
   <properties>
-    <pinlog.version>0.4.0</pinlog.version>
+    <pinlog.version>0.5.0</pinlog.version>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <!-- A release is identified by its SHA-256, so equal sources should give an equal JAR. -->

@@ -1,4 +1,4 @@
-image: pinlog:0.4.0
+image: pinlog:0.5.0
 
 # Creates the cluster. Set it only for the first installation.
 initialize: false

@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>io.pinlog</groupId>
   <artifactId>pinlog-debezium-baseline</artifactId>
-  <version>0.4.0</version>
+  <version>0.5.0</version>
   <packaging>pom</packaging>
   <description>The class path of the programs beside it. It is not part of the build; scripts/bench import and scripts/test-debezium resolve it.</description>
   <properties>

@@ -17,19 +17,22 @@ public final class FeatureLevels {
   /** The level of the format and state machine changes of release 0.3.0. */
   public static final int THIRD_LEVEL = 3;
 
-  /** The level of every format and state machine change since release 0.3.0. */
+  /** The level of the format and state machine changes of release 0.4.0. */
   public static final int FOURTH_LEVEL = 4;
+
+  /** The level of every format and state machine change since release 0.4.0. */
+  public static final int FIFTH_LEVEL = 5;
 
   /** How data of a level below this build's reaches that level. */
   public static final String UPGRADE_STEPS =
       "start every node with release 0.3.0, run `pinlog cluster finalize-upgrade`, wait until `pinlog cluster status` is healthy, and stop each node with SIGTERM before it starts this release";
 
-  /** A build implements its own level and the previous one. */
+  /** This build implements its own level, and those of the releases that it upgrades directly. */
   public static final BuildInfo CURRENT_BUILD =
       BuildInfo.newBuilder()
           .setVersion(readVersion())
           .setMinFeatureLevel(THIRD_LEVEL)
-          .setMaxFeatureLevel(FOURTH_LEVEL)
+          .setMaxFeatureLevel(FIFTH_LEVEL)
           .build();
 
   private FeatureLevels() {}
@@ -68,11 +71,25 @@ public final class FeatureLevels {
 
   /** Throws {@code CONFLICT} if {@code level} is too low for {@code operation}. */
   public static void requireFourthLevel(int level, String operation) {
-    if (level < FOURTH_LEVEL) {
+    requireLevel(FOURTH_LEVEL, level, operation, ", or return every node to release 0.3.0");
+  }
+
+  /** Throws {@code CONFLICT} if {@code level} is too low for {@code operation}. */
+  public static void requireFifthLevel(int level, String operation) {
+    requireLevel(FIFTH_LEVEL, level, operation, "");
+  }
+
+  /** Returns the first release that implements {@code level}, which is at least the third. */
+  public static String getFirstRelease(int level) {
+    return "0.%d.0".formatted(level);
+  }
+
+  private static void requireLevel(int minLevel, int level, String operation, String alternative) {
+    if (level < minLevel) {
       throw new PinlogException(
           ErrorCode.CONFLICT,
-          "%s: expected feature level %d, found %d. Upgrade every node and run `pinlog cluster finalize-upgrade`, or return every node to release 0.3.0"
-              .formatted(operation, FOURTH_LEVEL, level));
+          "%s: expected feature level %d, found %d. Upgrade every node and run `pinlog cluster finalize-upgrade`%s"
+              .formatted(operation, minLevel, level, alternative));
     }
   }
 

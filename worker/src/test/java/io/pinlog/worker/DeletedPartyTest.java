@@ -118,7 +118,7 @@ class DeletedPartyTest extends WorkerTestBase {
   private String readCopiedEntries() {
     var query =
         BackupQuery.newBuilder()
-            .setClientFeatureLevel(FeatureLevels.FOURTH_LEVEL)
+            .setClientFeatureLevel(FeatureLevels.FIFTH_LEVEL)
             .setReadImportEntries(TableEntry.getDefaultInstance());
     return Futures.await(partition.execute(Request.newBuilder().setBackupQuery(query).build()))
         .toString();

@@ -41,7 +41,7 @@ final class TestPartition implements RequestExecutor, AutoCloseable {
   private final PartitionStateMachine stateMachine =
       new PartitionStateMachine(historyStore, Slots.ALL);
   private final List<TestWorker> workers = new CopyOnWriteArrayList<>();
-  volatile int featureLevel = FeatureLevels.FOURTH_LEVEL;
+  volatile int featureLevel = FeatureLevels.FIFTH_LEVEL;
   volatile int initialFeatureLevel;
   private volatile TestWorker leader;
   private long logIndex;

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * docs/internals/formats/store.md lists the keys and values.
  *
  * <p>An ID and its {@link Split} are part of the disk format. IDs below 15 are internal to the
- * store, and those from 64 to 126 need feature level 4.
+ * store, and those from 64 to 126 need feature level 4. Those from 87 to 99 need level 5.
  */
 @SuppressWarnings("ImmutableEnumChecker") // Protobuf parsers are stateless.
 public enum Table {
@@ -146,6 +146,8 @@ public enum Table {
   public static final int NO_SLOT = -1;
 
   private static final int FIRST_FOURTH_LEVEL_ID = 64;
+  private static final int FIRST_FIFTH_LEVEL_ID = 87;
+  private static final int LAST_FIFTH_LEVEL_ID = 99;
   private static final @Nullable Table[] TABLES_BY_ID = new Table[Byte.MAX_VALUE];
 
   static {
@@ -184,7 +186,14 @@ public enum Table {
   /** Returns whether a restore at {@code featureLevel} accepts the entries of this table. */
   public boolean isRestoredAt(int featureLevel) {
     return (backup == Backup.COPIED || backup == Backup.FULL_ONLY)
-        && (id < FIRST_FOURTH_LEVEL_ID || featureLevel >= FeatureLevels.FOURTH_LEVEL);
+        && featureLevel >= getMinFeatureLevel();
+  }
+
+  private int getMinFeatureLevel() {
+    if (id >= FIRST_FIFTH_LEVEL_ID && id <= LAST_FIFTH_LEVEL_ID) {
+      return FeatureLevels.FIFTH_LEVEL;
+    }
+    return id >= FIRST_FOURTH_LEVEL_ID ? FeatureLevels.FOURTH_LEVEL : 0;
   }
 
   /** Returns whether a backup of feature level 4 copies the entries. It holds the catalog apart. */

@@ -31,7 +31,7 @@ final class TableBackup {
       throw createRefusal(
           ErrorCode.UNKNOWN_VERSION,
           "Expected `pinlog backup create` of release %s or later, found an older one, whose backup would be incomplete",
-          level == FeatureLevels.THIRD_LEVEL ? "0.3.0" : "0.4.0");
+          FeatureLevels.getFirstRelease(level));
     }
   }
 

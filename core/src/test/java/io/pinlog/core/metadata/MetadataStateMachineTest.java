@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 final class MetadataStateMachineTest {
   private final MetadataStateMachine stateMachine =
       new MetadataStateMachine(new InMemoryHistoryStore());
-  private int featureLevel = FeatureLevels.FOURTH_LEVEL;
+  private int featureLevel = FeatureLevels.FIFTH_LEVEL;
 
   @Test
   void commandWritesEveryEntryOrNone() {

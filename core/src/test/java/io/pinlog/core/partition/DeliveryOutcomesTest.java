@@ -113,7 +113,7 @@ class DeliveryOutcomesTest extends PartitionFixture {
             .addAllImportEntries(
                 queryBackup(
                         BackupQuery.newBuilder()
-                            .setClientFeatureLevel(FeatureLevels.FOURTH_LEVEL)
+                            .setClientFeatureLevel(FeatureLevels.FIFTH_LEVEL)
                             .setReadImportEntries(TableEntry.getDefaultInstance()))
                     .getImportEntriesList());
 

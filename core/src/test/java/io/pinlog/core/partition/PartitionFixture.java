@@ -58,7 +58,7 @@ abstract class PartitionFixture {
   PartitionStateMachine machine = new PartitionStateMachine(store, Slots.ALL);
 
   /** The level of the next entries. A partition never returns to a lower one. */
-  int featureLevel = FeatureLevels.FOURTH_LEVEL;
+  int featureLevel = FeatureLevels.FIFTH_LEVEL;
 
   private int handoffCount;
 

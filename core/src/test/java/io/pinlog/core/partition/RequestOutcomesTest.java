@@ -153,7 +153,7 @@ class RequestOutcomesTest extends PartitionFixture {
     applySuccessfully(createRefusal(CLAIM, "refused", "reason", TIME_MS));
     var query =
         BackupQuery.newBuilder()
-            .setClientFeatureLevel(FeatureLevels.FOURTH_LEVEL)
+            .setClientFeatureLevel(FeatureLevels.FIFTH_LEVEL)
             .setReadImportEntries(TableEntry.getDefaultInstance());
     List<TableEntry> entries =
         machine

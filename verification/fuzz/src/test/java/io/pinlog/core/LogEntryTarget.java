@@ -53,7 +53,7 @@ public final class LogEntryTarget implements FuzzTarget {
     RequestBatch entry =
         RequestBatch.newBuilder()
             .setFormatVersion(Protocol.FORMAT_VERSION)
-            .setFeatureLevel(FeatureLevels.FOURTH_LEVEL)
+            .setFeatureLevel(FeatureLevels.FIFTH_LEVEL)
             .addRequests(request)
             .build();
     Response response =

@@ -45,7 +45,7 @@ class ClusterReaderTest {
             .build();
 
     assertThatThrownBy(() -> await(cluster.getClient().execute(query)))
-        .hasMessageContaining("of release 0.4.0 or later");
+        .hasMessageContaining("of release 0.5.0 or later");
   }
 
   @Test

@@ -59,7 +59,7 @@ final class ModelCluster implements RequestExecutor {
   }
 
   final StoreClient store = new StoreClient(this);
-  int featureLevel = FeatureLevels.FOURTH_LEVEL;
+  int featureLevel = FeatureLevels.FIFTH_LEVEL;
   private final Map<Integer, Partition> partitions = new TreeMap<>();
   private final Map<Integer, OwnedApplication> ownerships = new TreeMap<>();
   private long nanoTime;

@@ -71,10 +71,10 @@ class BackupFailureTest extends BackupTestBase {
     new ChecksummedFile(files, "000003.manifest", 3)
         .saveContent(
             BackupManifest.parseFrom(manifest).toBuilder()
-                .setFeatureLevel(5)
+                .setFeatureLevel(6)
                 .build()
                 .toByteArray());
-    assertFailure(runBackupCommand(target, "restore"), "feature level 5, found 4");
+    assertFailure(runBackupCommand(target, "restore"), "feature level 6, found 5");
     assertThat(readHistories(target)).isEmpty();
 
     beginRestore(backupId);

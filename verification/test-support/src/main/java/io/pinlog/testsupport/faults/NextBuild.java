@@ -61,14 +61,17 @@ public final class NextBuild {
     return compilePatches(parentDirectory.resolve("next-build"), PATCHES_BY_FILE);
   }
 
-  /** Like {@link #compileBuild}, for a build whose new clusters are at the previous level. */
-  public static Path compilePreviousLevelBuild(Path parentDirectory) throws IOException {
+  /** Like {@link #compileBuild}, for a build whose new clusters are at {@code featureLevel}. */
+  public static Path compilePreviousLevelBuild(Path parentDirectory, int featureLevel)
+      throws IOException {
     return compilePatches(
         parentDirectory.resolve("previous-level-build"),
         Map.of(
             "api/src/main/java/io/pinlog/api/FeatureLevels.java",
             List.of(
-                new Patch("setMaxFeatureLevel(FOURTH_LEVEL)", "setMaxFeatureLevel(THIRD_LEVEL)"))));
+                new Patch(
+                    "setMaxFeatureLevel(FIFTH_LEVEL)",
+                    "setMaxFeatureLevel(" + featureLevel + ")"))));
   }
 
   private static Path compilePatches(Path outputDirectory, Map<String, List<Patch>> patchesByFile)
