@@ -6,7 +6,9 @@ import socket
 import threading
 import unittest
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import closing, suppress
+from contextlib import closing
+
+from node_proxy import Proxy
 
 from pinlog import (
     Batch,
@@ -22,40 +24,6 @@ from pinlog import (
 
 LARGE_INTEGER = 2**62 + 1
 TIMEOUT_SECONDS = 60
-
-
-class Proxy:
-    """Forwards TCP connections to the node, until the test cuts them."""
-
-    def __init__(self) -> None:
-        self.listener = socket.create_server(("127.0.0.1", 0))
-        self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
-        self.sockets: list[socket.socket] = []
-        threading.Thread(target=self.accept_connections, daemon=True).start()
-
-    def accept_connections(self) -> None:
-        host, _, port = os.environ["PINLOG_ADDRESS"].rpartition(":")
-        with suppress(OSError):
-            while True:
-                pair = [self.listener.accept()[0], socket.create_connection((host, int(port)))]
-                self.sockets += pair
-                for sockets in (pair, pair[::-1]):
-                    threading.Thread(target=self.copy_bytes, args=sockets, daemon=True).start()
-
-    def copy_bytes(self, source: socket.socket, target: socket.socket) -> None:
-        with suppress(OSError):
-            while data := source.recv(65536):
-                target.sendall(data)
-
-    def cut_connections(self) -> None:
-        sockets, self.sockets = self.sockets, []
-        for connection in sockets:
-            with suppress(OSError), connection:
-                connection.shutdown(socket.SHUT_RDWR)
-
-    def close(self) -> None:
-        self.listener.close()
-        self.cut_connections()
 
 
 class ClientTest(unittest.TestCase):

@@ -207,15 +207,15 @@ export class Client {
 
   /** Fails with STALE_EPOCH if a later poll has taken some of the records. */
   async acknowledgeBatch(name: string, receipt: string): Promise<void> {
-    await this.#post(`${locateGroup(name)}/ack`, { receipt });
+    await this.#updateLease(`${locateGroup(name)}/ack`, { receipt });
   }
 
   async extendBatch(name: string, receipt: string): Promise<void> {
-    await this.#post(`${locateGroup(name)}/extend`, { receipt });
+    await this.#updateLease(`${locateGroup(name)}/extend`, { receipt });
   }
 
   async releaseBatch(name: string, receipt: string): Promise<void> {
-    await this.#post(`${locateGroup(name)}/release`, { receipt });
+    await this.#updateLease(`${locateGroup(name)}/release`, { receipt });
   }
 
   async pollEffects<Request = unknown>(
@@ -237,7 +237,7 @@ export class Client {
     leaseToken: string,
     options: { extendMs?: number; progress?: unknown } = {},
   ): Promise<Heartbeat> {
-    return this.#post(`${locateEffect(type, name)}/heartbeat`, { leaseToken, ...options });
+    return this.#updateLease(`${locateEffect(type, name)}/heartbeat`, { leaseToken, ...options });
   }
 
   /** With null, the effect ends without an event. */
@@ -248,7 +248,7 @@ export class Client {
     result: Event | null,
   ): Promise<void> {
     const outcome = result === null ? { noEvent: true } : formatEvent(result);
-    await this.#post(`${locateEffect(type, name)}/complete`, { leaseToken, ...outcome });
+    await this.#updateLease(`${locateEffect(type, name)}/complete`, { leaseToken, ...outcome });
   }
 
   async failEffect(
@@ -257,11 +257,15 @@ export class Client {
     leaseToken: string,
     failure: { message: string; nonRetryable?: boolean; retryAfterMs?: number },
   ): Promise<void> {
-    await this.#post(`${locateEffect(type, name)}/fail`, { leaseToken, ...failure });
+    await this.#updateLease(`${locateEffect(type, name)}/fail`, { leaseToken, ...failure });
   }
 
-  #post<Result>(path: string, body: object, waitMs = 0): Promise<Result> {
+  #post<Result>(path: string, body: object, waitMs: number): Promise<Result> {
     return this.#transport.sendRequest({ method: "POST", path, body, waitMs });
+  }
+
+  #updateLease<Result>(path: string, body: object): Promise<Result> {
+    return this.#transport.sendRequest({ method: "POST", path, body, holdsLease: true });
   }
 
   async #sendStep<Reply>(

@@ -1,6 +1,6 @@
 export { Client, type SearchOptions, type SignalOptions } from "./client.js";
+export type { EffectContext } from "./heartbeats.js";
 export {
-  type EffectContext,
   type EffectHandler,
   type LoopOptions,
   NonRetryableError,

@@ -1,29 +1,19 @@
 // The loops of a service that runs remote effects or consumes a group.
 import { hostname } from "node:os";
 import { setTimeout as sleep } from "node:timers/promises";
+import { types } from "node:util";
 import type { Client } from "./client.js";
+import { type EffectContext, Heartbeats, isInvalidContent, isLeaseLost } from "./heartbeats.js";
 import { PinlogError } from "./transport.js";
 import type { Batch, Effect, Event } from "./types.js";
 
 const POLL_MS = 5_000;
 const RETRY_DELAY_MS = 1_000;
-const MIN_HEARTBEAT_DELAY_MS = 50;
-const MAX_TIMER_MS = 2 ** 31 - 1;
 const MAX_MESSAGE_LENGTH = 4_000;
-const INVALID_RESULT_CODES = ["INVALID_ARGUMENT", "LIMIT_EXCEEDED", "UNKNOWN_VERSION"];
 
 /** Ends an effect with its failure event. Any other error ends only the attempt. */
 export class NonRetryableError extends Error {
   override readonly name = "NonRetryableError";
-}
-
-/** What the heartbeats of an attempt send and learn. */
-export interface EffectContext {
-  /** Aborted once no outcome of this attempt can count. */
-  readonly leaseLost: AbortSignal;
-  readonly cancelRequested: AbortSignal;
-  /** Sent with the next heartbeat, for a later attempt to resume from. */
-  progress?: unknown;
 }
 
 /** Returns the result event, or null for none. */
@@ -56,9 +46,10 @@ export async function runEffects<Request = unknown>(
     throw new RangeError(`Expected a positive integer as concurrency, found ${concurrency}`);
   }
   const failures: unknown[] = [];
+  const isStopped = () => signal?.aborted === true || failures.length > 0;
 
   async function runPolls(): Promise<void> {
-    while (!signal?.aborted && failures.length === 0) {
+    while (!isStopped()) {
       try {
         const poll = { worker: hostname(), waitMs: pollMs };
         for (const effect of await client.pollEffects<Request>(type, name, poll)) {
@@ -71,75 +62,51 @@ export async function runEffects<Request = unknown>(
   }
 
   async function runAttempt(effect: Effect<Request>): Promise<void> {
-    const ended = new AbortController();
-    const context = startHeartbeats(effect, ended.signal);
+    const heartbeats = new Heartbeats(
+      effect.leaseMs,
+      (progress) => client.sendHeartbeat(type, name, effect.leaseToken, { progress }),
+      onError,
+    );
+
+    async function reportResult(result: Event | null): Promise<void> {
+      try {
+        const complete = () => client.completeEffect(type, name, effect.leaseToken, result);
+        await sendOutcome(complete, isStopped, onError);
+      } catch (error) {
+        if (!isInvalidContent(error)) {
+          throw error;
+        }
+        await reportFailure(error);
+      }
+    }
+
+    async function reportFailure(error: unknown): Promise<void> {
+      onError(error);
+      if (heartbeats.context.progress !== undefined) {
+        await sendOutcome(() => heartbeats.sendHeartbeat(), isStopped, onError);
+      }
+      const failure = {
+        // The round trip replaces unpaired surrogates.
+        message: Buffer.from(String(error).slice(0, MAX_MESSAGE_LENGTH)).toString(),
+        nonRetryable: error instanceof NonRetryableError,
+      };
+      const fail = () => client.failEffect(type, name, effect.leaseToken, failure);
+      await sendOutcome(fail, isStopped, onError);
+    }
+
     try {
       await Promise.resolve()
-        .then(() => handler(effect, context))
-        .then(
-          (result) => reportResult(effect, result),
-          (error) => reportFailure(effect, error),
-        );
+        .then(() => handler(effect, heartbeats.context))
+        .then(checkFinished)
+        .then((result) => reportResult(result ?? null), reportFailure);
     } catch (error) {
       if (!isLeaseLost(error)) {
         throw error;
       }
       onError(error);
     } finally {
-      ended.abort();
+      heartbeats.stop();
     }
-  }
-
-  async function reportResult(effect: Effect, result: Event | null): Promise<void> {
-    try {
-      await client.completeEffect(type, name, effect.leaseToken, result);
-    } catch (error) {
-      if (error instanceof PinlogError && !INVALID_RESULT_CODES.includes(error.code)) {
-        throw error;
-      }
-      await reportFailure(effect, error);
-    }
-  }
-
-  async function reportFailure(effect: Effect, error: unknown): Promise<void> {
-    onError(error);
-    await client.failEffect(type, name, effect.leaseToken, {
-      // The round trip replaces unpaired surrogates.
-      message: Buffer.from(String(error).slice(0, MAX_MESSAGE_LENGTH)).toString(),
-      nonRetryable: error instanceof NonRetryableError,
-    });
-  }
-
-  function startHeartbeats(effect: Effect, ended: AbortSignal): EffectContext {
-    const leaseLost = new AbortController();
-    const cancelRequested = new AbortController();
-    const context: EffectContext = {
-      leaseLost: leaseLost.signal,
-      cancelRequested: cancelRequested.signal,
-    };
-
-    async function sendHeartbeats(): Promise<void> {
-      let delayMs = effect.leaseMs / 3;
-      while (await sleepUnlessAborted(Math.max(MIN_HEARTBEAT_DELAY_MS, delayMs), ended)) {
-        try {
-          const { progress } = context;
-          const heartbeat = await client.sendHeartbeat(type, name, effect.leaseToken, { progress });
-          delayMs = heartbeat.leaseMs / 3;
-          if (heartbeat.cancelRequested) {
-            cancelRequested.abort();
-          }
-        } catch (error) {
-          if (isLeaseLost(error)) {
-            return leaseLost.abort(error);
-          }
-          onError(error);
-          delayMs = Math.min(delayMs, RETRY_DELAY_MS);
-        }
-      }
-    }
-
-    void sendHeartbeats();
-    return context;
   }
 
   await Promise.all(Array.from({ length: concurrency }, runPolls));
@@ -167,26 +134,48 @@ export async function runConsumer(
       continue;
     }
     try {
-      await handler(batch);
+      checkFinished(await handler(batch));
     } catch (error) {
       await client.releaseBatch(name, batch.receipt).catch(onError);
       throw error;
     }
-    await client
-      .acknowledgeBatch(name, batch.receipt)
-      .catch((error) =>
-        error instanceof PinlogError && error.code === "STALE_EPOCH"
-          ? onError(error)
-          : pauseOrThrow(error, onError),
-      );
+    await sendOutcome(
+      () => client.acknowledgeBatch(name, batch.receipt),
+      () => signal?.aborted === true,
+      onError,
+    ).catch((error) =>
+      error instanceof PinlogError && error.code === "STALE_EPOCH"
+        ? onError(error)
+        : pauseOrThrow(error, onError),
+    );
   }
 }
 
-function isLeaseLost(error: unknown): boolean {
-  return (
-    error instanceof PinlogError &&
-    (error.reason === "LEASE_LOST" || error.code === "STREAM_DELETED")
-  );
+/** A generator function returns before its body has run. */
+function checkFinished<Result>(result: Result): Result {
+  if (types.isGeneratorObject(result)) {
+    throw new TypeError("Expected a handler that finishes its work, found a generator");
+  }
+  return result;
+}
+
+/** Repeats the request through an outage, unless the loop is stopped. */
+async function sendOutcome(
+  sendRequest: () => Promise<unknown>,
+  isStopped: () => boolean,
+  onError: (error: unknown) => void,
+): Promise<void> {
+  while (true) {
+    try {
+      await sendRequest();
+      return;
+    } catch (error) {
+      if (isStopped()) {
+        throw error;
+      }
+      await pauseOrThrow(error, onError);
+    }
+  }
 }
 
 async function pauseOrThrow(error: unknown, onError: (error: unknown) => void): Promise<undefined> {
@@ -195,8 +184,4 @@ async function pauseOrThrow(error: unknown, onError: (error: unknown) => void): 
   }
   onError(error);
   await sleep(RETRY_DELAY_MS);
-}
-
-function sleepUnlessAborted(delayMs: number, signal: AbortSignal): Promise<boolean> {
-  return sleep(Math.min(delayMs, MAX_TIMER_MS), true, { signal }).catch(() => false);
 }

@@ -9,6 +9,8 @@ import { formatJson, parseJson } from "./json.js";
 const CONNECT_TIMEOUT_MS = 3_000;
 /** A node retries for 15 s before it answers. */
 const RESPONSE_TIMEOUT_MS = 20_000;
+/** A paused node must not use up a lease. It doubles with each attempt, for a slow cluster. */
+const FIRST_LEASE_TIMEOUT_MS = 1_000;
 const MAX_BACKOFF_MS = 2_000;
 const RETRYABLE_STATUSES = [429, 502, 503, 504];
 
@@ -61,6 +63,8 @@ export interface Call {
   headers?: Record<string, string> | undefined;
   /** How long the request asks the node to wait. */
   waitMs?: number;
+  /** Whether the request leaves an unresponsive node sooner. */
+  holdsLease?: boolean;
   signal?: AbortSignal | undefined;
 }
 
@@ -95,26 +99,38 @@ export class Transport {
   }
 
   async sendRequest<Result>(call: Call): Promise<Result> {
-    return parseJson(await this.#retryRequest(call, text)) as Result;
+    return parseJson(await this.#retryRequest(call, (response) => text(response))) as Result;
   }
 
-  /** Returns the response once its head has arrived. The caller must consume or destroy it. */
+  /**
+   * Returns the response once its head has arrived. The caller must consume or destroy it. After
+   * its end, the next request goes to another node.
+   */
   openResponse(call: Call): Promise<IncomingMessage> {
-    return this.#retryRequest(call, async (response) => response);
+    return this.#retryRequest(call, async (response, nodeIndex) =>
+      response.once("close", () => this.#leaveNode(nodeIndex)),
+    );
+  }
+
+  #leaveNode(nodeIndex: number): void {
+    if (this.#nodeIndex === nodeIndex) {
+      this.#nodeIndex = (nodeIndex + 1) % this.#nodes.length;
+    }
   }
 
   async #retryRequest<Result>(
     call: Call,
-    readBody: (response: IncomingMessage) => Promise<Result>,
+    readBody: (response: IncomingMessage, nodeIndex: number) => Promise<Result>,
   ): Promise<Result> {
     const content = call.body && formatJson(call.body);
     const waitMs = call.waitMs ?? 0;
     const deadline = performance.now() + waitMs + this.#timeoutMs;
+    let responseTimeoutMs = call.holdsLease ? FIRST_LEASE_TIMEOUT_MS : RESPONSE_TIMEOUT_MS;
     for (let backoffMs = 20; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
       const nodeIndex = this.#nodeIndex;
       const node = this.#nodes[nodeIndex] as URL;
       const remainingMs = Math.max(100, deadline - performance.now());
-      const timeoutMs = Math.min(waitMs + RESPONSE_TIMEOUT_MS, remainingMs);
+      const timeoutMs = Math.min(waitMs + responseTimeoutMs, remainingMs);
       // Invalid arguments throw here, and are not retried.
       const pending = this.#exchange(node, call, content, timeoutMs);
       let error: PinlogError;
@@ -122,11 +138,12 @@ export class Transport {
         const response = await pending;
         const status = response.statusCode ?? 0;
         if (status < 300) {
-          return await readBody(response);
+          return await readBody(response, nodeIndex);
         }
         error = parseError(status, await text(response));
       } catch (cause) {
         call.signal?.throwIfAborted();
+        responseTimeoutMs = Math.min(2 * responseTimeoutMs, RESPONSE_TIMEOUT_MS);
         const retryable = !/CERT|SIGNATURE/.test((cause as { code?: string }).code ?? "");
         const message = `Node ${node.host}: ${cause}`;
         error = new PinlogError({ code: "UNAVAILABLE", message, retryable }, cause);
@@ -134,7 +151,7 @@ export class Transport {
       if (!error.retryable || error.reason === "TOO_MANY_REFUSALS") {
         throw error;
       }
-      this.#nodeIndex = (nodeIndex + 1) % this.#nodes.length;
+      this.#leaveNode(nodeIndex);
       if (performance.now() + backoffMs >= deadline) {
         throw error;
       }
@@ -158,7 +175,7 @@ export class Transport {
       headers: { ...this.#headers, ...call.headers },
       agent: this.#agent,
       signal: call.signal,
-      timeout: CONNECT_TIMEOUT_MS,
+      timeout: Math.min(CONNECT_TIMEOUT_MS, timeoutMs),
     });
     // This timeout replaces the first one once the socket is connected.
     request.setTimeout(timeoutMs, () => request.destroy(new Error("The request timed out")));

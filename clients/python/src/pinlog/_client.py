@@ -33,7 +33,8 @@ _RECONNECT_DELAY_SECONDS = 0.1
 
 
 class Client:
-    """A thread-safe client. It repeats a failed request, with its request ID, on the next node.
+    """A client that threads and forked processes may share. It repeats a failed request, with its
+    request ID, on the next node.
 
     `addresses` are comma-separated HOST:PORT pairs. The defaults are those of the command line:
     PINLOG_ADDRESS, PINLOG_TOKEN and PINLOG_CA_FILE. `timeout_seconds` bounds a request's retries.
@@ -237,13 +238,13 @@ class Client:
 
     def acknowledge_batch(self, name: str, receipt: str) -> None:
         """Fails with STALE_EPOCH if a later poll has taken some of the records."""
-        self._post(f"{_locate_group(name)}/ack", {"receipt": receipt})
+        self._update_lease(f"{_locate_group(name)}/ack", {"receipt": receipt})
 
     def extend_batch(self, name: str, receipt: str) -> None:
-        self._post(f"{_locate_group(name)}/extend", {"receipt": receipt})
+        self._update_lease(f"{_locate_group(name)}/extend", {"receipt": receipt})
 
     def release_batch(self, name: str, receipt: str) -> None:
-        self._post(f"{_locate_group(name)}/release", {"receipt": receipt})
+        self._update_lease(f"{_locate_group(name)}/release", {"receipt": receipt})
 
     def poll_effects(
         self,
@@ -270,14 +271,16 @@ class Client:
         body = {"leaseToken": lease_token, "extendMs": _to_optional_ms(extend_seconds)}
         if progress is not None:
             body["progress"] = progress
-        return cast(Heartbeat, self._post(f"{_locate_effect(stream_type, name)}/heartbeat", body))
+        return cast(
+            Heartbeat, self._update_lease(f"{_locate_effect(stream_type, name)}/heartbeat", body)
+        )
 
     def complete_effect(
         self, stream_type: str, name: str, lease_token: str, result: Event | None
     ) -> None:
         """With None, the effect ends without an event."""
         outcome = {"noEvent": True} if result is None else _format_event(result)
-        self._post(
+        self._update_lease(
             f"{_locate_effect(stream_type, name)}/complete", {"leaseToken": lease_token, **outcome}
         )
 
@@ -297,10 +300,13 @@ class Client:
             "nonRetryable": non_retryable,
             "retryAfterMs": _to_optional_ms(retry_after_seconds),
         }
-        self._post(f"{_locate_effect(stream_type, name)}/fail", body)
+        self._update_lease(f"{_locate_effect(stream_type, name)}/fail", body)
 
     def _post(self, path: str, body: Mapping[str, Any], wait_seconds: float = 0) -> Any:
         return self._transport.send_request("POST", path, body, wait_seconds=wait_seconds)
+
+    def _update_lease(self, path: str, body: Mapping[str, Any]) -> Any:
+        return self._transport.send_request("POST", path, body, holds_lease=True)
 
     def _send_step(
         self,

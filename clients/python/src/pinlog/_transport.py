@@ -1,21 +1,30 @@
 """Sends HTTP requests, and repeats them unchanged on the next node."""
 
 import json
+import os
 import random
+import re
 import ssl
 import time
-from collections import deque
+import uuid
 from collections.abc import Callable, Generator, Mapping, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
+from decimal import Decimal
 from http.client import HTTPConnection, HTTPException, HTTPResponse, HTTPSConnection
 from typing import Any, TypeVar
 from urllib.parse import urlencode
+
+from ._pool import ConnectionPool
 
 _CONNECT_TIMEOUT_SECONDS = 3.0
 # A node retries for 15 s before it answers, and a consistent search adds a wait of its own.
 _RESPONSE_TIMEOUT_SECONDS = 20.0
 _MAX_BACKOFF_SECONDS = 2.0
-_MAX_IDLE_CONNECTION_COUNT = 64
+# A paused node must not use up a lease. The timeout doubles with each attempt, for a slow cluster.
+_FIRST_LEASE_TIMEOUT_SECONDS = 1.0
+# Starts the strings that stand for decimals. It never leaves this module.
+_DECIMAL_MARKER = uuid.uuid4().hex
+_MARKED_DECIMAL = re.compile(f'"{_DECIMAL_MARKER}([^"]+)"')
 
 _T = TypeVar("_T")
 
@@ -63,12 +72,11 @@ class Transport:
         self._tls = ssl.create_default_context(cafile=ca_file or None) if ca_file or token else None
         self._headers = {"Authorization": f"Bearer {token}"} if token else {}
         self._timeout_seconds = timeout_seconds
-        self._idle: list[deque[HTTPConnection]] = [deque() for _ in addresses]
+        self._pools = [ConnectionPool() for _ in addresses]
 
     def close(self) -> None:
-        for connections in self._idle:
-            while connections:
-                connections.pop().close()
+        for pool in self._pools:
+            pool.close_connections()
 
     def send_request(
         self,
@@ -78,15 +86,17 @@ class Transport:
         *,
         wait_seconds: float = 0,
         headers: Mapping[str, str] | None = None,
+        holds_lease: bool = False,
     ) -> Any:
-        """`wait_seconds` is how long the request asks the node to wait."""
-        content = None if body is None else json.dumps(body, allow_nan=False).encode()
+        """`wait_seconds` is how long the request asks the node to wait.
+
+        With `holds_lease`, the request leaves an unresponsive node sooner.
+        """
+        content = None if body is None else _format_json(body)
 
         def attempt_request(node_index: int, timeout_seconds: float) -> Any:
-            try:
-                connection = self._idle[node_index].pop()
-            except IndexError:
-                connection = self._create_connection(node_index)
+            pool = self._pools[node_index]
+            connection = pool.take_connection() or self._create_connection(node_index)
             try:
                 response = self._exchange(
                     connection, method, path, content, headers or {}, timeout_seconds
@@ -95,42 +105,47 @@ class Transport:
             except BaseException:
                 connection.close()
                 raise
-            if len(self._idle[node_index]) < _MAX_IDLE_CONNECTION_COUNT:
-                self._idle[node_index].append(connection)
-            else:
-                connection.close()
+            pool.return_connection(connection)
             return result
 
-        return self._retry_request(attempt_request, wait_seconds)
+        timeout_seconds = _FIRST_LEASE_TIMEOUT_SECONDS if holds_lease else _RESPONSE_TIMEOUT_SECONDS
+        return self._retry_request(attempt_request, wait_seconds, timeout_seconds)
 
     def read_lines(self, path: str, headers: Mapping[str, str]) -> Generator[str, None, None]:
-        """Yields the complete lines of a response, until it ends or its connection fails."""
+        """Yields the complete lines of a response, until it ends or its connection fails.
+
+        The next request then goes to another node. In a forked process, the response ends at once.
+        """
 
         def attempt_request(
             node_index: int, timeout_seconds: float
-        ) -> tuple[HTTPConnection, HTTPResponse]:
+        ) -> tuple[int, HTTPConnection, HTTPResponse]:
             connection = self._create_connection(node_index)
             try:
-                return connection, self._exchange(
-                    connection, "GET", path, None, headers, timeout_seconds
-                )
+                response = self._exchange(connection, "GET", path, None, headers, timeout_seconds)
             except BaseException:
                 connection.close()
                 raise
+            return node_index, connection, response
 
-        connection, response = self._retry_request(attempt_request, 0)
-        with closing(connection), response:
-            try:
-                while (line := response.readline()).endswith(b"\n"):
-                    yield line.decode().rstrip("\r\n")
-            except (OSError, HTTPException):
-                return
+        process_id = os.getpid()
+        node_index, connection, response = self._retry_request(
+            attempt_request, 0, _RESPONSE_TIMEOUT_SECONDS
+        )
+        with closing(connection), response, suppress(OSError, HTTPException):
+            while process_id == os.getpid() and (line := response.readline()).endswith(b"\n"):
+                yield line.decode().rstrip("\r\n")
+        self._leave_node(node_index)
+
+    def _leave_node(self, node_index: int) -> None:
+        if self._node_index == node_index:
+            self._node_index = (node_index + 1) % len(self._addresses)
 
     def _create_connection(self, node_index: int) -> HTTPConnection:
         address = self._addresses[node_index]
         if self._tls is None:
-            return HTTPConnection(address, timeout=_CONNECT_TIMEOUT_SECONDS)
-        return HTTPSConnection(address, timeout=_CONNECT_TIMEOUT_SECONDS, context=self._tls)
+            return HTTPConnection(address)
+        return HTTPSConnection(address, context=self._tls)
 
     def _exchange(
         self,
@@ -142,6 +157,7 @@ class Transport:
         timeout_seconds: float,
     ) -> HTTPResponse:
         if connection.sock is None:
+            connection.timeout = min(_CONNECT_TIMEOUT_SECONDS, timeout_seconds)
             connection.connect()
         connection.sock.settimeout(timeout_seconds)
         connection.request(method, path, content, {**self._headers, **headers})
@@ -151,7 +167,10 @@ class Transport:
         return response
 
     def _retry_request(
-        self, attempt_request: Callable[[int, float], _T], wait_seconds: float
+        self,
+        attempt_request: Callable[[int, float], _T],
+        wait_seconds: float,
+        timeout_seconds: float,
     ) -> _T:
         deadline = time.monotonic() + wait_seconds + self._timeout_seconds
         backoff_seconds = 0.02
@@ -160,11 +179,14 @@ class Transport:
             remaining_seconds = max(0.1, deadline - time.monotonic())
             try:
                 return attempt_request(
-                    node_index, min(wait_seconds + _RESPONSE_TIMEOUT_SECONDS, remaining_seconds)
+                    node_index, min(wait_seconds + timeout_seconds, remaining_seconds)
                 )
             except PinlogError as refusal:
                 error = refusal
             except (OSError, HTTPException) as cause:
+                # The node's other connections have probably failed too.
+                self._pools[node_index].close_connections()
+                timeout_seconds = min(2 * timeout_seconds, _RESPONSE_TIMEOUT_SECONDS)
                 error = PinlogError(
                     {
                         "code": "UNAVAILABLE",
@@ -175,11 +197,23 @@ class Transport:
                 error.__cause__ = cause
             if not error.retryable or error.reason == "TOO_MANY_REFUSALS":
                 raise error
-            self._node_index = (node_index + 1) % len(self._addresses)
+            self._leave_node(node_index)
             if time.monotonic() + backoff_seconds >= deadline:
                 raise error
             time.sleep(random.uniform(backoff_seconds / 2, backoff_seconds))
             backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
+
+
+def _format_json(body: Mapping[str, Any]) -> bytes:
+    """Writes a Decimal as a number, with all its digits."""
+
+    def mark_decimal(value: object) -> str:
+        if isinstance(value, Decimal) and value.is_finite():
+            return f"{_DECIMAL_MARKER}{value}"
+        raise TypeError(f"Expected a JSON value or a finite Decimal, found {value!r:.100}")
+
+    text = json.dumps(body, allow_nan=False, default=mark_decimal)
+    return _MARKED_DECIMAL.sub(r"\1", text).encode()
 
 
 def _parse_error(status: int, body: bytes) -> PinlogError:

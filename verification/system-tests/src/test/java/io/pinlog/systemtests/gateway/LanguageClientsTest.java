@@ -61,8 +61,8 @@ class LanguageClientsTest {
 
   @Test
   void clientsInstallFromTheirPackagesAndPassTheirTests(@TempDir Path directory) throws Exception {
-    // Each client has a type of its own, so that both can run at once.
-    for (String type : List.of("pyjob", "tsjob")) {
+    // Tests that run at once have types of their own.
+    for (String type : List.of("pyjob", "tsjob", "tsfault")) {
       Path jar =
           Files.write(
               directory.resolve(type + ".jar"),
@@ -80,6 +80,6 @@ class LanguageClientsTest {
         "clients/test",
         Path.of(System.getProperty("pinlog.root")),
         CLUSTER.createEnvironment(
-            CLUSTER.createToken("clients", TokenRole.ROLE_DEPLOY, "pyjob", "tsjob")));
+            CLUSTER.createToken("clients", TokenRole.ROLE_DEPLOY, "pyjob", "tsjob", "tsfault")));
   }
 }
