@@ -270,6 +270,44 @@ final class DelayedMarkerTest extends ChangeLogTestBase {
     completeImport();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void changeThatArrivesBeforeTheApprovalVoidsTheMarker(boolean isIncomplete) throws Exception {
+    appendText(INSERT + MARKER);
+    int splitIndex = isIncomplete ? UPDATE.length() / 2 : UPDATE.length();
+    CompletableFuture<Boolean> compared = new CompletableFuture<>();
+    CompletableFuture<Boolean> appended = new CompletableFuture<>();
+    // The feed compares the totals after it has found the marker at the end of the log.
+    startImporter(
+        request ->
+            request.getImportQuery().hasSumTotals()
+                    && (compared.complete(true) || !appended.isDone())
+                ? appended.thenCompose(_ -> cluster.execute(request))
+                : cluster.execute(request));
+    administrator.requestCutover(256);
+    compared.get();
+    appendText(UPDATE.substring(0, splitIndex));
+    appended.complete(true);
+    if (isIncomplete) {
+      ImportStatus waiting =
+          administrator.awaitStatus(
+              status ->
+                  status.liveBucketCount() > 0
+                      || String.valueOf(status.waitingFor()).contains("line is incomplete"));
+      assertThat(waiting.liveBucketCount()).isZero();
+      appendText(UPDATE.substring(splitIndex));
+    }
+
+    ImportStatus status =
+        administrator.awaitStatus(
+            current -> current.liveBucketCount() > 0 || current.appliedChangeCount() == 2);
+
+    assertThat(status.liveBucketCount()).isZero();
+    appendText(formatCurrentMarker());
+    administrator.cutOverImport(_ -> {}).requireNoQuarantine();
+    assertThat(readField("1", "/after/note")).containsExactly("a", "b");
+  }
+
   @Test
   void abortDoesNotHideATakeover() throws Exception {
     appendText(INSERT);

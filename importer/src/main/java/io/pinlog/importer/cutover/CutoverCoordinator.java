@@ -170,7 +170,9 @@ public final class CutoverCoordinator {
         // A refusal could not stop the markers in flight, so nothing is verified until they land.
         BooleanSupplier applied = () -> pending.stream().allMatch(gate::hasAppliedManualMarker);
         while (!parts.waitUntil(applied, IDLE_INTERVAL) && parts.readRequestedBucketCount() > 0) {
-          waitDescription = "the partitions to apply the accepted marker";
+          waitDescription =
+              "the partitions to apply the accepted marker"
+                  + manualFence.describeUnreadMarker().map(". "::concat).orElse("");
         }
       }
     }

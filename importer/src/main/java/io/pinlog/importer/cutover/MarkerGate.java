@@ -42,12 +42,17 @@ public final class MarkerGate implements FeedListener {
     if (!record.hasFence()) {
       lastChangePositions.set(bucket, record.getPosition());
     } else if (record.getFence().getAttempt() == 0 && !hasApplied(bucket, record.getPosition())) {
-      manualMarkerOffset = record.getPosition().getOffset();
-      while (isHoldingManualMarker()) {
+      while (!requestMarkerApproval(record.getPosition().getOffset())) {
         buckets.getEnvironment().sleepFor(POLL_INTERVAL);
       }
     }
     spool.onRecord(bucket, record);
+  }
+
+  @Override
+  public boolean requestMarkerApproval(long offset) {
+    manualMarkerOffset = offset;
+    return !isHoldingManualMarker();
   }
 
   @Override

@@ -12,6 +12,14 @@ public interface FeedListener {
   /** Every transaction that committed before {@code timeMs}, by the importer's clock, was read. */
   void onHeartbeat(long timeMs);
 
+  /**
+   * Offers the marker of a manual fence at {@code offset}, and returns whether it is approved by
+   * now. Does not block, so that the reader can keep looking for changes after the marker.
+   */
+  default boolean requestMarkerApproval(long offset) {
+    return true;
+  }
+
   default boolean isFinished() {
     return false;
   }

@@ -213,6 +213,7 @@ final class LogFeed {
   private void handleMarker(FeedTarget target, LogReader.Entry entry, LogEvent.Marker marker)
       throws InterruptedException {
     long feedOffset = passStart + entry.offset();
+    skippedMarker = null;
     List<BucketState> states = target.listBuckets();
     Set<Integer> reachedBuckets =
         states.stream()
@@ -253,11 +254,11 @@ final class LogFeed {
     }
   }
 
-  /** Blocks until the marker is verified for a cutover. Returns false if it must be skipped. */
+  /** Blocks until the marker is verified and approved. Returns false if it must be skipped. */
   private boolean acceptMarker(
       MarkerCheck check, FeedTarget target, LogReader.Entry entry, LogEvent.Marker marker)
       throws InterruptedException {
-    if (!check.awaitCutover(
+    return check.awaitCutover(
         passStart + entry.offset(),
         marker,
         new LogReader(file, decoder, entry.endOffset()),
@@ -265,15 +266,15 @@ final class LogFeed {
             target.containsChange(
                 change.parts().getFirst().change().getKey(),
                 formatRequestId(change, /* occurrence= */ 0)),
-        listener)) {
-      return false;
-    }
-    try {
-      check.verifyMarker(marker);
-      return true;
-    } catch (PinlogException e) {
-      throw file.locateError(entry.offset(), e);
-    }
+        () -> {
+          try {
+            check.verifyMarker(marker);
+          } catch (PinlogException e) {
+            throw file.locateError(entry.offset(), e);
+          }
+        },
+        isPartial -> atPartialLine = isPartial,
+        listener);
   }
 
   private FeedTransaction startTransaction(long offset, long transactionId, long timeMs) {
