@@ -16,6 +16,12 @@ public final class Failures {
     return Response.newBuilder().setFailure(createFailure(code, message)).build();
   }
 
+  /** Like {@link #isRetryable(ErrorCode)}, but false for a stored {@code NOT_CUT_OVER}. */
+  public static boolean isRetryable(Failure failure) {
+    return isRetryable(failure.getCode())
+        && !(failure.getFinal() && failure.getCode() == ErrorCode.NOT_CUT_OVER);
+  }
+
   /** Returns whether the same request, unchanged, can succeed later. */
   public static boolean isRetryable(ErrorCode code) {
     return switch (code) {

@@ -56,7 +56,7 @@ public final class PinlogException extends RuntimeException {
   }
 
   public boolean isRetryable() {
-    return Failures.isRetryable(getCode());
+    return Failures.isRetryable(failure);
   }
 
   /**

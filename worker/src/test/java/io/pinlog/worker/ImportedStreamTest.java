@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Digests;
+import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.AcquireBucketRequest;
 import io.pinlog.api.v1.AppendFeedRequest;
 import io.pinlog.api.v1.CheckMappingRequest;
@@ -15,20 +17,27 @@ import io.pinlog.api.v1.CheckMappingResponse;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FeedRecord;
+import io.pinlog.api.v1.FenceAttempt;
 import io.pinlog.api.v1.FenceMarker;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.ImportCommand;
 import io.pinlog.api.v1.ImportNamespace;
+import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.SignalRequest;
+import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.SourcePosition;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.client.Futures;
 import io.pinlog.worker.imports.MappingCheckExtension;
+import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +46,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ImportedStreamTest extends WorkerTestBase {
   private static final String FIRST = "account/legacy:1";
   private static final String SECOND = "account/legacy:2";
+  private static final String ABSENT = "account/legacy:absent";
 
   private long sequence;
 
@@ -79,6 +89,77 @@ class ImportedStreamTest extends WorkerTestBase {
             RecordKind.IMPORTED, RecordKind.IMPORT_COMPLETED, RecordKind.SIGNAL, RecordKind.SIGNAL);
     assertThat(worker.getBalance(FIRST)).isEqualTo(1052);
     assertThat(worker.getBalance(SECOND)).isEqualTo(50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevels.THIRD_LEVEL, FeatureLevels.FIFTH_LEVEL})
+  void cachedStateDecidesNothingAfterARollback(int featureLevel) {
+    partition.featureLevel = featureLevel;
+    List<Supplier<CompletableFuture<?>>> refusedRequests =
+        List.of(
+            () -> worker.startSignal(FIRST, "signal", "Withdraw", "{'amount':5000}"),
+            () -> worker.startSignal(ABSENT, "signal", "Withdraw", "{'amount':1}"),
+            () -> worker.client.cancelWorkflow(ABSENT, "cancellation", "test"));
+    for (int index = 0; index < refusedRequests.size(); index++) {
+      activateBucket();
+      assertThat(worker.getBalance(FIRST)).isEqualTo(50);
+      assertFailure(worker.client.getWorkflow(ABSENT), ErrorCode.NOT_FOUND);
+      sendCommand(
+          ImportCommand.newBuilder().setRollback(FenceAttempt.newBuilder().setAttempt(index + 1)));
+
+      assertFailure(refusedRequests.get(index).get(), ErrorCode.NOT_CUT_OVER);
+    }
+  }
+
+  @Test
+  void finalNotCutOverRefusesADelayedAttemptAfterTheCutover() {
+    for (String streamId : List.of(FIRST, ABSENT)) {
+      assertFinalNotCutOver(sendRoutedDeposit(streamId, "routed"));
+    }
+    activateBucket();
+
+    for (String streamId : List.of(FIRST, ABSENT)) {
+      assertFinalNotCutOver(sendRoutedDeposit(streamId, "routed"));
+      assertFinalNotCutOver(worker.startDeposit(streamId, "routed", 1));
+    }
+    assertThat(partition.readRecords(FIRST)).hasSize(1);
+    assertThat(Futures.await(sendRoutedDeposit(FIRST, "next")).getPosition()).isEqualTo(2);
+  }
+
+  @Test
+  void plainNotCutOverLeavesItsRequestIdUnused() {
+    assertThatThrownBy(() -> Futures.await(worker.startDeposit(FIRST, "plain", 1)))
+        .isInstanceOfSatisfying(
+            PinlogException.class,
+            error -> assertThat(error.isRetryable() && !error.isFinal()).isTrue());
+    activateBucket();
+
+    assertThat(Futures.await(worker.startDeposit(FIRST, "plain", 1)).getPosition()).isEqualTo(2);
+  }
+
+  private CompletableFuture<SignalResponse> sendRoutedDeposit(String streamId, String requestId) {
+    return worker.client.sendSignal(
+        SignalRequest.newBuilder()
+            .setStreamId(streamId)
+            .setRequestId(requestId)
+            .setPayload(
+                Payload.newBuilder()
+                    .setType("Deposit")
+                    .setSchemaVersion(1)
+                    .setData(ByteString.copyFromUtf8("{\"amount\":1}")))
+            .setFinalIfNotCutOver(true)
+            .build());
+  }
+
+  private static void assertFinalNotCutOver(CompletableFuture<?> response) {
+    assertThatThrownBy(() -> Futures.await(response))
+        .isInstanceOfSatisfying(
+            PinlogException.class,
+            error -> {
+              assertThat(error.getCode()).isEqualTo(ErrorCode.NOT_CUT_OVER);
+              assertThat(error.isFinal()).as("final").isTrue();
+              assertThat(error.isRetryable()).as("retryable").isFalse();
+            });
   }
 
   @Test

@@ -61,6 +61,12 @@ final class SignalCommand extends ClientCommand {
       description = "The W3C trace context that the signal continues.")
   private String traceparent = "";
 
+  @Option(
+      names = "--final-if-not-cut-over",
+      description =
+          "Make NOT_CUT_OVER the final outcome of the request ID, before a write to the legacy database.")
+  private boolean finalIfNotCutOver;
+
   @Override
   protected void runCommand(PinlogClient client) throws IOException {
     if (!traceparent.isEmpty() && Traces.parseContext(traceparent, "") == null) {
@@ -86,6 +92,7 @@ final class SignalCommand extends ClientCommand {
                         .setWaitMs(
                             Ints.saturatedCast(WorkflowOutput.parseWait(waitSeconds).toMillis()))
                         .setTraceparent(traceparent)
+                        .setFinalIfNotCutOver(finalIfNotCutOver)
                         .build()),
             requestId);
     printResult(

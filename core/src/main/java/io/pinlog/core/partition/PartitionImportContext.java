@@ -2,6 +2,7 @@ package io.pinlog.core.partition;
 
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.RequestValidator;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
@@ -64,9 +65,16 @@ record PartitionImportContext(CommandContext context) implements ImportContext {
   public void fenceBucket(String streamIdPrefix, SlotRange slots) {
     Slots.checkPartitionSlots(context.slots, slots);
     context.updateCatalog(
-        catalog ->
-            getFence(catalog.setConfigurationIndex(context.logIndex), streamIdPrefix, slots)
-                .setImporting(true));
+        catalog -> {
+          ImportFence.Builder fence =
+              getFence(catalog.setConfigurationIndex(context.logIndex), streamIdPrefix, slots);
+          // A rollback changes the bucket's owner, like its activation.
+          if (fence.getActivationEpoch() > 0 && context.featureLevel >= FeatureLevels.FIFTH_LEVEL) {
+            context.raisedStreamTypes.add(StreamIds.getType(streamIdPrefix));
+            fence.setActivationEpoch(context.logIndex);
+          }
+          fence.setImporting(true);
+        });
   }
 
   @Override

@@ -145,7 +145,7 @@ final class StreamQueries {
   FindRecordResponse findRecord(Catalog catalog, String requestId) {
     FindRecordResponse.Builder response =
         FindRecordResponse.newBuilder()
-            .setOwnership(catalog.getWriteAccess(stream, state).ownership())
+            .setOwnership(catalog.getWriteAccess(stream, state).getConfirmableOwnership())
             .setNextPosition(head.getNextPosition());
     StreamRecord record = view.findRecord(stream, requestId);
     if (record != null) {
@@ -159,7 +159,7 @@ final class StreamQueries {
   FindRequestsResponse findRequests(Catalog catalog, List<String> requestIds) {
     FindRequestsResponse.Builder response =
         FindRequestsResponse.newBuilder()
-            .setOwnership(catalog.getWriteAccess(stream, state).ownership())
+            .setOwnership(catalog.getWriteAccess(stream, state).getConfirmableOwnership())
             .setNextPosition(head.getNextPosition());
     for (String requestId : requestIds) {
       StreamRecord record = view.findRecord(stream, requestId);

@@ -21,6 +21,14 @@ record WriteAccess(Ownership ownership, long minimumEpoch, List<ImportFence> fen
     return !fences.isEmpty() && fences.stream().anyMatch(ImportFence::getImporting);
   }
 
+  /**
+   * Returns the ownership against which a worker may confirm its cached state. That is none while
+   * an import owns the stream, because a rollback below feature level 5 keeps the epoch.
+   */
+  Ownership getConfirmableOwnership() {
+    return isImporting() ? Ownership.getDefaultInstance() : ownership;
+  }
+
   void checkCutOver(StreamKey stream) {
     if (isImporting()) {
       throw createRefusal(

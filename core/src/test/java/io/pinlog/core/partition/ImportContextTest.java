@@ -2,6 +2,7 @@ package io.pinlog.core.partition;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ErrorCode;
@@ -16,11 +17,14 @@ import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.history.keyvalue.InMemoryHistoryStore;
 import io.pinlog.core.imports.ImportContext;
 import io.pinlog.core.imports.ImportHandler;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ImportContextTest extends PartitionFixture {
   private static final String PREFIX = "claim/legacy:";
@@ -91,6 +95,23 @@ class ImportContextTest extends PartitionFixture {
     applySuccessfully(
         createImport(
             context -> assertThat(context.hasAppendsSinceActivation(PREFIX, BUCKET)).isTrue()));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevels.FOURTH_LEVEL, FeatureLevels.FIFTH_LEVEL})
+  void rollbackRaisesTheEpochFromTheFifthLevel(int level) {
+    featureLevel = level;
+    store = new InMemoryHistoryStore();
+    installHandler();
+    applySuccessfully(createImport(context -> context.fenceBucket(PREFIX, BUCKET)));
+    assertThat(loadStream(LEGACY.getStreamId()).getOwnership().getEpoch()).isEqualTo(epoch);
+    applySuccessfully(createImport(context -> context.activateBucket(PREFIX, BUCKET)));
+    long activationEpoch = machine.getAppliedIndex();
+
+    applySuccessfully(createImport(context -> context.fenceBucket(PREFIX, BUCKET)));
+
+    assertThat(loadStream(LEGACY.getStreamId()).getOwnership().getEpoch())
+        .isEqualTo(level < FeatureLevels.FIFTH_LEVEL ? activationEpoch : machine.getAppliedIndex());
   }
 
   @Test

@@ -198,7 +198,7 @@ public final class ApiJson {
             .objectNode()
             .put("code", failure.getCode().name())
             .put("message", failure.getMessage())
-            .put("retryable", Failures.isRetryable(failure.getCode()));
+            .put("retryable", Failures.isRetryable(failure));
     return failure.getReason().isEmpty() ? json : json.put("reason", failure.getReason());
   }
 

@@ -28,7 +28,7 @@ final class HttpResponses {
 
   static FullHttpResponse createErrorResponse(Failure failure) {
     FullHttpResponse response = createJsonResponse(ApiJson.formatError(failure));
-    if (Failures.isRetryable(failure.getCode())) {
+    if (Failures.isRetryable(failure)) {
       response.headers().setInt(HttpHeaderNames.RETRY_AFTER, 1);
     } else if (failure.getCode() == ErrorCode.UNAUTHENTICATED) {
       response.headers().add(HttpHeaderNames.WWW_AUTHENTICATE, "Bearer realm=\"Pinlog\"");

@@ -43,7 +43,7 @@ final class WorkflowRoutes {
   private static final int MAX_BATCH_REPLY_BYTES = 4 << 20;
   private static final int MAX_BATCH_SIGNAL_COUNT = 1_000;
   private static final List<String> BATCH_SIGNAL_FIELDS =
-      List.of("key", "requestId", "type", "schemaVersion", "data");
+      List.of("key", "requestId", "type", "schemaVersion", "data", "finalIfNotCutOver");
 
   private WorkflowRoutes() {}
 
@@ -94,7 +94,8 @@ final class WorkflowRoutes {
   }
 
   private static CompletableFuture<JsonNode> sendSignal(HttpCall call) {
-    InputFields body = call.parseBody("requestId", "type", "schemaVersion", "data");
+    InputFields body =
+        call.parseBody("requestId", "type", "schemaVersion", "data", "finalIfNotCutOver");
     SignalRequest signal = parseSignal(call, call.getPathValue(1), body);
     return call.forwarder()
         .startSignal(signal.toBuilder().setWaitMs(getWaitMs(call)).build())
@@ -159,6 +160,7 @@ final class WorkflowRoutes {
         .setStreamId(streamId)
         .setRequestId(fields.getString("requestId"))
         .setPayload(fields.getPayload())
+        .setFinalIfNotCutOver(fields.getFlag("finalIfNotCutOver"))
         .setTraceparent(call.getHeader(Traces.PARENT_HEADER))
         .setTracestate(call.getHeader(Traces.STATE_HEADER))
         .build();

@@ -1037,6 +1037,7 @@ components:
         type: {type: string}
         schemaVersion: {type: integer, format: int32}
         data: {description: Any JSON value.}
+        finalIfNotCutOver: {type: boolean, default: false, description: "Stores a NOT_CUT_OVER as the final outcome of requestId, so that the caller may write to the legacy database instead."}
     SignalBatch:
       type: object
       required: [signals]
@@ -1051,6 +1052,7 @@ components:
         type: {type: string}
         schemaVersion: {type: integer, format: int32}
         data: {description: Any JSON value.}
+        finalIfNotCutOver: {type: boolean, default: false, description: "Stores a NOT_CUT_OVER as the final outcome of requestId, so that the caller may write to the legacy database instead."}
     StepBatch:
       type: object
       required: [results]

@@ -73,7 +73,7 @@ public final class OutcomeCommitter {
           PinlogException.fromRemoteFailure(failure.toBuilder().clearFinal().build()));
     }
     // A final conflict already names the ID's other use.
-    if (!Outcomes.isStoredRefusal(failure.getCode())
+    if (!request.isStoredRefusal(failure)
         || (failure.getFinal() && failure.getCode() == ErrorCode.CONFLICT)
         || partition.getFeatureLevel() < FeatureLevels.FOURTH_LEVEL
         || partition.getLastGeneration(StreamIds.getType(request.streamId())) == 0) {

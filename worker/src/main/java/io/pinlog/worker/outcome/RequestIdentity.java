@@ -6,7 +6,9 @@ import io.pinlog.api.Protocol;
 import io.pinlog.api.WorkflowRequests;
 import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.DeleteStreamRequest;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FailDeliveryRequest;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.WorkflowRequest;
@@ -16,10 +18,16 @@ import org.jspecify.annotations.Nullable;
  * What all attempts at one request share.
  *
  * @param operation is stored, so its text must not change between releases
+ * @param finalIfNotCutOver whether the caller has asked for a stored {@code NOT_CUT_OVER}
  */
-public record RequestIdentity(String streamId, String requestId, String operation) {
+public record RequestIdentity(
+    String streamId, String requestId, String operation, boolean finalIfNotCutOver) {
   private static final String SIGNAL_PREFIX = "signal ";
   private static final String CANCELLATION_REQUEST = "cancellation request";
+
+  public RequestIdentity(String streamId, String requestId, String operation) {
+    this(streamId, requestId, operation, /* finalIfNotCutOver= */ false);
+  }
 
   /** Returns null if {@code request} has no ID, is a dry run, or is a delivery. */
   public static @Nullable RequestIdentity findIdentity(WorkflowRequest request) {
@@ -50,7 +58,10 @@ public record RequestIdentity(String streamId, String requestId, String operatio
 
   public static RequestIdentity fromSignal(SignalRequest signal) {
     return new RequestIdentity(
-        signal.getStreamId(), signal.getRequestId(), SIGNAL_PREFIX + signal.getPayload().getType());
+        signal.getStreamId(),
+        signal.getRequestId(),
+        SIGNAL_PREFIX + signal.getPayload().getType(),
+        signal.getFinalIfNotCutOver());
   }
 
   public static RequestIdentity fromTaskCancellation(
@@ -87,6 +98,13 @@ public record RequestIdentity(String streamId, String requestId, String operatio
         senderId,
         request.getRequestId(),
         "failure of delivery " + Deliveries.formatId(request.getId()));
+  }
+
+  /** Returns whether {@code failure} is, or must become, the stored outcome of the request ID. */
+  boolean isStoredRefusal(Failure failure) {
+    return Outcomes.isStoredRefusal(failure.getCode())
+        || (failure.getCode() == ErrorCode.NOT_CUT_OVER
+            && (finalIfNotCutOver || failure.getFinal()));
   }
 
   boolean isRepair() {

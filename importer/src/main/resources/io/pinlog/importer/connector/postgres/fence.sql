@@ -40,7 +40,7 @@ BEGIN
     RAISE serialization_failure USING MESSAGE = 'The snapshot predates the Pinlog fence table';
   ELSIF fenced THEN
     RAISE EXCEPTION 'Stream % is fenced for its cutover to Pinlog', stream_id
-      USING ERRCODE = 'PL001', HINT = 'Send the write to Pinlog. On NOT_CUT_OVER, retry it here.';
+      USING ERRCODE = 'PL001', HINT = 'Send the write to Pinlog. On a final NOT_CUT_OVER, retry it here.';
   END IF;
 END $$;
 
