@@ -2,9 +2,9 @@
 
 **Cause.** An empty or old disk could found a cluster or vote, and two declarations of loss could together take a majority.
 
-**Invariant.** A replica [votes](../restart-rule.md) only if it has forgotten nothing. A wiped member [can only join](../cluster-identity.md), and a lost node can return until its removal commits.
+**Invariant.** A replica [votes](../restart-rule.md) only if it has forgotten nothing. A wiped member [can only join](../cluster-identity.md), and a lost node can return until its removal commits. Declarations, stop permits and `healthy` count a voter only by its `VoterState`.
 
-**Tests.** `RestartModelTest`, `SimulationTest`, `ClusterInitializationTest` and `LostNodeCheckTest`.
+**Tests.** `RestartModelTest`, `SimulationTest`, `ClusterInitializationTest`, `VoterStateTest` and `LostNodeCheckTest`.
 
 ## Related bugs
 
@@ -19,6 +19,7 @@
 - [`cluster init` on a wiped seed started a second cluster](../bugs/init-starts-second-cluster.md)
 - [A node's locale changed replicated state](../bugs/locale-diverges-metadata.md)
 - [`cluster remove --lost` counted a replaced disk as a voter](../bugs/lost-node-beside-replaced-disk.md)
+- [`cluster remove --lost` and `permit-stop` counted voters without evidence](../bugs/voters-counted-without-evidence.md)
 - [`cluster remove --lost` counted a voter without state](../bugs/lost-node-beside-voter-without-state.md)
 - [`cluster remove --lost` took a moving group's majority](../bugs/lost-node-during-move.md)
 - [A repeated `cluster remove ADDRESS` failed](../bugs/repeated-remove-by-address.md)

@@ -144,7 +144,13 @@ public final class ClusterClient {
    * metadata leader then removes the node.
    */
   public CompletableFuture<ClusterMap> declareLostNode(long nodeId) {
-    return execute(ClusterRequest.newBuilder().setDeclareLost(nodeId))
+    return declareLostNode(nodeId, /* acceptsDataLoss= */ false);
+  }
+
+  /** With {@code acceptsDataLoss}, the remaining voters may be stopped or have damaged logs. */
+  public CompletableFuture<ClusterMap> declareLostNode(long nodeId, boolean acceptsDataLoss) {
+    return execute(
+            ClusterRequest.newBuilder().setDeclareLost(nodeId).setAcceptsDataLoss(acceptsDataLoss))
         .thenApply(ClusterResponse::getClusterMap);
   }
 

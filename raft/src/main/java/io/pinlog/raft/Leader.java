@@ -121,6 +121,15 @@ public final class Leader implements Requester {
   }
 
   /**
+   * Returns whether the member is a follower that has not synced a recently committed entry. One
+   * whose disk does not write still answers heartbeats.
+   */
+  public boolean isLagging(long nodeId) {
+    Progress follower = findFollower(nodeId);
+    return follower != null && !(isResponsive(follower) && follower.matchIndex >= catchUpIndex);
+  }
+
+  /**
    * Returns why {@code target}, which is joint or changes one member, cannot be appended now, or
    * null.
    */

@@ -29,6 +29,12 @@ public final class RemoveCommand extends NodeChangeCommand {
   @Option(names = "--yes", description = "Confirm --lost.")
   private boolean confirmed;
 
+  @Option(
+      names = "--accept-data-loss",
+      description =
+          "With --lost: proceed although the other voters are stopped or damaged, and may lack acknowledged writes.")
+  private boolean acceptsDataLoss;
+
   record RemovalJson(List<String> nodeIds, boolean removed) {}
 
   @Override
@@ -50,13 +56,12 @@ public final class RemoveCommand extends NodeChangeCommand {
   }
 
   /** Declares all nodes first, because the quorum for a removal may need every declaration. */
-  private static ClusterMap removeLostNodes(
-      ClusterClient cluster, ClusterMap map, Set<Long> nodeIds) {
+  private ClusterMap removeLostNodes(ClusterClient cluster, ClusterMap map, Set<Long> nodeIds) {
     Set<Long> declaredIds = new LinkedHashSet<>();
     try {
       // One at a time, because each declaration is checked against the earlier ones.
       for (long nodeId : nodeIds) {
-        Futures.await(cluster.declareLostNode(nodeId));
+        Futures.await(cluster.declareLostNode(nodeId, acceptsDataLoss));
         declaredIds.add(nodeId);
       }
       ClusterMap updated = map;

@@ -12,10 +12,10 @@ import io.pinlog.api.v1.GroupStatus;
 import io.pinlog.api.v1.NodeResources;
 import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.ReplicaReport;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** Derives the health of each group and of the cluster from the nodes' own reports. */
@@ -23,13 +23,11 @@ public final class ClusterHealth {
   private ClusterHealth() {}
 
   public static ClusterStatus summarizeStatus(ClusterMap map, List<NodeStatus> nodes) {
-    Map<Integer, Map<Long, ReplicaReport>> reports = indexReports(nodes);
+    VoterState.Observations observations = new VoterState.Observations(nodes);
     Map<Long, NodeResources> resources = new HashMap<>();
     nodes.forEach(node -> resources.put(node.getNode().getNodeId(), node.getResources()));
     List<GroupStatus> groups =
-        map.getGroupsList().stream()
-            .map(group -> summarizeGroup(group, reports.getOrDefault(group.getGroupId(), Map.of())))
-            .toList();
+        map.getGroupsList().stream().map(group -> summarizeGroup(group, observations)).toList();
     Set<Long> eligibleIds =
         nodes.stream()
             .filter(NodeStatus::getLeadershipEligible)
@@ -74,19 +72,6 @@ public final class ClusterHealth {
         .build();
   }
 
-  /** Returns the reports by group ID and node ID. */
-  static Map<Integer, Map<Long, ReplicaReport>> indexReports(List<NodeStatus> nodes) {
-    Map<Integer, Map<Long, ReplicaReport>> reports = new HashMap<>();
-    for (NodeStatus node : nodes) {
-      for (ReplicaReport report : node.getReplicasList()) {
-        reports
-            .computeIfAbsent(report.getGroupId(), _ -> new HashMap<>())
-            .put(node.getNode().getNodeId(), report);
-      }
-    }
-    return reports;
-  }
-
   private static int countMissingReplicas(ClusterMap map) {
     return MapUpdates.findGrowthRefusal(map).isPresent()
         ? 0
@@ -114,7 +99,14 @@ public final class ClusterHealth {
             .filter(candidate -> candidate.getNode().getNodeId() == nodeId)
             .findAny()
             .orElse(null);
-    if (node == null) {
+    Optional<String> dependentGroup = findDependentGroup(status, nodeId);
+    if (dependentGroup.isPresent() && (node == null || !node.getReachable())) {
+      return "Start node %s%s with its data. It may have the only copy of acknowledged writes of %s."
+          .formatted(
+              id,
+              node == null ? "" : " (" + node.getNode().getAddress() + ")",
+              dependentGroup.get());
+    } else if (node == null) {
       return "Node %s has been replaced, but is still a voter: %s".formatted(id, removal);
     } else if (!node.getReachable()) {
       return "Start node %s (%s). Only if its data is gone, %s"
@@ -143,14 +135,33 @@ public final class ClusterHealth {
                     && !report.getStateLost());
   }
 
-  private static GroupStatus summarizeGroup(GroupInfo group, Map<Long, ReplicaReport> reports) {
-    // A deposed leader may still report that it is serving, in a lower term.
+  /**
+   * Returns a group that lacks an intact majority without the node, and a voter that has lost data.
+   */
+  private static Optional<String> findDependentGroup(ClusterStatus status, long nodeId) {
+    VoterState.Observations observations = new VoterState.Observations(status.getNodesList());
+    for (GroupStatus groupStatus : status.getGroupsList()) {
+      GroupInfo group = groupStatus.getGroup();
+      List<Long> damagedIds =
+          group.getReplicaNodeIdsList().stream()
+              .filter(id -> observations.getState(group.getGroupId(), id) == VoterState.LOG_DAMAGED)
+              .toList();
+      if (groupStatus.getAwaitedNodeIdsList().contains(nodeId)
+          && !damagedIds.isEmpty()
+          && 2 * (damagedIds.size() + 1) >= group.getReplicaNodeIdsCount()) {
+        return Optional.of(
+            "group %d, because node %s has lost log entries"
+                .formatted(group.getGroupId(), ClusterMaps.formatNodeId(damagedIds.getFirst())));
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static GroupStatus summarizeGroup(GroupInfo group, VoterState.Observations observations) {
+    Map<Long, ReplicaReport> reports = observations.getReports(group.getGroupId());
     ReplicaReport latest =
-        reports.values().stream()
-            .max(
-                Comparator.comparingLong(ReplicaReport::getTerm)
-                    .thenComparing(ReplicaReport::getServing)
-                    .thenComparingLong(ReplicaReport::getCommitIndex))
+        observations
+            .findLatestReport(group.getGroupId())
             .orElse(ReplicaReport.getDefaultInstance());
     List<Long> voterIds =
         latest.getVoterNodeIdsCount() > 0
@@ -174,16 +185,15 @@ public final class ClusterHealth {
             .setCommitIndex(latest.getCommitIndex())
             .setHealthy(
                 available
-                    && absentIds.isEmpty()
                     && !PartitionSplits.isSplitting(group)
                     && group.getRetiringNodeIdsCount() == 0
                     && latest.getConfigurationCommitted()
                     && Set.copyOf(voterIds).equals(Set.copyOf(group.getReplicaNodeIdsList()))
-                    && reports.entrySet().stream()
-                        .noneMatch(
-                            report ->
-                                voterIds.contains(report.getKey())
-                                    && report.getValue().getRecovering()));
+                    && voterIds.stream()
+                        .allMatch(
+                            id ->
+                                observations.getState(group.getGroupId(), id)
+                                    == VoterState.HEALTHY));
     if (!available) {
       List<Long> awaitedIds =
           absentIds.stream()

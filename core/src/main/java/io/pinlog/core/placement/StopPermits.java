@@ -82,9 +82,9 @@ public final class StopPermits {
                   .findAny()
                   .orElse(0));
     }
-    Map<Integer, Map<Long, ReplicaReport>> reports = ClusterHealth.indexReports(statuses);
+    VoterState.Observations observations = new VoterState.Observations(statuses);
     for (GroupInfo group : listAffectedGroups(map, request)) {
-      observed.addGroups(observeVoters(group, reports.getOrDefault(group.getGroupId(), Map.of())));
+      observed.addGroups(observeVoters(group, observations));
     }
     return observed.build();
   }
@@ -137,8 +137,11 @@ public final class StopPermits {
   /**
    * The replicas answer at different times, so a voter of any healthy one's configuration counts.
    */
-  private static GroupVoters observeVoters(GroupInfo group, Map<Long, ReplicaReport> reports) {
-    Map<Long, ReplicaReport> healthyReports = Maps.filterValues(reports, StopPermits::isHealthy);
+  private static GroupVoters observeVoters(GroupInfo group, VoterState.Observations observations) {
+    Map<Long, ReplicaReport> healthyReports =
+        Maps.filterKeys(
+            observations.getReports(group.getGroupId()),
+            id -> observations.getState(group.getGroupId(), id).isCurrent());
     Set<Long> unhealthyIds =
         new TreeSet<>(healthyReports.isEmpty() ? group.getReplicaNodeIdsList() : List.of());
     int voterCount = group.getReplicaNodeIdsCount();
@@ -147,7 +150,16 @@ public final class StopPermits {
       int addedCount = report.getAddedVoterNodeId() == 0 ? 0 : 1;
       voterCount = Math.min(voterCount, report.getVoterNodeIdsCount() - addedCount);
     }
+    List<Long> fullIds =
+        unhealthyIds.stream()
+            .filter(id -> observations.getState(group.getGroupId(), id) == VoterState.DISK_FULL)
+            .toList();
     unhealthyIds.removeAll(healthyReports.keySet());
+    // A group with too many full disks already refuses new data, and may need restarts to get
+    // space.
+    if (voterCount - fullIds.size() > voterCount / 2) {
+      unhealthyIds.addAll(fullIds);
+    }
     return GroupVoters.newBuilder()
         .setGroupId(group.getGroupId())
         .addAllUnhealthyNodeIds(unhealthyIds)
@@ -203,7 +215,7 @@ public final class StopPermits {
             hasPermit(map, nodeId)
                 ? "has a permit; restart it, or run `pinlog cluster permit-stop %s --cancel`"
                     .formatted(ClusterMaps.formatNodeId(nodeId))
-                : "is down, recovering or without a leader");
+                : "is down, recovering, behind its leader or unable to write");
   }
 
   private static List<GroupInfo> listAffectedGroups(ClusterMap map, PermitStop request) {
@@ -211,11 +223,5 @@ public final class StopPermits {
     return map.getGroupsList().stream()
         .filter(group -> ClusterMaps.listHostIds(group).stream().anyMatch(nodeIds::contains))
         .toList();
-  }
-
-  private static boolean isHealthy(ReplicaReport report) {
-    return report.getLeaderNodeId() != 0
-        && !report.getRecovering()
-        && report.getVoterNodeIdsCount() > 0;
   }
 }

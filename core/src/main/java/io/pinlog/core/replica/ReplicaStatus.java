@@ -17,6 +17,8 @@ import java.util.List;
  * @param awaitedVoters while this replica campaigns, the voters that do not reply; else empty
  * @param caughtUpMembers on the leader, the members that are healthy, responsive and close to the
  *     end of the log, itself included; empty elsewhere
+ * @param laggingMembers on the leader, the members that have not synced a recently committed entry;
+ *     empty elsewhere
  */
 public record ReplicaStatus(
     int groupId,
@@ -31,7 +33,8 @@ public record ReplicaStatus(
     long commitIndex,
     long appliedIndex,
     List<Long> awaitedVoters,
-    List<Long> caughtUpMembers) {
+    List<Long> caughtUpMembers,
+    List<Long> laggingMembers) {
   public boolean isLeader() {
     return role == Role.LEADER;
   }

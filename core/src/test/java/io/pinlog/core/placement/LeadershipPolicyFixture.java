@@ -136,7 +136,8 @@ abstract class LeadershipPolicyFixture {
             1,
             1,
             List.of(),
-            leads ? caughtUpIds : List.of()),
+            leads ? caughtUpIds : List.of(),
+            List.of()),
         entriesPerSecond,
         loads.getOrDefault(groupId, 0L),
         follows && !slowStandbyIds.contains(nodeId) ? 200 : Long.MAX_VALUE);

@@ -45,7 +45,8 @@ final class MoveStepTest {
             9,
             9,
             List.of(),
-            parseIds(caughtUpMembers));
+            parseIds(caughtUpMembers),
+            List.of());
 
     assertThat(
             MoveStep.planStep(group, status, leaderId, _ -> false)

@@ -261,7 +261,8 @@ final class StopPermitModelTest {
               9,
               9,
               List.of(),
-              healthyIds);
+              healthyIds,
+              List.of());
       GroupInfo group = map.getGroups(0);
       plannedStep =
           MoveStep.planStep(group, status, leaderId, id -> StopPermits.hasPermit(map, id))

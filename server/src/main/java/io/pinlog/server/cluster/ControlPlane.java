@@ -127,7 +127,9 @@ final class ControlPlane {
                       control, membership.requireMap(), maps::readLatestMap, request.getPurge())
                   .pollNodes());
       case FINALIZE_UPGRADE -> response.setClusterMap(finalizeUpgrade());
-      case DECLARE_LOST -> response.setClusterMap(declareLost(request.getDeclareLost()));
+      case DECLARE_LOST ->
+          response.setClusterMap(
+              declareLost(request.getDeclareLost(), request.getAcceptsDataLoss()));
       case OPERATION_NOT_SET -> throw createUnknownOperationError();
     };
   }
@@ -199,7 +201,7 @@ final class ControlPlane {
    * this node's status before the other statuses are read, so of two concurrent ones at least one
    * is checked against the other.
    */
-  private ClusterMap declareLost(long nodeId) {
+  private ClusterMap declareLost(long nodeId, boolean acceptsDataLoss) {
     ClusterMap map = membership.requireMap();
     List<NodeStatus> reachableNodes = new ArrayList<>();
     membership.declareLostNode(
@@ -207,7 +209,7 @@ final class ControlPlane {
         () -> {
           reachableNodes.addAll(fetchStatusesByAddress(map));
           if (!membership.isExcluded(nodeId)) {
-            checkDeclaration(map, nodeId, reachableNodes);
+            checkDeclaration(map, nodeId, acceptsDataLoss, reachableNodes);
           }
         });
     control.sendToAll(
@@ -236,7 +238,8 @@ final class ControlPlane {
         .toList();
   }
 
-  private void checkDeclaration(ClusterMap map, long nodeId, List<NodeStatus> reachableNodes) {
+  private void checkDeclaration(
+      ClusterMap map, long nodeId, boolean acceptsDataLoss, List<NodeStatus> reachableNodes) {
     if (ClusterMaps.listHostedGroups(map, nodeId).isEmpty()) {
       ClusterMaps.requireNode(map, nodeId);
     }
@@ -247,7 +250,8 @@ final class ControlPlane {
                   + " has no data, stop the node and repeat this command")
               .formatted(ClusterMaps.describeNode(map, nodeId)));
     }
-    new LostNodeCheck(map, nodeId, membership::isExcluded, reachableNodes).checkMajoritiesRemain();
+    new LostNodeCheck(map, nodeId, acceptsDataLoss, membership::isExcluded, reachableNodes)
+        .checkMajoritiesRemain();
   }
 
   private <T> CompletableFuture<T> runOperation(boolean blocking, Supplier<T> operation) {

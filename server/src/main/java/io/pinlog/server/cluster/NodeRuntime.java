@@ -235,7 +235,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
                 directory, groups, replicas, stores, log.getPurger(), config.fatalErrorHandler()),
             threads.getControlExecutor());
     closer.register(threads::stopControlThreads);
-    startTasks(replicas, maps, committer);
+    startTasks(replicas, maps, committer, log.isCorruptionDetected());
   }
 
   static NodeRuntime open(ClusterNodeConfig config) throws IOException {
@@ -436,7 +436,8 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     return controlPlane.handleControlRequest(request);
   }
 
-  private void startTasks(ReplicaManager replicas, MapService maps, MapCommitter committer) {
+  private void startTasks(
+      ReplicaManager replicas, MapService maps, MapCommitter committer, boolean isLogCorrupt) {
     membership.setChangeListener(() -> threads.runOnLoop(this::onMembershipChange));
     threads.repeatOnLoop(
         TICK_INTERVAL,
@@ -445,7 +446,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     disk.startTasks();
     threads.repeatOnLoop(
         LogRetention.INTERVAL, LogRetention.INTERVAL, logRetention::updateRetention);
-    replicas.openRecoveredReplicas();
+    replicas.openRecoveredReplicas(isLogCorrupt);
     // The peers have backed off, and a follower or learner sends nothing until its leader does.
     membership.getHostedGroups().stream()
         .flatMap(group -> ClusterMaps.listHostIds(group).stream())
@@ -465,6 +466,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
         () -> {
           replicas.recordStartedGroups();
           replicas.recordHeldGroups();
+          replicas.recordDamagedGroups();
         });
     threads.repeatWhileActive(
         "Updating the cluster map",

@@ -188,6 +188,8 @@ final class StatusReporter {
       return Optional.of("is copying from its leader");
     } else if (status.leaderId() != 0) {
       return status.recovering() ? Optional.of("is recovering") : Optional.empty();
+    } else if (isLogDamaged(status)) {
+      return Optional.of("has lost log entries, and has no leader to copy them from");
     } else if (status.awaitedVoters().isEmpty()) {
       return Optional.of("has no leader");
     }
@@ -195,6 +197,10 @@ final class StatusReporter {
         status.awaitedVoters().stream()
             .map(id -> ClusterMaps.describeNode(membership.getMap(), id))
             .collect(joining(", ", "waits for node ", "")));
+  }
+
+  private boolean isLogDamaged(ReplicaStatus status) {
+    return status.recovering() && membership.getDamagedGroupIds().contains(status.groupId());
   }
 
   private static NodeStatus convertResponse(NodeInfo node, ControlResponse response) {
@@ -214,6 +220,8 @@ final class StatusReporter {
         .setStateLost(
             status.configuration().voters().isEmpty()
                 && membership.getHeldGroupIds().contains(status.groupId()))
+        .setLogDamaged(isLogDamaged(status))
+        .addAllLaggingNodeIds(status.laggingMembers())
         .setServing(status.leaderReady())
         .setSuccessor(leadership.isSuccessor(status.groupId()))
         .setRecovering(status.recovering())

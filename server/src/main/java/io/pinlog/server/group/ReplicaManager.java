@@ -2,6 +2,7 @@ package io.pinlog.server.group;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Sets;
 import io.pinlog.api.ClusterMaps;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.Splits;
@@ -29,12 +30,14 @@ import io.pinlog.server.membership.Membership;
 import io.pinlog.server.threads.NodeThreads;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -58,6 +61,9 @@ public final class ReplicaManager implements AutoCloseable, SplitHandler {
   private final IntFunction<StagedState> stagedStates;
   private final Map<Integer, HistoryStore> stores = new HashMap<>();
 
+  /** The groups that have found their log corrupt since the last {@link #recordDamagedGroups}. */
+  private final Set<Integer> corruptGroupIds = ConcurrentHashMap.newKeySet();
+
   public ReplicaManager(
       Membership membership,
       NodeThreads threads,
@@ -74,8 +80,16 @@ public final class ReplicaManager implements AutoCloseable, SplitHandler {
   }
 
   /** Also opens the replicas that are only in the log: a map alone never authorizes a deletion. */
-  public synchronized void openRecoveredReplicas() {
-    for (int groupId : threads.callOnLoop(this::attachToHost)) {
+  public synchronized void openRecoveredReplicas(boolean isLogCorrupt) {
+    Set<Integer> recoveredIds = threads.callOnLoop(this::attachToHost);
+    // Opening a replica creates its log again, so the next start would not see the loss.
+    Set<Integer> damagedIds = new HashSet<>(membership.getDamagedGroupIds());
+    Sets.union(membership.getStartedGroupIds(), membership.getHeldGroupIds()).stream()
+        .filter(groupId -> isLogCorrupt || !recoveredIds.contains(groupId))
+        .forEach(damagedIds::add);
+    damagedIds.retainAll(membership.getHostedGroups().stream().map(GroupInfo::getGroupId).toList());
+    membership.setDamagedGroups(damagedIds);
+    for (int groupId : recoveredIds) {
       ClusterMap map = membership.getMap();
       Optional<GroupInfo> group = ClusterMaps.findGroup(map, groupId);
       if (group.isPresent()) {
@@ -167,6 +181,23 @@ public final class ReplicaManager implements AutoCloseable, SplitHandler {
         });
   }
 
+  /**
+   * Records the replicas that have found their log corrupt, and those that have caught up since.
+   */
+  public void recordDamagedGroups() {
+    Set<Integer> damagedIds = new HashSet<>(membership.getDamagedGroupIds());
+    damagedIds.removeIf(
+        groupId -> {
+          GroupRuntime runtime = groups.findGroup(groupId);
+          return runtime == null || !runtime.getStatus().recovering();
+        });
+    for (int groupId : List.copyOf(corruptGroupIds)) {
+      corruptGroupIds.remove(groupId);
+      damagedIds.add(groupId);
+    }
+    membership.setDamagedGroups(damagedIds);
+  }
+
   /** Returns the open stores by group ID. */
   public synchronized Map<Integer, HistoryStore> getStores() {
     return new TreeMap<>(stores);
@@ -201,6 +232,8 @@ public final class ReplicaManager implements AutoCloseable, SplitHandler {
           if (event.kind() == ReplicaEvent.Kind.SPLIT_APPLIED
               || event.kind() == ReplicaEvent.Kind.IMPORT_COMPLETED) {
             groups.refreshSlots();
+          } else if (event.kind() == ReplicaEvent.Kind.LOG_CORRUPT) {
+            corruptGroupIds.add(event.groupId());
           }
         });
     return host.getRecoveredGroupIds();

@@ -391,6 +391,22 @@ public final class Membership {
     }
   }
 
+  public Set<Integer> getDamagedGroupIds() {
+    return Set.copyOf(view.file().getDamagedGroupIdsList());
+  }
+
+  /** Durably replaces the groups whose replicas may lack entries that they have acknowledged. */
+  public synchronized void setDamagedGroups(Set<Integer> groupIds) {
+    if (!groupIds.equals(getDamagedGroupIds())) {
+      saveView(
+          new View(
+              view.file().toBuilder()
+                  .clearDamagedGroupIds()
+                  .addAllDamagedGroupIds(groupIds)
+                  .build()));
+    }
+  }
+
   private static View retainHeldGroups(View source, IntPredicate condition) {
     List<Integer> groupIds =
         source.file().getHeldGroupIdsList().stream().filter(condition::test).toList();

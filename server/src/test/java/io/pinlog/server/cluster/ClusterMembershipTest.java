@@ -11,6 +11,7 @@ import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterRequest;
 import io.pinlog.api.v1.ClusterStatus;
 import io.pinlog.api.v1.GroupStatus;
+import io.pinlog.api.v1.NodeFile;
 import io.pinlog.api.v1.Response;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
@@ -18,6 +19,8 @@ import io.pinlog.core.placement.ClusterHealth;
 import io.pinlog.server.membership.ClusterNodeConfig;
 import io.pinlog.server.membership.DataDirectory;
 import io.pinlog.server.membership.Membership;
+import io.pinlog.storage.wal.ChecksummedFile;
+import io.pinlog.storage.wal.DiskDirectory;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -29,6 +32,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class ClusterMembershipTest {
   @TempDir Path directory;
@@ -302,6 +307,46 @@ final class ClusterMembershipTest {
     cluster.assertKeysArePresent();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"wal", "wal,groups"})
+  void voterThatHasLostItsLogCountsOnlyAfterItHasCaughtUp(String lostDirectories)
+      throws IOException {
+    cluster.startCluster(3);
+    TestNode damaged = cluster.nodes.get(0);
+    TestNode intact = cluster.nodes.get(1);
+    long intactId = intact.node.getNodeId();
+    ChecksummedFile nodeFile =
+        new ChecksummedFile(DiskDirectory.open(damaged.dataDirectory), "node", 1);
+    awaitCondition()
+        .until(() -> NodeFile.parseFrom(nodeFile.loadContent()).getHeldGroupIdsCount() == 3);
+    cluster.nodes.getLast().stop();
+    cluster.writeKeys();
+    cluster.nodes.forEach(TestNode::stop);
+    for (String name : lostDirectories.split(",", -1)) {
+      MoreFiles.deleteRecursively(damaged.dataDirectory.resolve(name));
+    }
+    // The first start creates the log again.
+    damaged.start();
+    cluster.nodes.getLast().start();
+    awaitCondition().until(() -> isEveryGroupWaitingFor(cluster.getStatus(), intactId));
+    damaged.stop();
+    damaged.start();
+
+    awaitCondition().until(() -> isEveryGroupWaitingFor(cluster.getStatus(), intactId));
+    assertThatThrownBy(
+            () -> callWithRetries(() -> damaged.createClient().declareLostNode(intactId)))
+        .hasMessageContainingAll("has lost log entries", "--accept-data-loss");
+    assertThat(ClusterHealth.describeRemedy(cluster.getStatus(), intactId))
+        .contains("only copy")
+        .doesNotContain("--lost");
+
+    intact.start();
+    cluster.waitUntilHealthy(3);
+    cluster.assertKeysArePresent();
+    awaitCondition()
+        .until(() -> NodeFile.parseFrom(nodeFile.loadContent()).getDamagedGroupIdsCount() == 0);
+  }
+
   @Test
   void declaredNodeIsRemovedWithoutAnotherRequest() throws IOException {
     cluster.startCluster(3);
@@ -366,7 +411,9 @@ final class ClusterMembershipTest {
     wiped.deleteData();
     cluster.nodes.getFirst().start();
     ClusterClient client = cluster.nodes.getFirst().createClient();
-    callWithRetries(() -> client.declareLostNode(declaredId));
+    assertThatThrownBy(() -> Futures.await(client.declareLostNode(declaredId)))
+        .hasMessageContainingAll("is down", "--accept-data-loss");
+    callWithRetries(() -> client.declareLostNode(declaredId, /* acceptsDataLoss= */ true));
     wiped.start();
     assertThatThrownBy(() -> Futures.await(client.declareLostNode(formerId)))
         .hasMessageContaining("if it has its data, start it");
@@ -424,7 +471,10 @@ final class ClusterMembershipTest {
     List<CompletableFuture<Response>> responses = new ArrayList<>();
     for (int i = 0; i < 2; i++) {
       ClusterRequest request =
-          ClusterRequest.newBuilder().setDeclareLost(stoppedIds.get(i)).build();
+          ClusterRequest.newBuilder()
+              .setDeclareLost(stoppedIds.get(i))
+              .setAcceptsDataLoss(true)
+              .build();
       responses.add(survivors.get(i).node.handleRequest(request));
     }
 

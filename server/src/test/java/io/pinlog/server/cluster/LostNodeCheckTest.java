@@ -1,16 +1,21 @@
 package io.pinlog.server.cluster;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.ReplicaReport;
+import io.pinlog.core.placement.VoterState;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A group moves from the nodes 1, 2 and 3 to the nodes 1, 2 and 4. Node 3 is already lost. */
 final class LostNodeCheckTest {
@@ -119,6 +124,48 @@ final class LostNodeCheckTest {
     assertThatCode(() -> checkLoss(1, status, second)).doesNotThrowAnyException();
   }
 
+  /** Node 2 is recovering, and node 4 has each state in turn. */
+  @ParameterizedTest
+  @EnumSource(VoterState.class)
+  void onlyAnIntactVoterCountsUnlessDataLossIsAccepted(VoterState state) {
+    NodeStatus.Builder second = NodeStatus.newBuilder().setNode(createNode(2)).setReachable(true);
+    second.addReplicas(createReport(1L, 2L, 4L).setRecovering(true));
+    NodeStatus.Builder fourth = second.clone().setNode(createNode(4));
+    ReplicaReport.Builder report =
+        fourth.getReplicasBuilder(0).setRecovering(false).setLeaderNodeId(2);
+    switch (state) {
+      case NO_DATA -> report.clearVoterNodeIds();
+      case LOG_DAMAGED -> report.setLogDamaged(true);
+      case WRITE_BLOCKED -> fourth.getDiskBuilder().setWriteBlocked(true);
+      case RECOVERING -> report.setRecovering(true);
+      case LAGGING -> second.getReplicasBuilder(0).setTerm(1).addLaggingNodeIds(4);
+      case DISK_FULL -> fourth.getDiskBuilder().setFull(true);
+      case UNREACHABLE, HEALTHY -> {}
+    }
+    List<NodeStatus> statuses =
+        state == VoterState.UNREACHABLE
+            ? List.of(second.build())
+            : List.of(second.build(), fourth.build());
+    assertThat(new VoterState.Observations(statuses).getState(1, 4)).isEqualTo(state);
+
+    Throwable refusal =
+        catchThrowable(
+            new LostNodeCheck(MAP, 1, false, _ -> false, statuses)::checkMajoritiesRemain);
+    Throwable forcedRefusal =
+        catchThrowable(
+            new LostNodeCheck(MAP, 1, true, _ -> false, statuses)::checkMajoritiesRemain);
+
+    switch (state) {
+      case NO_DATA ->
+          assertThat(refusal).hasMessageContaining(REFUSAL).hasMessageNotContaining("--accept");
+      case UNREACHABLE, LOG_DAMAGED, WRITE_BLOCKED ->
+          assertThat(refusal)
+              .hasMessageContainingAll(REFUSAL, state.getDescription(), "--accept-data-loss");
+      case RECOVERING, LAGGING, DISK_FULL, HEALTHY -> assertThat(refusal).isNull();
+    }
+    assertThat(forcedRefusal != null).isEqualTo(state == VoterState.NO_DATA);
+  }
+
   private static NodeStatus createStatusWithoutState(long nodeId) {
     return NodeStatus.newBuilder().setNode(createNode(nodeId)).addReplicas(createReport()).build();
   }
@@ -133,12 +180,14 @@ final class LostNodeCheckTest {
 
   private static void checkLoss(long nodeId, ReplicaReport.Builder report) {
     NodeStatus status = NodeStatus.newBuilder().addReplicas(report).build();
-    new LostNodeCheck(MAP, nodeId, id -> id == 3, listStatuses(nodeId, status))
+    new LostNodeCheck(
+            MAP, nodeId, /* acceptsDataLoss= */ true, id -> id == 3, listStatuses(nodeId, status))
         .checkMajoritiesRemain();
   }
 
   private static void checkLoss(long nodeId, NodeStatus... statuses) {
-    new LostNodeCheck(MAP, nodeId, _ -> false, listStatuses(nodeId, statuses))
+    new LostNodeCheck(
+            MAP, nodeId, /* acceptsDataLoss= */ true, _ -> false, listStatuses(nodeId, statuses))
         .checkMajoritiesRemain();
   }
 
@@ -155,6 +204,7 @@ final class LostNodeCheckTest {
                 status.hasNode()
                     ? Stream.of(status)
                     : otherNodes.stream().map(node -> status.toBuilder().setNode(node).build()))
+        .map(status -> status.toBuilder().setReachable(true).build())
         .toList();
   }
 }

@@ -227,7 +227,10 @@ final class HostedReplica<R> implements Replica<R> {
         node.getAwaitedVoters(),
         leader == null
             ? List.of()
-            : log.getConfiguration().getMembers().stream().filter(leader::isCaughtUp).toList());
+            : log.getConfiguration().getMembers().stream().filter(leader::isCaughtUp).toList(),
+        leader == null
+            ? List.of()
+            : log.getConfiguration().getMembers().stream().filter(leader::isLagging).toList());
   }
 
   private boolean isRecovering() {

@@ -53,6 +53,7 @@ final class ModelPartition {
         1,
         1,
         List.of(),
-        leads ? caughtUpIds : List.of());
+        leads ? caughtUpIds : List.of(),
+        List.of());
   }
 }
