@@ -33,6 +33,8 @@ export interface SignalOptions {
   waitMs?: number;
   /** May hold `traceparent` and `tracestate`. */
   headers?: Record<string, string>;
+  /** Makes NOT_CUT_OVER final, so that the caller can write to the legacy database instead. */
+  finalIfNotCutOver?: boolean;
 }
 
 export interface SearchOptions {
@@ -57,13 +59,14 @@ export class Client {
   async sendSignal<Reply = unknown>(
     streamId: string,
     signal: Event,
-    { requestId = randomUUID(), waitMs = 0, headers }: SignalOptions = {},
+    { requestId = randomUUID(), waitMs = 0, headers, finalIfNotCutOver }: SignalOptions = {},
   ): Promise<SignalResult<Reply>> {
     const path = `/v1/workflows/${encode(streamId)}/signals`;
+    const fields = { ...formatEvent(signal), finalIfNotCutOver: finalIfNotCutOver || undefined };
     return await repeatWait(
       waitMs,
       (wait) =>
-        this.#sendStep<Reply>(requestId, formatEvent(signal), {
+        this.#sendStep<Reply>(requestId, fields, {
           path,
           query: { waitMs: wait },
           waitMs: wait,

@@ -126,6 +126,7 @@ export class Transport {
     const waitMs = call.waitMs ?? 0;
     const deadline = performance.now() + waitMs + this.#timeoutMs;
     let responseTimeoutMs = call.holdsLease ? FIRST_LEASE_TIMEOUT_MS : RESPONSE_TIMEOUT_MS;
+    let mayHaveExecuted = false;
     for (let backoffMs = 20; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
       const nodeIndex = this.#nodeIndex;
       const node = this.#nodes[nodeIndex] as URL;
@@ -151,6 +152,12 @@ export class Transport {
       if (!error.retryable || error.reason === "TOO_MANY_REFUSALS") {
         throw error;
       }
+      // A caller may route by this error, which says nothing about an unanswered attempt.
+      if (error.code === "NOT_CUT_OVER" && !mayHaveExecuted) {
+        throw error;
+      }
+      const causeCode = (error.cause as { code?: string } | undefined)?.code;
+      mayHaveExecuted ||= error.code === "UNAVAILABLE" && causeCode !== "ECONNREFUSED";
       this.#leaveNode(nodeIndex);
       if (performance.now() + backoffMs >= deadline) {
         throw error;

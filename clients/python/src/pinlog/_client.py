@@ -74,13 +74,17 @@ class Client:
         request_id: str | None = None,
         wait_seconds: float = 0,
         headers: Mapping[str, str] | None = None,
+        final_if_not_cut_over: bool = False,
     ) -> SignalResult:
         """Applies `signal` once, and waits up to `wait_seconds` for a deferred reply.
 
         Without `request_id`, a random one covers the retries of this call. `headers` may hold
-        `traceparent` and `tracestate`.
+        `traceparent` and `tracestate`. With `final_if_not_cut_over`, NOT_CUT_OVER is final, so that
+        the caller can write to the legacy database instead.
         """
         body = {"requestId": _choose_request_id(request_id), **_format_event(signal)}
+        if final_if_not_cut_over:
+            body["finalIfNotCutOver"] = True
         for wait in _divide_wait(wait_seconds):
             path = format_path(f"/v1/workflows/{_encode(stream_id)}/signals", waitMs=_to_ms(wait))
             result = self._send_step(path, body, wait, headers)

@@ -174,6 +174,7 @@ class Transport:
     ) -> _T:
         deadline = time.monotonic() + wait_seconds + self._timeout_seconds
         backoff_seconds = 0.02
+        may_have_executed = False
         while True:
             node_index = self._node_index
             remaining_seconds = max(0.1, deadline - time.monotonic())
@@ -197,6 +198,12 @@ class Transport:
                 error.__cause__ = cause
             if not error.retryable or error.reason == "TOO_MANY_REFUSALS":
                 raise error
+            # A caller may route by this error, which says nothing about an unanswered attempt.
+            if error.code == "NOT_CUT_OVER" and not may_have_executed:
+                raise error
+            may_have_executed |= error.code == "UNAVAILABLE" and not isinstance(
+                error.__cause__, ConnectionRefusedError
+            )
             self._leave_node(node_index)
             if time.monotonic() + backoff_seconds >= deadline:
                 raise error
