@@ -51,6 +51,8 @@ These rows alternated on one machine each:
 | C2 confined | 1.0, 1.9, 2.6 | |
 | Both (chosen) | 1.2, 2.0, 2.5 | 2.9, 3.1, 3.8 |
 
+The confinement was later [deleted](bugs/confined-compilers-stall-nodes.md), because it delayed safepoints by seconds.
+
 With all changes, `bench steps` reaches 88,700, 91,900 and 95,400 steps/s in the first 35 s, against 97,100, 94,500 and 98,800 without. Longer runs were not compared.
 
 ## Smaller causes

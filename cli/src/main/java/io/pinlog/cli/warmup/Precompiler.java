@@ -1,7 +1,6 @@
 package io.pinlog.cli.warmup;
 
 import com.google.common.collect.Lists;
-import com.google.common.util.concurrent.Uninterruptibles;
 import io.pinlog.api.JvmOptions;
 import java.io.IOException;
 import java.net.URL;
@@ -37,14 +36,6 @@ public final class Precompiler {
 
   /** A batch takes about 0.1 s. A slow machine must wait too, or its queue would take minutes. */
   private static final Duration BATCH_TIMEOUT = Duration.ofSeconds(10);
-
-  /**
-   * A restart's backlog makes thousands of methods hot at once. While C2's queue is long, the JVM
-   * also keeps them in unprofiled C1 code.
-   */
-  private static final Duration CONFINEMENT_DURATION = Duration.ofSeconds(10);
-
-  private static final Duration CONFINEMENT_INTERVAL = Duration.ofMillis(200);
 
   // Neither matches a hidden class, which has no name to be loaded by.
   private static final Pattern INITIALIZED_CLASS = Pattern.compile("Initializing '([\\w$/]+)'");
@@ -92,7 +83,7 @@ public final class Precompiler {
         for (String className : batch) {
           Class.forName(className);
         }
-        compilers.confineOptimizers();
+        compilers.findNewThreads();
         long batchStartNanos = System.nanoTime();
         while (compilers.isFirstTierBusy()
             && System.nanoTime() - batchStartNanos < BATCH_TIMEOUT.toNanos()) {
@@ -108,7 +99,6 @@ public final class Precompiler {
       LOG.warn(
           "Cannot precompile from {}; run `pinlog optimize`: {}", listFile.get(), e.toString());
     }
-    Thread.ofPlatform().name("pinlog-compilers").daemon().start(() -> confineOptimizers(compilers));
   }
 
   /** Returns the JVM option with which the training writes the input of {@link #listClasses}. */
@@ -147,13 +137,5 @@ public final class Precompiler {
     URL location = ClassLoader.getSystemResource(className.replace('.', '/') + ".class");
     return location != null
         && (!location.getProtocol().equals("jrt") || location.getPath().startsWith("/java.base/"));
-  }
-
-  private static void confineOptimizers(CompilerThreads compilers) {
-    for (long count = CONFINEMENT_DURATION.dividedBy(CONFINEMENT_INTERVAL); count > 0; count--) {
-      Uninterruptibles.sleepUninterruptibly(CONFINEMENT_INTERVAL);
-      compilers.confineOptimizers();
-    }
-    compilers.releaseOptimizers();
   }
 }

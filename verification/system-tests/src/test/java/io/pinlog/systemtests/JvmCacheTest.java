@@ -24,7 +24,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -46,7 +45,8 @@ class JvmCacheTest {
   }
 
   @Test
-  void eachProcessCompilesItsOwnStepPathBeforeTheFirstStep(@TempDir Path directory) {
+  void eachProcessCompilesItsOwnStepPathBeforeTheFirstStep(@TempDir Path directory)
+      throws IOException {
     Path cacheFile = directory.resolve("pinlog-test.aot");
     String cacheProperty = "-D" + JvmOptions.CACHE_FILE_PROPERTY + "=" + cacheFile;
     try (CliProcess optimize =
@@ -64,6 +64,11 @@ class JvmCacheTest {
     try (LocalCluster cluster = LocalCluster.start(options);
         PinlogClient client = cluster.connectClient()) {
       LocalNode node = cluster.getNode(0);
+      // A safepoint would wait for a compiler thread that has to share one core with all others.
+      for (ProcessHandle process : node.listProcesses()) {
+        assertThat(readCompilerAffinities(process))
+            .containsExactly(readAffinity(Path.of("/proc/" + process.pid(), "status")));
+      }
       assertThat(directory.resolve(node.findStoreProcess().orElseThrow().pid() + ".log"))
           .content()
           .contains("StepDriver::flushBatch")
@@ -83,24 +88,27 @@ class JvmCacheTest {
       }
       assertThat(violations.getDescriptions()).isEmpty();
       assertThat(node.getLogFile()).content().doesNotContain("Cannot precompile");
-      for (ProcessHandle process : node.listProcesses()) {
-        Awaitility.await("release of the C2 threads")
-            .atMost(Duration.ofMinutes(1))
-            .ignoreExceptionsInstanceOf(IOException.class)
-            .until(() -> readAffinities(process).size() == 1);
-      }
     }
   }
 
-  /** Omits the collector's threads, which stay pinned. */
-  private static Set<String> readAffinities(ProcessHandle process) throws IOException {
+  private static Set<String> readCompilerAffinities(ProcessHandle process) throws IOException {
     Set<String> affinities = new HashSet<>();
     for (Path thread : MoreFiles.listFiles(Path.of("/proc/" + process.pid() + "/task"))) {
-      List<String> status = Files.readAllLines(thread.resolve("status"));
-      if (!status.getFirst().startsWith("Name:\tGC Thread#")) {
-        status.stream().filter(line -> line.startsWith("Cpus_allowed:")).forEach(affinities::add);
+      try {
+        if (Files.readString(thread.resolve("comm")).contains("Compiler")) {
+          affinities.add(readAffinity(thread.resolve("status")));
+        }
+      } catch (IOException e) {
+        // The thread has exited.
       }
     }
     return affinities;
+  }
+
+  private static String readAffinity(Path statusFile) throws IOException {
+    return Files.readAllLines(statusFile).stream()
+        .filter(line -> line.startsWith("Cpus_allowed:"))
+        .findFirst()
+        .orElseThrow();
   }
 }
