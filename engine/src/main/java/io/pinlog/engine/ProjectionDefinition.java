@@ -38,6 +38,7 @@ import io.pinlog.sdk.Upcaster;
 import java.lang.reflect.Constructor;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -75,6 +76,7 @@ public final class ProjectionDefinition {
   private final boolean mirrorsState;
   private final boolean ignoresStateChanges;
   private final boolean receivesCancellations;
+  private final @Nullable String declarationError;
 
   /** Reads with the upcasters of the projector's class and those of {@code workflow}. */
   ProjectionDefinition(
@@ -107,14 +109,8 @@ public final class ProjectionDefinition {
     receivesRowChanges = overridesMethod(type, sdkInterface, "applyRowChange");
     mirrorsState = overridesMethod(type, sdkInterface, "applyReset");
     receivesCancellations = overridesMethod(type, sdkInterface, "applyCancellation");
-    UserCode.checkDeclaration(
-        mirrorsState
-            || !(receivesCancellations || overridesMethod(type, sdkInterface, "applyMigration")),
-        "a projector with applyMigration or applyCancellation needs applyReset too, because a reset undoes both");
-    ignoresStateChanges = annotation.ignoresStateChanges();
-    UserCode.checkDeclaration(
-        !(mirrorsState && ignoresStateChanges),
-        "expected either applyReset or ignoresStateChanges, found both");
+    ignoresStateChanges = annotation.ignoresStateChanges() && !mirrorsState;
+    declarationError = findDeclarationError(type, sdkInterface, annotation);
     eventType = codecs.resolveTypeArgument(type, sdkInterface, 0);
     // A JDBC projector has no row class.
     rowType =
@@ -181,6 +177,13 @@ public final class ProjectionDefinition {
   /** Returns whether the projector receives resets, migrations and cancellations. */
   public boolean mirrorsState() {
     return mirrorsState;
+  }
+
+  /** Only a deploy checks this, because a release that an earlier build deployed must load. */
+  public void checkDeclaration() {
+    UserCode.checkDeclaration(
+        declarationError == null,
+        constructor.getDeclaringClass().getName() + ": " + declarationError);
   }
 
   public boolean ignoresStateChanges() {
@@ -344,10 +347,32 @@ public final class ProjectionDefinition {
     return rows;
   }
 
+  /** A method with the same name and other parameters is the projector's own. */
   private static boolean overridesMethod(Class<?> type, Class<?> sdkInterface, String name) {
-    return Stream.of(type.getMethods())
+    return Stream.of(sdkInterface.getMethods())
+        .filter(declared -> declared.getName().equals(name))
         .anyMatch(
-            method -> method.getName().equals(name) && method.getDeclaringClass() != sdkInterface);
+            declared ->
+                Stream.of(type.getMethods())
+                    .anyMatch(
+                        method ->
+                            method.getName().equals(name)
+                                && method.getDeclaringClass() != sdkInterface
+                                && Arrays.equals(
+                                    method.getParameterTypes(), declared.getParameterTypes())));
+  }
+
+  private static @Nullable String findDeclarationError(
+      Class<?> type, Class<?> sdkInterface, Projection annotation) {
+    if (overridesMethod(type, sdkInterface, "applyReset")) {
+      return annotation.ignoresStateChanges()
+          ? "expected either applyReset or ignoresStateChanges, found both"
+          : null;
+    }
+    return overridesMethod(type, sdkInterface, "applyCancellation")
+            || overridesMethod(type, sdkInterface, "applyMigration")
+        ? "a projector with applyMigration or applyCancellation needs applyReset too, because a reset undoes both"
+        : null;
   }
 
   private static RecordInfo describeRecord(String streamId, StreamRecord record) {

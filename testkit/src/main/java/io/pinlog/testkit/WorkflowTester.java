@@ -101,6 +101,7 @@ public final class WorkflowTester implements AutoCloseable {
   /** Creates a tester from workflow, effect handler and projection classes. */
   public static WorkflowTester fromClasses(Class<?>... components) {
     Release release = Release.fromClasses(components);
+    ReleaseChecks.checkDeclarations(release);
     ReleaseChecks.checkLogging(release);
     return new WorkflowTester(release);
   }

@@ -16,7 +16,9 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.engine.ProjectionDefinition;
 import io.pinlog.engine.ProjectorSelection;
+import io.pinlog.engine.Release;
 import io.pinlog.engine.SqlStatement;
+import io.pinlog.engine.check.ReleaseChecks;
 import io.pinlog.worker.extension.RecordConverter;
 import io.pinlog.worker.extension.WorkerContext;
 import java.util.List;
@@ -173,8 +175,23 @@ class ProjectedStateTest extends WorkerTestBase {
                 .replace(
                     "// METHODS",
                     "public void applyMigration(StateMigration migration, RecordInfo record, SqlBatch sql) {}"));
-    assertThatThrownBy(() -> worker.runtime.getContext().getRelease(release))
+    Release loaded = worker.runtime.getContext().getRelease(release);
+    assertThatThrownBy(() -> ReleaseChecks.checkDeclarations(loaded))
         .hasMessageContaining("needs applyReset");
+  }
+
+  @Test
+  void methodWithOtherParametersIsTheProjectorsOwn() {
+    String source =
+        SOURCE.replace(
+            "// METHODS",
+            "public void applyCancellation(String reason, JsonValue state, RecordInfo record, SqlBatch sql) {}");
+    assertThat(getProjector(AccountReleases.compileRelease(source)).missesCancellations()).isTrue();
+
+    ByteString withoutResets =
+        AccountReleases.compileRelease(source.replace("void applyReset", "void ignoreReset"));
+    ReleaseChecks.checkDeclarations(worker.runtime.getContext().getRelease(withoutResets));
+    assertThat(getProjector(withoutResets).isStateUseUndeclared()).isTrue();
   }
 
   private void deployRelease(ByteString release, int featureLevel) {

@@ -125,6 +125,15 @@ public final class ReleaseChecks {
         .concat(release.getArchive().computeLibraryHash());
   }
 
+  /**
+   * Throws {@code RELEASE_REFUSED} for a declaration that loads, but that no new release may have.
+   */
+  public static void checkDeclarations(Release release) {
+    for (ProjectorManifest projector : release.getManifest().getProjectorsList()) {
+      release.findProjection(projector.getProjection().getName()).orElseThrow().checkDeclaration();
+    }
+  }
+
   /** Throws {@code RELEASE_REFUSED}, with call paths, if logic can reach nondeterministic code. */
   public static void checkDeterminism(Release release) {
     refuseNondeterminism(findViolations(release));

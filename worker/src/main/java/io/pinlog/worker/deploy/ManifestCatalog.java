@@ -109,6 +109,7 @@ final class ManifestCatalog {
             .map(message -> "Warning: " + message)
             .toList();
       }
+      ReleaseChecks.checkDeclarations(releases.apply(release));
       ReleaseChecks.checkDeterminism(releases.apply(release));
     }
     for (PatchOptions.Replacement replacement : request.getPatch().getReplacementsList()) {
