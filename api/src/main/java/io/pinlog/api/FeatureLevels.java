@@ -71,12 +71,12 @@ public final class FeatureLevels {
 
   /** Throws {@code CONFLICT} if {@code level} is too low for {@code operation}. */
   public static void requireFourthLevel(int level, String operation) {
-    requireLevel(FOURTH_LEVEL, level, operation, ", or return every node to release 0.3.0");
+    requireLevel(FOURTH_LEVEL, level, operation);
   }
 
   /** Throws {@code CONFLICT} if {@code level} is too low for {@code operation}. */
   public static void requireFifthLevel(int level, String operation) {
-    requireLevel(FIFTH_LEVEL, level, operation, "");
+    requireLevel(FIFTH_LEVEL, level, operation);
   }
 
   /** Returns the first release that implements {@code level}, which is at least the third. */
@@ -84,8 +84,14 @@ public final class FeatureLevels {
     return "0.%d.0".formatted(level);
   }
 
-  private static void requireLevel(int minLevel, int level, String operation, String alternative) {
+  /**
+   * Throws {@code CONFLICT} if {@code level} is below the {@code minLevel} of {@code operation}.
+   */
+  public static void requireLevel(int minLevel, int level, String operation) {
     if (level < minLevel) {
+      // This build refuses rollouts at level 3, which release 0.3.0 performs.
+      String alternative =
+          minLevel == FOURTH_LEVEL ? ", or return every node to release 0.3.0" : "";
       throw new PinlogException(
           ErrorCode.CONFLICT,
           "%s: expected feature level %d, found %d. Upgrade every node and run `pinlog cluster finalize-upgrade`%s"

@@ -29,6 +29,12 @@ public final class Protocol {
   /** The reason of an {@code UNAVAILABLE} that names the groups which lack a revocation. */
   public static final String REVOCATION_INCOMPLETE_REASON = "REVOCATION_INCOMPLETE";
 
+  /** At feature level 3: the call may be older than a refusal, and so would its next attempt. */
+  public static final String ATTEMPT_SUPERSEDED_REASON = "ATTEMPT_SUPERSEDED";
+
+  /** At feature level 3: a sender that still waits repeats the attempt with a later echoed time. */
+  public static final String ATTEMPT_OUTDATED_REASON = "ATTEMPT_OUTDATED";
+
   public static final String APPLICATION_STATE_KEY_PREFIX = "application/state/";
 
   /** Followed by a release's SHA-256 in hexadecimal. The value is its manifest. */

@@ -166,13 +166,6 @@ public final class DeployClient {
     return Futures.await(runRollout(request.build(), rollout -> {}));
   }
 
-  private static boolean hasCondition(RolloutRequest request) {
-    return request.getDeploy().getFailOnWarning()
-        || request.getDeploy().hasExpectedGeneration()
-        || request.getRollback().hasExpectedGeneration()
-        || request.getRollback().getUndoGeneration() != 0;
-  }
-
   private void requireFourthLevel(String operation) {
     FeatureLevels.requireFourthLevel(
         FeatureLevels.getActiveLevel(Futures.await(new ClusterClient(client).getClusterMap())),
@@ -183,10 +176,6 @@ public final class DeployClient {
   public CompletableFuture<Rollout> runRollout(RolloutRequest request, Consumer<Rollout> listener) {
     return runOnThread(
         () -> {
-          if (hasCondition(request)) {
-            // A coordinator of release 0.3.0 would ignore it.
-            requireFourthLevel("A rollout with a condition");
-          }
           while (true) {
             Rollout rollout =
                 Futures.await(callCoordinator(DeployRequest.newBuilder().setRollout(request)))

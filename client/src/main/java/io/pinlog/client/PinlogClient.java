@@ -8,8 +8,11 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.RequestLevels;
+import io.pinlog.api.RequestLevels.Requirement;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ErrorCode;
@@ -187,9 +190,21 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
 
   private CompletableFuture<Response> startCall(
       Request request, Duration timeout, Consumer<Call> sender) {
-    return interceptor
-        .apply(intercepted -> sendCall(intercepted, timeout, sender))
-        .execute(request);
+    RequestExecutor executor =
+        interceptor.apply(intercepted -> sendCall(intercepted, timeout, sender));
+    Requirement requirement = RequestLevels.findRequirement(request).orElse(null);
+    if (requirement == null) {
+      return executor.execute(request);
+    }
+    return getClusterMap()
+        .thenCompose(
+            map -> {
+              FeatureLevels.requireLevel(
+                  requirement.featureLevel(),
+                  FeatureLevels.getActiveLevel(map),
+                  "The option " + requirement.option());
+              return executor.execute(request);
+            });
   }
 
   private CompletableFuture<Response> sendCall(

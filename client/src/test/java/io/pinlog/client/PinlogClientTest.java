@@ -2,6 +2,7 @@ package io.pinlog.client;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.awaitility.Awaitility.await;
 
@@ -80,6 +81,22 @@ class PinlogClientTest {
             .toList();
     assertAnsweredBy(0, responses);
     assertThat(nodes.get(0).batchCount).hasValueLessThan(Slots.COUNT / 2);
+  }
+
+  @Test
+  void optionThatAnEarlierNodeWouldIgnoreIsSentOnlyAtItsLevel() {
+    Request.Builder request = Request.newBuilder().setSlot(0);
+    request.getDeployBuilder().getRolloutBuilder().getRollbackBuilder().setKeep(true);
+    ScriptedNode node = nodes.get(0);
+    node.requestCount.set(0);
+
+    assertThatThrownBy(() -> Futures.await(client.execute(request.build())))
+        .hasMessageContaining("RollbackOptions.keep: expected feature level 4");
+    assertThat(node.requestCount).hasValue(0);
+
+    nodes.forEach(each -> each.map = each.map.toBuilder().setVersion(2).setFeatureLevel(4).build());
+    Futures.await(client.execute(request.build()));
+    assertThat(node.requestCount).hasValue(1);
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.pinlog.server.dispatch;
 
 import io.micrometer.core.instrument.MeterRegistry;
 import io.pinlog.api.Failures;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestValidator;
@@ -55,6 +56,7 @@ public final class Dispatcher {
           ErrorCode.OVERLOADED, "The stream's slot has too many pending appends");
 
   private final AppendAdmission appendAdmission = new AppendAdmission();
+  private final RefusalFence refusalFence = new RefusalFence(System::nanoTime);
   private final WaitingQueries waitingQueries = new WaitingQueries();
   private final ClusterNode node;
   private final WorkerLink workerLink;
@@ -109,7 +111,11 @@ public final class Dispatcher {
 
   /** Sends exactly one response for each request of {@code batch}. Does not block. */
   public void dispatchBatch(Identity caller, RequestBatch batch, ResponseSink sink) {
-    BatchDispatch dispatch = new BatchDispatch(caller, sink);
+    BatchDispatch dispatch =
+        new BatchDispatch(
+            caller,
+            sink,
+            batch.hasEchoedTimeNanos() ? batch.getEchoedTimeNanos() : RefusalFence.NO_ECHOED_TIME);
     List<Request> authorizedRequests = new ArrayList<>(batch.getRequestsCount());
     Set<Long> relayCallIds = Set.copyOf(batch.getRelayCallIdsList());
     for (Request request : batch.getRequestsList()) {
@@ -227,8 +233,10 @@ public final class Dispatcher {
     private final Identity caller;
     private final ResponseSink sink;
     private final long startNanos = System.nanoTime();
+    private final long echoedNanos;
 
-    BatchDispatch(Identity caller, ResponseSink sink) {
+    BatchDispatch(Identity caller, ResponseSink sink, long echoedNanos) {
+      this.echoedNanos = echoedNanos;
       this.caller = caller;
       this.sink = sink;
     }
@@ -271,7 +279,9 @@ public final class Dispatcher {
             }
           };
       dispatchRequests(
-          Protocol.FORMAT_VERSION, List.of(request), new BatchDispatch(caller, resultSink));
+          Protocol.FORMAT_VERSION,
+          List.of(request),
+          new BatchDispatch(caller, resultSink, echoedNanos));
       return result;
     }
 
@@ -286,7 +296,6 @@ public final class Dispatcher {
         return;
       }
       Consumer<Response> callback = createCallback(request);
-      WorkerCall call = new WorkerCall(request, startNanos, callback);
       String revocationKey =
           request.hasWorkflow() ? null : access.findRevocationKey(caller, request);
       if (revocationKey != null) {
@@ -296,10 +305,23 @@ public final class Dispatcher {
             .thenAccept(
                 refusal ->
                     refusal.ifPresentOrElse(
-                        callback, () -> workerLink.forwardCalls(List.of(call))));
+                        callback,
+                        () ->
+                            workerLink.forwardCalls(
+                                List.of(new WorkerCall(request, startNanos, callback)))));
       } else if (acceptToken(group, request)) {
-        calls.add(call);
+        calls.add(new WorkerCall(request, startNanos, fenceAttempt(group, request, callback)));
       }
+    }
+
+    private Consumer<Response> fenceAttempt(
+        LocalGroup group, Request request, Consumer<Response> callback) {
+      return group.getFeatureLevel() < FeatureLevels.FOURTH_LEVEL
+              && RefusalFence.needsFence(request)
+              && group.isLeader()
+          ? refusalFence.admitAttempt(
+              request, echoedNanos, group.getGroupId(), group.getTerm(), callback)
+          : callback;
     }
 
     /** Answers {@code request}, and returns false, if the group has revoked its token. */

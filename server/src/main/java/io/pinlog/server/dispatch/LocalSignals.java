@@ -1,5 +1,6 @@
 package io.pinlog.server.dispatch;
 
+import com.google.common.primitives.Ints;
 import io.netty.util.concurrent.EventExecutor;
 import io.netty.util.concurrent.Future;
 import io.pinlog.api.PinlogException;
@@ -40,10 +41,12 @@ public record LocalSignals(
       LocalGroup group =
           request.getWorkflow().hasSignal() ? node.findGroupBySlot(request.getSlot()) : null;
       EventExecutor loop = group != null && group.isLeader() ? currentLoop.get() : null;
-      return loop == null
-          ? router.execute(request)
-          : dispatchRequest(request, loop)
-              .thenCompose(response -> resolveAttempt(request, response, router));
+      if (loop == null) {
+        return router.execute(request);
+      }
+      long startNanos = System.nanoTime();
+      return dispatchRequest(request, loop)
+          .thenCompose(response -> resolveAttempt(request, startNanos, response, router));
     };
   }
 
@@ -84,7 +87,7 @@ public record LocalSignals(
   }
 
   private static CompletableFuture<Response> resolveAttempt(
-      Request request, Response response, RequestExecutor router) {
+      Request request, long startNanos, Response response, RequestExecutor router) {
     if (!response.hasFailure()) {
       return CompletableFuture.completedFuture(response);
     }
@@ -92,8 +95,9 @@ public record LocalSignals(
     if (!Router.isRetried(response.getFailure())) {
       return CompletableFuture.failedFuture(first);
     }
+    long ageMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
     return router
-        .execute(request)
+        .execute(request.toBuilder().setAgeMs(Ints.saturatedCast(ageMs)).build())
         .exceptionallyCompose(
             error -> {
               // A lack of resources says nothing about an attempt that may have executed.

@@ -12,8 +12,10 @@ import java.util.concurrent.CompletableFuture;
 public final class RequestRelay {
   private final PinlogClient client;
   private final AccessControl access;
+  private final PauseDetector pauses;
 
-  public RequestRelay(PinlogClient client, AccessControl access) {
+  public RequestRelay(PinlogClient client, AccessControl access, PauseDetector pauses) {
+    this.pauses = pauses;
     this.client = client;
     this.access = access;
   }
@@ -21,7 +23,7 @@ public final class RequestRelay {
   /** Uses the rights of {@code caller}. The future never fails: an error is a failure response. */
   public CompletableFuture<Response> relayRequest(Identity caller, Request request) {
     return access
-        .restrictExecutor(caller, client::executeWithoutRelay)
+        .restrictExecutor(caller, pauses.wrapExecutor(client::executeWithoutRelay))
         .execute(request)
         .exceptionally(error -> PinlogException.from(error).toResponse());
   }

@@ -145,6 +145,16 @@ public final class GroupRuntime implements LocalGroup {
   }
 
   @Override
+  public long getTerm() {
+    return getStatus().term();
+  }
+
+  @Override
+  public int getFeatureLevel() {
+    return FeatureLevels.getActiveLevel(membership.getMap());
+  }
+
+  @Override
   public boolean isLeader() {
     return getStatus().isLeader();
   }

@@ -46,6 +46,11 @@ public interface LocalGroup {
 
   boolean isLeader();
 
+  long getTerm();
+
+  /** Returns the cluster's active feature level. */
+  int getFeatureLevel();
+
   CommitWatches getWatches();
 
   /** Replicates and applies validated commands in order. Concurrent calls share log entries. */

@@ -216,6 +216,7 @@ public final class ExchangeService extends ExchangeServiceGrpc.ExchangeServiceIm
               .addAllNewlyLedGroupIds(takeNewlyLedGroupIds())
               .setBatchIntervalMs(dispatcher.getBatchIntervalMs())
               .addAllResponses(responses)
+              .setNodeTimeNanos(lastWriteNanos)
               .setCreditBytes(dispatcher.computeCreditBytes())
               .setSlotCreditBytes(dispatcher.getSlotCreditBytes())
               .build());

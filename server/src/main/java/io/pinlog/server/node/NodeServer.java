@@ -7,6 +7,7 @@ import com.google.common.net.HostAndPort;
 import io.grpc.ServerInterceptors;
 import io.grpc.ServerServiceDefinition;
 import io.grpc.protobuf.services.ProtoReflectionServiceV1;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LedGroup;
@@ -18,6 +19,7 @@ import io.pinlog.server.dispatch.Dispatcher;
 import io.pinlog.server.dispatch.LocalSignals;
 import io.pinlog.server.forward.FanOutRelay;
 import io.pinlog.server.forward.ForwarderFactory;
+import io.pinlog.server.forward.PauseDetector;
 import io.pinlog.server.forward.RequestRelay;
 import io.pinlog.server.grpc.AppendTruncation;
 import io.pinlog.server.grpc.CallAuthenticator;
@@ -178,13 +180,19 @@ public final class NodeServer implements AutoCloseable {
                     () -> node.getClusterMap().getNodesCount(),
                     metrics.createBudget("authorization"),
                     fatalErrorHandler));
+    PauseDetector pauses =
+        addResource(
+            PauseDetector.startDetector(
+                () ->
+                    FeatureLevels.getActiveLevel(node.getClusterMap())
+                        < FeatureLevels.FOURTH_LEVEL));
     Dispatcher dispatcher =
         new Dispatcher(
             node,
             workerLink,
             releases,
             new FanOutRelay(client, releases),
-            new RequestRelay(client, access),
+            new RequestRelay(client, access, pauses),
             access,
             metrics.createBudget("store_requests"),
             metrics.getRegistry());
@@ -205,16 +213,13 @@ public final class NodeServer implements AutoCloseable {
     MemoryBudget forwardingBudget = metrics.createBudget("forwarding");
     RequestBudgets requestBudgets =
         new RequestBudgets(metrics.createBudget("forwarding_small"), forwardingBudget);
+    LocalSignals localSignals =
+        new LocalSignals(
+            node, dispatcher, forwardingBudget, listener::findCurrentLoop, FORWARDING_TIMEOUT);
     ForwarderFactory forwarders =
         new ForwarderFactory(
             client,
-            new LocalSignals(
-                    node,
-                    dispatcher,
-                    forwardingBudget,
-                    listener::findCurrentLoop,
-                    FORWARDING_TIMEOUT)
-                ::wrapExecutor,
+            executor -> pauses.wrapExecutor(localSignals.wrapExecutor(executor)),
             access,
             forwardingBudget,
             metrics.createBudget("subscriptions"),

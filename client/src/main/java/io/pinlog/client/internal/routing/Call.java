@@ -72,7 +72,8 @@ public final class Call implements SendWindow.Item {
     Request.Builder attempt = request.toBuilder().setCallId(callId);
     long ageMs = (nowNanos - startNanos) / 1_000_000;
     if (ageMs >= MIN_REPORTED_AGE_MS && request.hasWorkflow()) {
-      attempt.setAgeMs((int) Math.min(ageMs, Integer.MAX_VALUE));
+      // A node that relays a request, or has tried it locally, continues its age.
+      attempt.setAgeMs(Ints.saturatedCast(request.getAgeMs() + ageMs));
     }
     if (request.hasWorkflow()) {
       attempt.setTimeoutMs(Ints.saturatedCast(Math.max(1, timeoutNanos / 1_000_000 - ageMs)));

@@ -263,7 +263,8 @@ public final class NodeConnection {
           RequestBatch.newBuilder()
               .setFormatVersion(Protocol.FORMAT_VERSION)
               .setResponseDelayMs(router.pacer.getIntervalMs() / RESPONSE_DELAY_DIVISOR)
-              .setClusterId(router.getClusterId());
+              .setClusterId(router.getClusterId())
+              .setEchoedTimeNanos(requireNonNull(stream).nodeTimeNanos);
       for (long batchBytes = 0; index < calls.size(); index++) {
         Call call = calls.get(index);
         batchBytes += call.request.getSerializedSize();
@@ -306,9 +307,18 @@ public final class NodeConnection {
       delayLimit.setCreditBytes(batch.getCreditBytes());
     }
     long nowNanos = router.environment.getNanoTime();
+    List<Call> outdatedCalls = new ArrayList<>();
     for (Response response : batch.getResponsesList()) {
       Call call = sentCalls.remove(response.getCallId());
       if (call == null) {
+        continue;
+      }
+      if (response.getFailure().getReason().equals(Protocol.ATTEMPT_OUTDATED_REASON)
+          && response.getFailure().getCode() == ErrorCode.NOT_LEADER
+          && !call.future.isDone()
+          && !reroutedCalls.contains(call)) {
+        // The call keeps its credit, so that waiting calls do not overtake it.
+        outdatedCalls.add(call);
         continue;
       }
       window.releaseItem(call);
@@ -321,6 +331,9 @@ public final class NodeConnection {
         // The newer attempt decides, because it can still succeed.
         call.addAbandonedAttempts(-1);
       }
+    }
+    if (!outdatedCalls.isEmpty()) {
+      writeCalls(outdatedCalls);
     }
     window.setCreditBytes(delayLimit.getLimitBytes());
     // After the responses, whose refusals may predate the election.
@@ -482,6 +495,7 @@ public final class NodeConnection {
     private @Nullable ClientCallStreamObserver<RequestBatch> sender;
     private boolean pingOutstanding;
     private long pingNanos;
+    private long nodeTimeNanos = Long.MIN_VALUE;
     private @Nullable Future<?> idleCheck;
 
     Stream() {
@@ -539,6 +553,7 @@ public final class NodeConnection {
     public void onNext(ResponseBatch batch) {
       if (equals(stream)) {
         pingOutstanding = false;
+        nodeTimeNanos = batch.getNodeTimeNanos();
         receiveBatch(batch);
       }
     }

@@ -285,7 +285,9 @@ public final class Router {
     return switch (failure.getCode()) {
       case NOT_LEADER -> true;
       // The node has already retried, and a timeout would hide the names of the groups.
-      case UNAVAILABLE -> !failure.getReason().equals(Protocol.REVOCATION_INCOMPLETE_REASON);
+      case UNAVAILABLE ->
+          !failure.getReason().equals(Protocol.REVOCATION_INCOMPLETE_REASON)
+              && !failure.getReason().equals(Protocol.ATTEMPT_SUPERSEDED_REASON);
       // Retries would multiply the flood.
       case OVERLOADED -> !failure.getReason().equals(Outcomes.TOO_MANY_REFUSALS);
       default -> false;
