@@ -18,6 +18,9 @@ final class AbstractValue {
   /** What a lambda returns. */
   final Set<AbstractValue> results = new HashSet<>();
 
+  /** The collectors to which a collector passes its input. */
+  final Set<AbstractValue> downstreamCollectors = new HashSet<>();
+
   final Set<Property> properties = EnumSet.noneOf(Property.class);
 
   private final Map<Integer, Set<AbstractValue>> parameters = new HashMap<>();
@@ -29,6 +32,12 @@ final class AbstractValue {
     CUSTOM_ORDER,
     /** A set or map in the order of its keys' {@code compareTo}. */
     NATURAL_ORDER,
+    /** A wrapper or a view, in which the engine cannot recognize {@link #NATURAL_ORDER}. */
+    WRAPPED,
+    /** A collector that receives the results of a function, instead of the stream's elements. */
+    MAPPED_INPUT,
+    /** Received the contents of an {@link #UNORDERED} container, in that order. */
+    FILLED_UNORDERED,
     HASH_SET,
     HASH_MAP,
     /** The hash code differs between JVM runs. */

@@ -5,6 +5,7 @@ import static io.pinlog.engine.check.AbstractValue.hasProperty;
 
 import io.pinlog.engine.check.AbstractValue.Property;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -115,6 +116,7 @@ final class ContainerModel {
     addProperty(created, findOrder(call));
     if (call.name().matches("(unmodifiable|synchronized)\\w*(Set|Map)|keySet|newSetFromMap")) {
       inheritKeyOrder(created, call.getArgument(0));
+      addProperty(created, call.name().matches(".*(Sorted|Navigable).*") ? null : Property.WRAPPED);
     }
     if (call.owner().equals("java/util/stream/Collectors")) {
       return createCollector(call, created);
@@ -140,6 +142,9 @@ final class ContainerModel {
           addProperty(
               receiver, call.name().equals("<init>") ? HASH_TABLES.get(call.owner()) : null);
           addProperty(receiver, findOrder(call));
+          if (hasProperty(call.getLastArgument(), Property.UNORDERED)) {
+            addProperty(receiver, Property.FILLED_UNORDERED);
+          }
           if (call.descriptor().startsWith("(Ljava/util/Sorted")) {
             inheritKeyOrder(receiver, call.getLastArgument());
           }
@@ -197,7 +202,17 @@ final class ContainerModel {
                     || element.properties.contains(Property.COPIED));
         call.getLastArgument().stream()
             .filter(collector -> !collector.properties.contains(Property.HASH_MAP))
+            .filter(collector -> !collector.properties.contains(Property.MAPPED_INPUT))
             .forEach(collector -> addValues(collector.elements, elements));
+        Set<AbstractValue> collectors = new HashSet<>(call.getLastArgument());
+        for (Set<AbstractValue> next = collectors; !next.isEmpty(); collectors.addAll(next)) {
+          next = collectValues(next, collector -> collector.downstreamCollectors);
+          next.removeAll(collectors);
+          next.stream()
+              .filter(collector -> collector.properties.contains(Property.HASH_SET))
+              .filter(collector -> !collector.properties.contains(Property.MAPPED_INPUT))
+              .forEach(collector -> addValues(collector.elements, elements));
+        }
         return call.getLastArgument();
       }
       case NULL_CHECK -> {
@@ -215,6 +230,19 @@ final class ContainerModel {
     Set<AbstractValue> firstResults = collectValues(call.getArgument(0), value -> value.results);
     if (call.name().equals("toCollection")) {
       return firstResults;
+    }
+    boolean hasDownstream = call.descriptor().contains("Ljava/util/stream/Collector;)");
+    if (call.name().equals("filtering")) {
+      return call.getLastArgument();
+    } else if (call.name().equals("mapping")) {
+      for (AbstractValue downstream : call.getLastArgument()) {
+        addProperty(downstream, Property.MAPPED_INPUT);
+        addValues(downstream.elements, firstResults);
+      }
+      return call.getLastArgument();
+    } else if (hasDownstream && call.name().matches("groupingBy|partitioningBy")) {
+      addValues(created.downstreamCollectors, call.getLastArgument());
+      addValues(created.elements, call.getLastArgument());
     }
     if (call.name().equals("groupingBy") || call.name().equals("toMap")) {
       addValues(created.keys, firstResults);
@@ -269,7 +297,7 @@ final class ContainerModel {
     }
   }
 
-  private void inheritOrder(AbstractValue view, Set<AbstractValue> sources) {
+  void inheritOrder(AbstractValue view, Set<AbstractValue> sources) {
     if (hasProperty(sources, Property.UNORDERED)) {
       addProperty(view, Property.UNORDERED);
     }

@@ -57,20 +57,24 @@ final class DataClassCheck {
     return dataClasses.keySet();
   }
 
+  /** Returns whether the top operand of {@code instruction} becomes part of a state or an event. */
+  boolean storesValue(ClassHierarchy.MethodBody method, AbstractInsnNode instruction) {
+    return instruction instanceof FieldInsnNode access
+        ? access.getOpcode() == Opcodes.PUTFIELD && dataClasses.containsKey(access.owner)
+        : instruction.getOpcode() == Opcodes.ARETURN
+            && STATE_METHOD.matcher(method.node().name).matches();
+  }
+
   /** Returns whether {@code instruction} stores a collection whose order the engine replaces. */
   boolean discardsOrder(
       ValueFlow valueFlow, ClassHierarchy.MethodBody method, AbstractInsnNode instruction) {
-    String signature;
-    if (instruction instanceof FieldInsnNode access
-        && access.getOpcode() == Opcodes.PUTFIELD
-        && dataClasses.containsKey(access.owner)) {
+    if (!storesValue(method, instruction)) {
+      return false;
+    }
+    String signature = method.node().signature;
+    if (instruction instanceof FieldInsnNode access) {
       FieldNode field = hierarchy.resolveField(access);
       signature = field == null ? null : field.signature;
-    } else if (instruction.getOpcode() == Opcodes.ARETURN
-        && STATE_METHOD.matcher(method.node().name).matches()) {
-      signature = method.node().signature;
-    } else {
-      return false;
     }
     Set<AbstractValue> values = valueFlow.getOperandValues(method, instruction, 0);
     return AbstractValue.containsProperty(

@@ -144,7 +144,7 @@ final class DeterminismScan {
     return path.initializing()
         ? Optional.empty()
         : staticMutation
-            .findMutableStatic(flow, instruction)
+            .findMutableStatic(method, instruction)
             .map(
                 access ->
                     describeViolation(access.owner + "." + access.name, Hazard.MUTABLE_STATIC));

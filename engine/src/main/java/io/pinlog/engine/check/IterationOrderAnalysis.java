@@ -1,10 +1,13 @@
 package io.pinlog.engine.check;
 
 import io.pinlog.engine.check.AbstractValue.Property;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 
 /**
@@ -29,6 +32,11 @@ final class IterationOrderAnalysis {
   private static final Pattern ORDER_INDEPENDENT_FUNCTION =
       Pattern.compile(
           "java/util/(Comparator\\.(natural|reverse)Order|Map\\$Entry\\.comparingByKey)\\(\\)|java/(lang|math|time)/\\w+\\.(compare(To)?|min|max)\\(|java/(lang/(Integer|Long|Math)|math/\\w+)\\.(sum|add|addExact|multiply)\\(");
+
+  private static final Pattern ENTRY_VALUE =
+      Pattern.compile("java/util/Map\\$Entry\\.(getValue|comparingByValue)\\(");
+  private static final Pattern ENTRY_KEY =
+      Pattern.compile("java/util/Map\\$Entry\\.(getKey|comparingByKey)\\(");
 
   private IterationOrderAnalysis() {}
 
@@ -56,6 +64,51 @@ final class IterationOrderAnalysis {
                 && hasOrderIndependentOperand(flow, instruction));
     return (collectsInOrder || reducesInOrder || OBSERVING_RECEIVER.matcher(call.name()).matches())
         && AbstractValue.hasProperty(call.getArgument(0), Property.UNORDERED);
+  }
+
+  /**
+   * Returns whether {@code call} sorts a map's entries by their values alone, so that equal values
+   * keep their order. Whether another comparator has ties is unknown.
+   */
+  static boolean sortsWithTies(ClassHierarchy hierarchy, MethodFlow flow, MethodInsnNode call) {
+    if (!call.name.equals("sorted")
+        || !call.owner.equals("java/util/stream/Stream")
+        || MethodFlow.countArguments(call) != 2) {
+      return false;
+    }
+    Set<String> members = new HashSet<>();
+    Set<AbstractInsnNode> visited = new HashSet<>();
+    Deque<AbstractInsnNode> pending = new ArrayDeque<>(flow.getOperandSources(call, 0));
+    while (!pending.isEmpty()) {
+      AbstractInsnNode source = pending.remove();
+      if (!visited.add(source)) {
+        continue;
+      } else if (MethodFlow.countArguments(source) == 0
+          && !(source instanceof MethodInsnNode || source instanceof InvokeDynamicInsnNode)) {
+        // A comparator from a field or a parameter may break the ties.
+        return false;
+      }
+      for (String member : ForbiddenMembers.listReferences(source)) {
+        members.add(member);
+        int nameIndex = member.indexOf('.');
+        int descriptorIndex = member.indexOf('(');
+        ClassHierarchy.MethodBody body =
+            hierarchy.resolveMethod(
+                member.substring(0, nameIndex),
+                member.substring(nameIndex + 1, descriptorIndex),
+                member.substring(descriptorIndex));
+        if (body != null) {
+          body.node()
+              .instructions
+              .forEach(instruction -> members.addAll(ForbiddenMembers.listReferences(instruction)));
+        }
+      }
+      for (int index = 0; index < MethodFlow.countArguments(source); index++) {
+        pending.addAll(flow.getArgumentSources(source, index));
+      }
+    }
+    return members.stream().anyMatch(member -> ENTRY_VALUE.matcher(member).lookingAt())
+        && members.stream().noneMatch(member -> ENTRY_KEY.matcher(member).lookingAt());
   }
 
   /** Returns whether the last argument is a comparator without ties, or a commutative operator. */

@@ -9,7 +9,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -112,7 +114,36 @@ final class MethodFlow {
 
   /** Returns whether the method can return without executing {@code instruction}. */
   boolean canReturnWithout(AbstractInsnNode instruction) {
-    return containsReturn(findReachableIndexes(0, method.instructions.indexOf(instruction)));
+    return containsReturn(
+        findReachableIndexes(Set.of(0), Set.of(method.instructions.indexOf(instruction))));
+  }
+
+  /** Returns whether the method can return after {@code start}, before any of {@code barriers}. */
+  boolean canReturnWithout(AbstractInsnNode start, List<AbstractInsnNode> barriers) {
+    return containsReturn(findIndexesAfter(start, barriers));
+  }
+
+  /**
+   * Returns whether {@code end} can follow {@code start} with none of {@code barriers} between
+   * them.
+   *
+   * @param start null for the start of the method
+   */
+  boolean canReachWithout(
+      @Nullable AbstractInsnNode start, AbstractInsnNode end, List<AbstractInsnNode> barriers) {
+    return (start == null && barriers.isEmpty())
+        || findIndexesAfter(
+                start, barriers.stream().filter(barrier -> !barrier.equals(end)).toList())
+            .contains(method.instructions.indexOf(end));
+  }
+
+  private Set<Integer> findIndexesAfter(
+      @Nullable AbstractInsnNode start, List<AbstractInsnNode> barriers) {
+    return findReachableIndexes(
+        start == null
+            ? Set.of(0)
+            : successors.getOrDefault(method.instructions.indexOf(start), Set.of()),
+        barriers.stream().map(method.instructions::indexOf).collect(Collectors.toSet()));
   }
 
   private boolean containsReturn(Set<Integer> indexes) {
@@ -146,15 +177,16 @@ final class MethodFlow {
   }
 
   private Set<Integer> findReachableIndexes(int startIndex) {
-    return findReachableIndexes(startIndex, -1);
+    return findReachableIndexes(Set.of(startIndex), Set.of());
   }
 
-  private Set<Integer> findReachableIndexes(int startIndex, int excludedIndex) {
+  private Set<Integer> findReachableIndexes(
+      Set<Integer> startIndexes, Set<Integer> excludedIndexes) {
     Set<Integer> reachable = new HashSet<>();
-    Deque<Integer> pending = new ArrayDeque<>(List.of(startIndex));
+    Deque<Integer> pending = new ArrayDeque<>(startIndexes);
     while (!pending.isEmpty()) {
       int index = pending.remove();
-      if (index != excludedIndex && reachable.add(index)) {
+      if (!excludedIndexes.contains(index) && reachable.add(index)) {
         pending.addAll(successors.getOrDefault(index, Set.of()));
       }
     }

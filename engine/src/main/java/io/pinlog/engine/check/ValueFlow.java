@@ -66,6 +66,12 @@ final class ValueFlow {
     this.identityHashes = identityHashes;
     this.flows = flows;
     this.dataClasses = dataClasses;
+    do {
+      propagateUntilStable();
+    } while (markUnorderedCopies());
+  }
+
+  private void propagateUntilStable() {
     long previousChangeCount;
     do {
       changed = false;
@@ -75,6 +81,35 @@ final class ValueFlow {
       }
       valuesByCreator.values().forEach(model::deriveProperties);
     } while (changed || model.getChangeCount() != previousChangeCount);
+  }
+
+  /**
+   * The keys of one bucket keep the order of their insertion. A table that a state or an event
+   * holds is exempt, because the engine sorts it. Returns whether anything is new.
+   */
+  private boolean markUnorderedCopies() {
+    Set<AbstractValue> stored = new HashSet<>();
+    Set<AbstractValue> next = new HashSet<>();
+    for (MethodBody method : flows.keySet()) {
+      for (AbstractInsnNode instruction : method.node().instructions) {
+        if (dataClasses.storesValue(method, instruction)) {
+          next.addAll(getOperandValues(method, instruction, 0));
+        }
+      }
+    }
+    while (stored.addAll(next)) {
+      next = collectValues(next, value -> value.elements);
+    }
+    long previousChangeCount = model.getChangeCount();
+    for (AbstractValue table : valuesByCreator.values()) {
+      if (table.properties.contains(Property.FILLED_UNORDERED)
+          && (table.properties.contains(Property.HASH_MAP)
+              || table.properties.contains(Property.HASH_SET))
+          && !stored.contains(table)) {
+        model.addProperty(table, Property.UNORDERED);
+      }
+    }
+    return model.getChangeCount() != previousChangeCount;
   }
 
   @Nullable AbstractCall findExternalCall(AbstractInsnNode instruction) {
@@ -115,6 +150,9 @@ final class ValueFlow {
       Set<AbstractValue> results = applyCall(call, target, virtual);
       if (Type.getReturnType(call.desc).getSort() >= Type.ARRAY) {
         addValues(call, results);
+      }
+      if (IterationOrderAnalysis.sortsWithTies(hierarchy, getFlow(method), call)) {
+        model.inheritOrder(getCreatedValue(call), target.getArgument(0));
       }
       if (method.node().name.equals("hashCode")
           && (call.name.equals("identityHashCode") || computesIdentityHash(method, call))) {
