@@ -14,7 +14,7 @@ import java.security.MessageDigest;
  * change needs a new engine version.
  */
 public final class Digests {
-  /** The {@code engine_version} of new pins, and the only one that exists. */
+  /** The engine version that defined this encoding. The later {@link EngineVersions} share it. */
   public static final int ENGINE_VERSION = 1;
 
   private static final ThreadLocal<Encoder> ENCODERS = ThreadLocal.withInitial(Encoder::new);

@@ -2,6 +2,7 @@ package io.pinlog.engine;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Digests;
+import io.pinlog.api.EngineVersions;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
@@ -52,6 +53,7 @@ final class Execution implements Tasks.Listener {
 
   // The state is shared with the original instance until its first modification.
   private boolean ownsState;
+  private boolean isReplay;
   private long stateBytes;
   private @Nullable Completion completion;
   private List<LogMessage> logMessages = List.of();
@@ -137,9 +139,10 @@ final class Execution implements Tasks.Listener {
   }
 
   StreamRecord executeMigration(
-      WorkflowDefinition target, Pin targetPin, String requestId, long timeMs)
+      WorkflowDefinition targetLogic, Pin targetPin, String requestId, long timeMs)
       throws ReflectiveOperationException {
     checkAdmissible(RecordKind.MIGRATED);
+    WorkflowDefinition target = targetLogic.resolvePin(streamId, targetPin);
     WorkflowDefinition source = requireDefinition(definition, pin);
     ByteString oldState = encodeState();
     StreamRecord.Builder record =
@@ -151,8 +154,7 @@ final class Execution implements Tasks.Listener {
             .setPreviousState(StateChanges.limitSize(oldState));
     StepContext step = new StepContext(target, streamId, position, record.build());
     record
-        .setPayload(
-            target.migrateState(pin.getLogicVersion(), oldState, new MigrationStep(step, tasks)))
+        .setPayload(target.migrateState(pin, oldState, new MigrationStep(step, tasks)))
         .addAllDecisions(step.finishDecisions());
     startSegment(record, target);
     Snapshots.checkRoundTrip(target.getStateCodec(), record.getPayload().getData());
@@ -193,8 +195,7 @@ final class Execution implements Tasks.Listener {
       codec.checkCopy(state, shared);
       state = shared;
     } catch (JsonException e) {
-      throw new PinlogException(
-          ErrorCode.LOGIC_FAILED, "the new state cannot be encoded: " + e.getMessage(), e);
+      throw createEncodingFailure(e);
     }
   }
 
@@ -227,6 +228,7 @@ final class Execution implements Tasks.Listener {
   /** Replays one record. If it carries a pin, {@code next} is the definition for that pin. */
   Execution replayRecord(StreamRecord record, @Nullable WorkflowDefinition next)
       throws ReflectiveOperationException {
+    isReplay = true;
     if (record.getPosition() != position) {
       throw new PinlogException(
           ErrorCode.WRONG_POSITION, "expected the record at position " + position);
@@ -257,11 +259,11 @@ final class Execution implements Tasks.Listener {
   }
 
   private static void checkEngineVersion(Pin pin) {
-    if (pin.getEngineVersion() != Digests.ENGINE_VERSION) {
+    if (!EngineVersions.isKnownVersion(pin.getEngineVersion())) {
       throw new PinlogException(
           ErrorCode.UNKNOWN_VERSION,
-          "expected engine version "
-              + Digests.ENGINE_VERSION
+          "expected an engine version from 1 to "
+              + EngineVersions.LATEST_VERSION
               + ", found "
               + pin.getEngineVersion());
     }
@@ -270,13 +272,10 @@ final class Execution implements Tasks.Listener {
   private void startSegment(StreamRecordOrBuilder record, @Nullable WorkflowDefinition next)
       throws ReflectiveOperationException {
     pin = record.getPin();
-    definition = next;
+    definition = next == null ? null : next.resolvePin(streamId, pin);
     state = null;
-    if (next != null) {
-      next.checkPin(streamId, pin);
-      if (Tasks.replacesState(record.getKind())) {
-        setState(next, next.readMigratedState(record.getPayload()));
-      }
+    if (definition != null && Tasks.replacesState(record.getKind())) {
+      setState(definition, definition.readMigratedState(record.getPayload()));
     }
   }
 
@@ -386,10 +385,12 @@ final class Execution implements Tasks.Listener {
   @SuppressWarnings("NullAway") // Logic without an initial state receives null for its first event.
   private Object acquireState(WorkflowDefinition workflow, Logic<Object, Object> logic) {
     if (state == null || !ownsState) {
-      state =
-          workflow
-              .getStateCodec()
-              .normalizeValue(state == null ? logic.createInitialState() : state, null);
+      Object original = state;
+      if (original == null) {
+        original = logic.createInitialState();
+        checkAliases(workflow, original);
+      }
+      state = workflow.getStateCodec().normalizeValue(original, null);
       ownsState = true;
     }
     return state;
@@ -400,11 +401,27 @@ final class Execution implements Tasks.Listener {
       throw new PinlogException(
           ErrorCode.LOGIC_FAILED, "expected the logic to return a state, found null");
     }
+    checkAliases(workflow, next);
     Codec codec = workflow.getStateCodec();
     state =
         codec.isImmutable()
             ? next
             : codec.normalizeValue(next, Collections.newSetFromMap(new IdentityHashMap<>(4)));
+  }
+
+  private void checkAliases(WorkflowDefinition workflow, @Nullable Object next) {
+    try {
+      if (!isReplay && next != null) {
+        workflow.checkAliases(next);
+      }
+    } catch (JsonException e) {
+      throw createEncodingFailure(e);
+    }
+  }
+
+  private static PinlogException createEncodingFailure(JsonException cause) {
+    return new PinlogException(
+        ErrorCode.LOGIC_FAILED, "the new state cannot be encoded: " + cause.getMessage(), cause);
   }
 
   static WorkflowDefinition requireDefinition(@Nullable WorkflowDefinition definition, Pin pin) {

@@ -1,6 +1,7 @@
 package io.pinlog.engine;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.EngineVersions;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
@@ -35,7 +36,15 @@ import java.util.function.BiConsumer;
  */
 public final class Release implements AutoCloseable {
   private final ReleaseArchive archive;
-  private final Codecs codecs = new Codecs();
+
+  /** For handlers and converters, which receive the payloads of every engine version. */
+  private final Codecs codecs = Codecs.createLenient(EngineVersions.LATEST_VERSION);
+
+  /** Stored rows name no engine version, so projectors keep the collections of the first. */
+  private final Codecs projectionCodecs = Codecs.createLenient(EngineVersions.FIRST_VERSION);
+
+  private final List<Codecs> stepCodecs =
+      List.of(new Codecs(EngineVersions.FIRST_VERSION), new Codecs(EngineVersions.SECOND_VERSION));
 
   /** By stream type, and then from the highest logic version to the lowest. */
   private final Map<String, Map<Integer, WorkflowDefinition>> workflows = new TreeMap<>();
@@ -124,11 +133,14 @@ public final class Release implements AutoCloseable {
 
   private void addProjection(Class<?> type, Projection annotation) {
     WorkflowDefinition newest =
-        getVersions(annotation.type()).values().stream().findFirst().orElse(null);
+        getVersions(annotation.type()).values().stream()
+            .findFirst()
+            .map(workflow -> workflow.getVariant(projectionCodecs))
+            .orElse(null);
     UserCode.checkDeclaration(
         projections.put(
                 annotation.name(),
-                new ProjectionDefinition(getId(), codecs, type, annotation, newest))
+                new ProjectionDefinition(getId(), projectionCodecs, type, annotation, newest))
             == null,
         "another class also declares projection " + annotation.name());
   }
@@ -148,6 +160,10 @@ public final class Release implements AutoCloseable {
             + candidates
             + "; set @Workflow(application = ...) to one name");
     return candidates.iterator().next();
+  }
+
+  Codecs getStepCodecs(int engineVersion) {
+    return stepCodecs.get(engineVersion - EngineVersions.FIRST_VERSION);
   }
 
   /** Returns the SHA-256 of the JAR. */

@@ -73,8 +73,9 @@ final class Snapshots {
     try {
       WorkflowSnapshot content = parseContent(release, snapshot);
       WorkflowDefinition definition =
-          release.getWorkflow(StreamIds.getType(streamId), content.getPin().getLogicVersion());
-      definition.checkPin(streamId, content.getPin());
+          release
+              .getWorkflow(StreamIds.getType(streamId), content.getPin().getLogicVersion())
+              .resolvePin(streamId, content.getPin());
       TaskSet tasks = TaskSet.EMPTY.withCancellationPosition(content.getCancellationPosition());
       for (PendingTask task : content.getTasksList()) {
         if (tasks.findTask(task.getTaskId()) != null) {

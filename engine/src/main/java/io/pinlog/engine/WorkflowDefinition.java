@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JavaType;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
-import io.pinlog.api.Digests;
+import io.pinlog.api.EngineVersions;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.TaskKind;
@@ -35,12 +35,17 @@ import java.lang.reflect.Constructor;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One logic version of a stream type, as one release implements it. Thread-safe. */
+/**
+ * One logic version of a stream type, as one release implements it. A {@link WorkflowInstance} uses
+ * the variant of its pin's engine version. Thread-safe.
+ */
 public final class WorkflowDefinition {
   private record MigrationRange(int from, int through, Codec source, Converter converter) {}
 
@@ -73,8 +78,21 @@ public final class WorkflowDefinition {
   private final Downcasters downcasters;
   private final LogicManifest manifest;
   private final List<MigrationRange> migrations = new ArrayList<>();
+  private final Workflow annotation;
+  private final Map<Codecs, WorkflowDefinition> variants;
 
   WorkflowDefinition(Release release, Codecs codecs, Class<?> logicClass, Workflow annotation) {
+    this(release, codecs, logicClass, annotation, new ConcurrentHashMap<>(4));
+  }
+
+  private WorkflowDefinition(
+      Release release,
+      Codecs codecs,
+      Class<?> logicClass,
+      Workflow annotation,
+      Map<Codecs, WorkflowDefinition> variants) {
+    this.annotation = annotation;
+    this.variants = variants;
     this.release = release;
     this.codecs = codecs;
     streamType = annotation.type();
@@ -108,11 +126,27 @@ public final class WorkflowDefinition {
             .setLogicVersion(annotation.version())
             .setSchemaVersion(
                 eventReader.listCodecs().stream().mapToInt(PayloadCodec::version).max().orElse(1))
-            .setEngineVersion(Digests.ENGINE_VERSION)
+            .setEngineVersion(codecs.getEngineVersion())
             .build();
     Converter.findConverters(converterClasses, Migration.class).forEach(this::addMigration);
     checkDeclarations();
     manifest = createManifest();
+  }
+
+  /** Returns the definition with which the steps of {@code engineVersion} run. */
+  public WorkflowDefinition getVariant(int engineVersion) {
+    return getVariant(release.getStepCodecs(engineVersion));
+  }
+
+  WorkflowDefinition getVariant(Codecs variantCodecs) {
+    WorkflowDefinition variant = variants.get(variantCodecs);
+    return variant != null
+        ? variant
+        : variants.computeIfAbsent(
+            variantCodecs,
+            key ->
+                new WorkflowDefinition(
+                    release, key, constructor.getDeclaringClass(), annotation, variants));
   }
 
   private static PayloadCodec createStateCodec(Codecs codecs, JavaType type) {
@@ -120,9 +154,9 @@ public final class WorkflowDefinition {
   }
 
   private void addMigration(Converter converter) {
-    Migration annotation = requireNonNull(converter.method().getAnnotation(Migration.class));
-    int from = annotation.from();
-    int through = annotation.through() == 0 ? from : annotation.through();
+    Migration migration = requireNonNull(converter.method().getAnnotation(Migration.class));
+    int from = migration.from();
+    int through = migration.through() == 0 ? from : migration.through();
     UserCode.checkDeclaration(
         stateCodec.type().isAssignableFrom(converter.method().getReturnType()),
         "@Migration " + converter + " must return " + stateCodec.type().getName());
@@ -169,8 +203,8 @@ public final class WorkflowDefinition {
 
   /** Returns a workflow without records, whose first record will carry {@code startPin}. */
   public WorkflowInstance createInstance(String streamId, Pin startPin) {
-    checkPin(streamId, startPin);
-    return new WorkflowInstance(StreamProgress.createEmpty(streamId, startPin), this, null);
+    return new WorkflowInstance(
+        StreamProgress.createEmpty(streamId, startPin), resolvePin(streamId, startPin), null);
   }
 
   /** Returns whether the payload's name and schema version are known. */
@@ -242,16 +276,18 @@ public final class WorkflowDefinition {
   boolean supportsPin(Pin other) {
     return other.getLogicVersion() == pin.getLogicVersion()
         && other.getSchemaVersion() <= pin.getSchemaVersion()
-        && other.getEngineVersion() == pin.getEngineVersion();
+        && EngineVersions.isKnownVersion(other.getEngineVersion());
   }
 
-  void checkPin(String streamId, Pin other) {
+  /** Returns the variant that runs a segment with the pin {@code other}. */
+  WorkflowDefinition resolvePin(String streamId, Pin other) {
     if (!supportsPin(other) || !StreamIds.getType(streamId).equals(streamType)) {
       throw new PinlogException(
           ErrorCode.UNKNOWN_VERSION,
           "release %s expected %s with %s, found %s with %s"
               .formatted(release, streamType, formatPin(pin), streamId, formatPin(other)));
     }
+    return getVariant(other.getEngineVersion());
   }
 
   private static String formatPin(Pin pin) {
@@ -329,11 +365,22 @@ public final class WorkflowDefinition {
   }
 
   /** Returns the payload of a {@code MIGRATED} record. */
-  Payload migrateState(int fromVersion, ByteString stateJson, MigrationContext context)
+  Payload migrateState(Pin sourcePin, ByteString stateJson, MigrationContext context)
       throws ReflectiveOperationException {
-    MigrationRange migration = getMigration(fromVersion);
+    // The old state may have a set that only its own engine version can hold.
+    MigrationRange migration =
+        getVariant(sourcePin.getEngineVersion()).getMigration(sourcePin.getLogicVersion());
     Object oldState = requireNonNull(migration.source().decodeJson(stateJson));
-    return stateCodec.encodePayload(migration.converter().migrateState(oldState, context));
+    Object newState = migration.converter().migrateState(oldState, context);
+    checkAliases(newState);
+    return stateCodec.encodePayload(newState);
+  }
+
+  /** Throws a {@code JsonException} if a set of {@code state} would lose an element's alias. */
+  void checkAliases(Object state) {
+    if (codecs.needsAliasCheck()) {
+      getStateCodec().checkAliases(state);
+    }
   }
 
   private MigrationRange getMigration(int fromVersion) {

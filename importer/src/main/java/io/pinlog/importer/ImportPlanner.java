@@ -2,7 +2,7 @@ package io.pinlog.importer;
 
 import com.google.common.collect.Maps;
 import io.pinlog.api.Deployments;
-import io.pinlog.api.Digests;
+import io.pinlog.api.EngineVersions;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
@@ -410,7 +410,7 @@ public final class ImportPlanner {
   /** Every imported stream is pinned to the version on which new streams start now. */
   private Pin selectPin(String streamType) {
     PartitionState partition = readFirstPartition();
-    Pin.Builder pin = Pin.newBuilder().setEngineVersion(Digests.ENGINE_VERSION);
+    Pin.Builder pin = Pin.newBuilder().setEngineVersion(EngineVersions.FIRST_VERSION);
     VersionAssignment version =
         findDeployment(partition, streamType)
             .map(type -> Deployments.findAssignment(type, type.getStartVersion()))
@@ -418,6 +418,7 @@ public final class ImportPlanner {
     if (version != null) {
       return pin.setLogicVersion(version.getLogicVersion())
           .setSchemaVersion(version.getSchemaVersion())
+          .setEngineVersion(EngineVersions.getVersion(version))
           .build();
     }
     if (partition.getStreamTypesList().stream()

@@ -139,7 +139,7 @@ class EngineTest {
     assertThat(history.get(0).getPayload()).isEqualTo(old);
     assertThat(history.get(0).getPin())
         .isEqualTo(
-            Pin.newBuilder().setLogicVersion(1).setSchemaVersion(3).setEngineVersion(1).build());
+            Pin.newBuilder().setLogicVersion(1).setSchemaVersion(3).setEngineVersion(2).build());
   }
 
   @Test

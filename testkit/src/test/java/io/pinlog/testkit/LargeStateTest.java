@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import com.sun.management.ThreadMXBean;
+import io.pinlog.api.EngineVersions;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.engine.Inputs;
@@ -132,7 +133,8 @@ class LargeStateTest {
     CRC32C checksum = new CRC32C();
     List<StreamRecord> records = new ArrayList<>();
     Map<WorkflowInstance, ByteString> snapshotsByInstance = new LinkedHashMap<>();
-    WorkflowInstance instance = LOGIC.createInstance("large/a");
+    WorkflowInstance instance =
+        LOGIC.getVariant(EngineVersions.FIRST_VERSION).createInstance("large/a");
     for (int index = 0; index < STEP_COUNT; index++) {
       if (instance.executeInput(createInput(random)) instanceof StepResult.Accepted accepted) {
         instance = accepted.instance();
@@ -161,6 +163,35 @@ class LargeStateTest {
       assertThat(start.replayRecords(tail, pin -> LOGIC).getStateJson())
           .isEqualTo(instance.getStateJson());
     }
+  }
+
+  /** This state has no collection whose semantics differ between the engine versions. */
+  @Test
+  void engineVersionsDecideAndEncodeAlike() {
+    Random random = new Random(4);
+    WorkflowInstance first =
+        LOGIC.getVariant(EngineVersions.FIRST_VERSION).createInstance("large/a");
+    WorkflowInstance second =
+        LOGIC.getVariant(EngineVersions.SECOND_VERSION).createInstance("large/a");
+    List<StreamRecord> records = new ArrayList<>();
+    for (int index = 0; index < STEP_COUNT; index++) {
+      StreamRecord input = createInput(random);
+      if (first.executeInput(input) instanceof StepResult.Accepted expected) {
+        StepResult.Accepted found = second.executeInput(input).requireAccepted();
+        assertThat(found.record().getDecisionsList())
+            .isEqualTo(expected.record().getDecisionsList());
+        records.add(found.record());
+        first = expected.instance();
+        second = found.instance();
+      }
+    }
+
+    assertThat(second.getStateJson()).isEqualTo(first.getStateJson());
+    assertThat(
+            WorkflowInstance.createEmpty("large/a")
+                .replayRecords(records, pin -> LOGIC)
+                .getStateJson())
+        .isEqualTo(first.getStateJson());
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.pinlog.testkit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.pinlog.api.EngineVersions;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.engine.Inputs;
@@ -43,9 +44,10 @@ class ReplayEquivalenceTest {
           Recent recent = new Recent(List.of()); record Recent(List<Long> ids) { Recent { while (ids.size() > 3) ids.removeFirst(); } } | state.recent.ids().addAll(List.of(n, n));
           """)
   void historyReplays(String fields, String statements) {
-    assertEquivalentExecutions(
-        compileLogic("class State { " + fields + " }", statements + " context.emitEvent(state);"),
-        50);
+    WorkflowDefinition logic =
+        compileLogic("class State { " + fields + " }", statements + " context.emitEvent(state);");
+    assertEquivalentExecutions(logic.getVariant(EngineVersions.FIRST_VERSION), 50);
+    assertEquivalentExecutions(logic.getVariant(EngineVersions.SECOND_VERSION), 50);
   }
 
   /** Each step aliases collections, stores views of them or changes them, and emits their order. */
@@ -131,7 +133,13 @@ class ReplayEquivalenceTest {
         state.otherMap = maps[random.nextInt(maps.length)];
         state.keys = maps[random.nextInt(maps.length)].keySet();
         """;
-    assertEquivalentExecutions(compileLogic(classes, statements), Integer.MAX_VALUE);
+    WorkflowDefinition logic = compileLogic(classes, statements);
+    assertEquivalentExecutions(logic.getVariant(EngineVersions.FIRST_VERSION), Integer.MAX_VALUE);
+    // In engine version 2, a set of collections is no tree. CollectionSemanticsTest covers it.
+    if (!type.matches("(List|Set)<.*")) {
+      assertEquivalentExecutions(
+          logic.getVariant(EngineVersions.SECOND_VERSION), Integer.MAX_VALUE);
+    }
   }
 
   /** Compares an instance that stays in memory, one that is restored at random, and a replay. */

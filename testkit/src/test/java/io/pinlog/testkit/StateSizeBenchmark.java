@@ -1,6 +1,7 @@
 package io.pinlog.testkit;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.EngineVersions;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.engine.Inputs;
@@ -34,6 +35,8 @@ public final class StateSizeBenchmark {
           new Shape("map", "Map<String, Flat>", "items.put(id, " + FLAT + ")", ""),
           new Shape("nested map", "Map<String, Nested>", "items.put(id, " + NESTED + ")", ""),
           new Shape("set", "Set<String>", "items.add(id + add.location().repeat(3))", ""),
+          new Shape("nested set", "Set<Nested>", "items.add(" + NESTED + ")", ""),
+          new Shape("keyed set", "Set<Keyed>", "items.add(new Keyed(id, add.location()))", ""),
           new Shape(
               "copied list",
               "List<Flat>",
@@ -62,9 +65,13 @@ public final class StateSizeBenchmark {
     for (boolean isWarm : List.of(false, true)) {
       for (int index = 0; index < SHAPES.size(); index++) {
         for (int itemCount : List.of(10, 100, 10_000)) {
-          String line = measureState(releases.get(index).getWorkflow("growth", 1), itemCount);
-          if (isWarm) {
-            System.out.printf("%-16s %s%n", SHAPES.get(index).name(), line);
+          for (int version = 1; version <= EngineVersions.LATEST_VERSION; version++) {
+            String line =
+                measureState(
+                    releases.get(index).getWorkflow("growth", 1).getVariant(version), itemCount);
+            if (isWarm) {
+              System.out.printf("%-16s engine %d %s%n", SHAPES.get(index).name(), version, line);
+            }
           }
         }
       }
@@ -80,6 +87,10 @@ public final class StateSizeBenchmark {
             record Add(int count, String location) {}
             record Flat(String id, String location, long timeMs, long amount) {}
             record Nested(String id, List<String> locations, long timeMs) {}
+            record Keyed(String id, String location) {
+              public boolean equals(Object other) { return other instanceof Keyed keyed && keyed.id.equals(id); }
+              public int hashCode() { return id.hashCode(); }
+            }
             record State(%1$s items) { %2$s }
             @Workflow(type = "growth", version = 1, startsOn = Add.class)
             class Growth implements Logic<State, Add> {

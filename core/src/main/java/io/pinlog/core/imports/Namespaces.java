@@ -1,7 +1,7 @@
 package io.pinlog.core.imports;
 
 import com.google.protobuf.ByteString;
-import io.pinlog.api.Digests;
+import io.pinlog.api.EngineVersions;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
@@ -10,6 +10,7 @@ import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.SlotRange;
+import io.pinlog.core.StoredFeatureLevel;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.StoredMessages;
@@ -41,7 +42,7 @@ final class Namespaces {
       }
     } else {
       // The bucket count cannot change, and a split may have divided a completed bucket.
-      validateNamespace(namespace, Slots.ALL);
+      validateNamespace(transaction, namespace, Slots.ALL);
       checkReplacement(previous, namespace);
     }
     transaction.putValue(
@@ -51,7 +52,7 @@ final class Namespaces {
 
   static void checkDeclaration(
       HistoryReader reader, SlotRange partitionSlots, ImportNamespace namespace) {
-    validateNamespace(namespace, partitionSlots);
+    validateNamespace(reader, namespace, partitionSlots);
     String name = namespace.getImportName();
     String prefix = namespace.getStreamPrefix();
     for (ImportNamespace other : listNamespaces(reader)) {
@@ -124,7 +125,8 @@ final class Namespaces {
     }
   }
 
-  private static void validateNamespace(ImportNamespace namespace, SlotRange partitionSlots) {
+  private static void validateNamespace(
+      HistoryReader reader, ImportNamespace namespace, SlotRange partitionSlots) {
     StreamIds.validateName("import name", namespace.getImportName());
     StreamIds.validateStreamId(namespace.getStreamPrefix());
     int bucketCount = namespace.getBucketCount();
@@ -146,14 +148,13 @@ final class Namespaces {
                   MAX_CONFIGURATION_LENGTH,
                   namespace.getConfiguration().length()));
     }
-    if (namespace.getPin().getEngineVersion() != Digests.ENGINE_VERSION) {
+    int engineVersion = namespace.getPin().getEngineVersion();
+    int latestVersion = EngineVersions.getLatestVersion(StoredFeatureLevel.readLevel(reader));
+    if (engineVersion < EngineVersions.FIRST_VERSION || engineVersion > latestVersion) {
       throw new PinlogException(
           ErrorCode.UNKNOWN_VERSION,
           "Import %s: expected engine version %d, found %d"
-              .formatted(
-                  namespace.getImportName(),
-                  Digests.ENGINE_VERSION,
-                  namespace.getPin().getEngineVersion()));
+              .formatted(namespace.getImportName(), latestVersion, engineVersion));
     }
   }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Digests;
+import io.pinlog.api.EngineVersions;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Imports;
 import io.pinlog.api.Protocol;
@@ -69,11 +70,24 @@ final class ImportStateMachineTest {
 
   private PartitionStateMachine partition;
   private long importerEpoch = 1;
+  private int featureLevel = FeatureLevels.FOURTH_LEVEL;
 
   @BeforeEach
   void createPartition() {
     partition = new PartitionStateMachine(new InMemoryHistoryStore(), Slots.ALL);
     acquireBucket(NAMESPACE);
+  }
+
+  @Test
+  void namespacePinsTheSecondEngineVersionOnlyFromTheFifthLevel() {
+    ImportNamespace.Builder namespace = NAMESPACE.toBuilder();
+    namespace.getPinBuilder().setEngineVersion(EngineVersions.SECOND_VERSION);
+    partition = new PartitionStateMachine(new InMemoryHistoryStore(), Slots.ALL);
+
+    assertThat(acquireBucket(namespace.build()).getFailure().getMessage())
+        .endsWith("expected engine version 1, found 2");
+    featureLevel = FeatureLevels.FIFTH_LEVEL;
+    assertThat(acquireBucket(namespace.build()).hasFailure()).isFalse();
   }
 
   /**
@@ -375,7 +389,7 @@ final class ImportStateMachineTest {
     byte[] entry =
         RequestBatch.newBuilder()
             .setFormatVersion(Protocol.FORMAT_VERSION)
-            .setFeatureLevel(FeatureLevels.FOURTH_LEVEL)
+            .setFeatureLevel(featureLevel)
             .addRequests(request.setGroupId(1))
             .build()
             .toByteArray();

@@ -46,6 +46,16 @@ public abstract class Codec {
     return writer.getDiscardedLength();
   }
 
+  /**
+   * Throws {@link JsonException} if a copy of {@code value} would lose a set's membership. See
+   * {@link AliasCheck}.
+   */
+  public final void checkAliases(@Nullable Object value) {
+    AliasCheck check = new AliasCheck();
+    writeValue(value, JsonWriter.createDiscardingWriter(check));
+    check.checkElements();
+  }
+
   final String formatJson(@Nullable Object value) {
     return encodeJson(value).toStringUtf8();
   }
@@ -134,6 +144,11 @@ public abstract class Codec {
   /** Returns whether {@link #normalizeValue} always returns its argument. */
   public boolean isImmutable() {
     return false;
+  }
+
+  /** For an immutable type: whether two values are equal exactly if their JSON is. */
+  boolean hasJsonEquality() {
+    return true;
   }
 
   /** Returns a description of the JSON shape that does not depend on class names. */

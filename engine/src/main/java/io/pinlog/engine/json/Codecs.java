@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.type.TypeFactory;
 import com.fasterxml.jackson.databind.util.LRUMap;
 import com.fasterxml.jackson.databind.util.LookupCache;
+import io.pinlog.api.EngineVersions;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.sdk.JsonValue;
@@ -11,12 +12,14 @@ import io.pinlog.sdk.Schema;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Type;
+import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -34,9 +37,39 @@ public final class Codecs {
   private final Map<Key, Codec> codecs = new HashMap<>();
   private final Map<Class<?>, PayloadCodec> eventCodecs = new ConcurrentHashMap<>();
 
+  private final int engineVersion;
+  private final boolean isLenient;
+  private volatile boolean hasSetsOfMutableElements;
+
+  /** Creates the codecs of engine version 1. */
   public Codecs() {
+    this(EngineVersions.FIRST_VERSION);
+  }
+
+  /** Creates the codecs with which the steps of {@code engineVersion} run. */
+  public Codecs(int engineVersion) {
+    this(engineVersion, false);
+  }
+
+  /** The result also reads the sets that only the other engine version can hold. */
+  public static Codecs createLenient(int engineVersion) {
+    return new Codecs(engineVersion, true);
+  }
+
+  private Codecs(int engineVersion, boolean isLenient) {
+    this.engineVersion = engineVersion;
+    this.isLenient = isLenient;
     LookupCache<Object, JavaType> cache = new LRUMap<>(4, 64);
     types = TypeFactory.defaultInstance().withCache(cache);
+  }
+
+  public int getEngineVersion() {
+    return engineVersion;
+  }
+
+  /** Returns false if {@link Codec#checkAliases} accepts every state of these codecs. */
+  public boolean needsAliasCheck() {
+    return hasSetsOfMutableElements;
   }
 
   public JavaType resolveType(Type type) {
@@ -160,8 +193,10 @@ public final class Codecs {
         throw new JsonException("JSON null is ambiguous in " + type.toCanonical());
       }
       return new OptionalCodec(getNonNullCodec(new Key(firstArgument, key.allowsNull())));
-    } else if (rawClass == List.class || rawClass == Set.class) {
-      return new CollectionCodec(getCodec(firstArgument, key.allowsNull()), rawClass == Set.class);
+    } else if (rawClass == List.class) {
+      return new CollectionCodec(getCodec(firstArgument, key.allowsNull()), false);
+    } else if (rawClass == Set.class) {
+      return createSetCodec(key, getCodec(firstArgument, key.allowsNull()));
     } else if (rawClass == Map.class) {
       ScalarCodec keyCodec = ScalarCodec.findCodec(firstArgument.getRawClass());
       if (keyCodec == null) {
@@ -169,7 +204,10 @@ public final class Codecs {
             "expected a string, number, enum, UUID or time as the map key, found "
                 + firstArgument.toCanonical());
       }
-      return new MapCodec(keyCodec, getCodec(type.containedTypeOrUnknown(1), key.allowsNull()));
+      Codec valueCodec = getCodec(type.containedTypeOrUnknown(1), key.allowsNull());
+      return engineVersion == EngineVersions.FIRST_VERSION
+          ? new MapCodec(keyCodec, valueCodec)
+          : createTreeCodec(key, keyCodec, order -> new MapCodec(keyCodec, valueCodec, order));
     } else if (isJdkClass(rawClass)
         || (Modifier.isAbstract(rawClass.getModifiers()) && !isUnion(rawClass))) {
       throw new JsonException(
@@ -185,6 +223,34 @@ public final class Codecs {
     codecs.put(key, object);
     object.resolveFields(field -> getCodec(resolveFieldType(type, field), key.allowsNull()));
     return object;
+  }
+
+  private Codec createSetCodec(Key key, Codec element) {
+    if (engineVersion == EngineVersions.FIRST_VERSION) {
+      return isLenient && !element.isImmutable()
+          ? new HashedSetCodec(element, HashedSetCodec.Representation.TREE_OR_HASHED)
+          : new CollectionCodec(element, true);
+    } else if (element.isImmutable() && element.hasJsonEquality()) {
+      return createTreeCodec(key, element, order -> new CollectionCodec(element, true, order));
+    }
+    if (key.allowsNull() && !element.isImmutable()) {
+      hasSetsOfMutableElements = true;
+    }
+    return new HashedSetCodec(
+        element,
+        isLenient
+            ? HashedSetCodec.Representation.HASHED_OR_TREE
+            : HashedSetCodec.Representation.HASHED);
+  }
+
+  /** Creates the codec of a set or map of engine version 2, whose JSON order finds its keys. */
+  private static Codec createTreeCodec(Key key, Codec keyCodec, Function<KeyOrder, Codec> factory) {
+    Class<?> keyClass = key.type().containedTypeOrUnknown(0).getRawClass();
+    Codec canonical = factory.apply(new KeyOrder(keyCodec, keyClass, false));
+    // An event has one canonical text, whichever collection the logic has passed.
+    return key.allowsNull() && (keyClass.isEnum() || keyClass == BigDecimal.class)
+        ? new NaturalOrderCodec(canonical, factory.apply(new KeyOrder(keyCodec, keyClass, true)))
+        : canonical;
   }
 
   private JavaType resolveFieldType(JavaType owner, Field field) {

@@ -27,9 +27,13 @@ final class CollectionCodec extends Codec {
   private final Comparator<@Nullable Object> order;
 
   CollectionCodec(Codec element, boolean isSet) {
+    this(element, isSet, new ValueOrder(element));
+  }
+
+  CollectionCodec(Codec element, boolean isSet, Comparator<@Nullable Object> order) {
     this.element = element;
     this.isSet = isSet;
-    this.order = new ValueOrder(element);
+    this.order = order;
   }
 
   @Override
@@ -125,7 +129,7 @@ final class CollectionCodec extends Codec {
     return isSet ? new OwnedSet(order) : new OwnedList();
   }
 
-  private Collection<?> copyCollection(Collection<?> values) {
+  Collection<?> copyCollection(Collection<?> values) {
     Collection<@Nullable Object> copy = createCollection();
     copy.addAll(values);
     return copy;

@@ -52,6 +52,11 @@ final class JsonReader {
     return token == expected;
   }
 
+  /** Returns whether a space precedes the token. See {@link NaturalOrderCodec}. */
+  boolean hasLeadingSpace() {
+    return tokenIndex > 0 && bytes[tokenIndex - 1] == ' ';
+  }
+
   /** Returns the value of a string token, or the source text of any other. */
   String getText() {
     return token == JsonToken.VALUE_STRING

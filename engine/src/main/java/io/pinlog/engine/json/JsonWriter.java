@@ -25,6 +25,7 @@ final class JsonWriter {
   private int depth;
   private int maxDepth;
   private boolean needsComma;
+  private @Nullable AliasCheck aliasCheck;
 
   private JsonWriter(boolean discarding, byte[] bytes) {
     this.discarding = discarding;
@@ -40,6 +41,45 @@ final class JsonWriter {
   /** The result produces no text. It only checks the nesting depth, and estimates the length. */
   static JsonWriter createDiscardingWriter() {
     return new JsonWriter(true, NO_BYTES);
+  }
+
+  /** The result reports its objects to {@code aliasCheck}, except those of unchanged chunks. */
+  static JsonWriter createDiscardingWriter(AliasCheck aliasCheck) {
+    JsonWriter writer = createDiscardingWriter();
+    writer.aliasCheck = aliasCheck;
+    return writer;
+  }
+
+  void recordReference(Object value) {
+    if (aliasCheck != null) {
+      aliasCheck.addReference(value);
+    }
+  }
+
+  void recordSetElement(Codec codec, @Nullable Object item) {
+    if (aliasCheck != null && item != null && !codec.isImmutable()) {
+      aliasCheck.addElement(codec, item);
+    }
+  }
+
+  /** Returns a writer for one member of the open container, which {@link #writeMember} adds. */
+  JsonWriter createMemberWriter() {
+    JsonWriter member = createWriter(0);
+    member.depth = depth;
+    return member;
+  }
+
+  void writeMember(JsonWriter member) {
+    maxDepth = Math.max(maxDepth, member.maxDepth);
+    writeEncoded(Arrays.copyOf(member.bytes, member.length));
+  }
+
+  /** Writes a space before the next value. See {@link NaturalOrderCodec}. */
+  void writeLeadingSpace() {
+    if (!discarding) {
+      startMembers();
+      writeByte(' ');
+    }
   }
 
   /** Counts a scalar that is not formatted. */

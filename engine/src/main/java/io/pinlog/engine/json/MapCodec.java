@@ -17,11 +17,29 @@ final class MapCodec extends Codec {
   private final EntryCodec entryCodec;
   private final Comparator<@Nullable Object> order;
 
+  /** Whether the maps are those of engine version 2. */
+  private final boolean usesNodeMaps;
+
+  /** Creates a codec of engine version 1. */
   MapCodec(ScalarCodec keyCodec, Codec valueCodec) {
+    this(keyCodec, valueCodec, new ValueOrder(keyCodec), false);
+  }
+
+  /** Creates a codec of engine version 2. */
+  MapCodec(ScalarCodec keyCodec, Codec valueCodec, KeyOrder order) {
+    this(keyCodec, valueCodec, order, true);
+  }
+
+  private MapCodec(
+      ScalarCodec keyCodec,
+      Codec valueCodec,
+      Comparator<@Nullable Object> order,
+      boolean usesNodeMaps) {
     this.keyCodec = keyCodec;
     this.valueCodec = valueCodec;
     this.entryCodec = new EntryCodec(keyCodec, valueCodec);
-    this.order = new ValueOrder(keyCodec);
+    this.order = order;
+    this.usesNodeMaps = usesNodeMaps;
   }
 
   @Override
@@ -29,7 +47,8 @@ final class MapCodec extends Codec {
     if (!reader.hasToken(JsonToken.START_OBJECT)) {
       throw JsonException.createMismatch("an object", reader);
     }
-    Map<Object, @Nullable Object> entries = new TreeMap<>(order);
+    Map<Object, @Nullable Object> entries =
+        usesNodeMaps ? new NodeMap(order) : new TreeMap<>(order);
     while (reader.nextField()) {
       String name = reader.readName();
       try {
@@ -64,10 +83,13 @@ final class MapCodec extends Codec {
       @Nullable Object value, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
     Map<?, ?> entries = (Map<?, ?>) requireValue(value);
     ChunkedArray chunks = SharedCollection.findChunks(entries, entryCodec);
-    if (valueCodec.isImmutable() && reused != null && isSorted(entries) && reused.add(entries)) {
+    if (valueCodec.isImmutable()
+        && reused != null
+        && isNormalized(entries)
+        && reused.add(entries)) {
       return entries;
     } else if (chunks != null) {
-      return new SharedMap(order, chunks.copyArray());
+      return createShared(chunks.copyArray());
     } else if (SharedCollection.isWorthSharing(entries.size(), sharing)) {
       // The entries of a tree change with it.
       @Nullable Object[] items = listEntries(entries).toArray();
@@ -75,8 +97,7 @@ final class MapCodec extends Codec {
         Map.Entry<?, ?> entry = EntryCodec.asEntry(items[index]);
         items[index] = EntryCodec.createEntry(entry.getKey(), entry.getValue());
       }
-      return new SharedMap(
-          order,
+      return createShared(
           ChunkedArray.fromItems(entryCodec, items, SharedCollection.findOrigin(entries, sharing)));
     }
     Map<Object, @Nullable Object> copy = copyMap(entries);
@@ -87,6 +108,15 @@ final class MapCodec extends Codec {
       }
     }
     return copy;
+  }
+
+  private Map<?, ?> createShared(ChunkedArray chunks) {
+    return usesNodeMaps ? new SharedNodeMap(order, chunks) : new SharedMap(order, chunks);
+  }
+
+  private boolean isNormalized(Map<?, ?> entries) {
+    return isSorted(entries)
+        && (!usesNodeMaps || (entries instanceof NodeMap map && !map.isView()));
   }
 
   private boolean isSorted(Map<?, ?> entries) {
@@ -108,6 +138,11 @@ final class MapCodec extends Codec {
   }
 
   private Map<Object, @Nullable Object> copyMap(Map<?, ?> entries) {
+    if (usesNodeMaps) {
+      NodeMap copy = new NodeMap(order);
+      copy.loadEntries(entries);
+      return copy;
+    }
     Map<Object, @Nullable Object> copy = new TreeMap<>(order);
     copy.putAll(entries);
     return copy;

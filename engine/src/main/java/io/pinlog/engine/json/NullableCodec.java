@@ -44,6 +44,11 @@ final class NullableCodec extends Codec {
   }
 
   @Override
+  boolean hasJsonEquality() {
+    return delegate.hasJsonEquality();
+  }
+
+  @Override
   public boolean isImmutable() {
     return delegate.isImmutable();
   }

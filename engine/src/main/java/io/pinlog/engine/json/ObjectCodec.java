@@ -159,6 +159,7 @@ final class ObjectCodec extends Codec {
   @Override
   void writeValue(@Nullable Object value, JsonWriter writer) {
     Object owner = requireExactType(value);
+    writer.recordReference(owner);
     writer.openContainer('{');
     for (Property property : properties) {
       Object fieldValue = property.getValue(owner);
@@ -255,6 +256,12 @@ final class ObjectCodec extends Codec {
       throw new JsonException(
           "the constructor of " + type.getSimpleName() + " threw " + e.getCause(), e);
     }
+  }
+
+  @Override
+  boolean hasJsonEquality() {
+    return properties.stream().allMatch(property -> property.codec().hasJsonEquality())
+        && RecordEquality.hasGeneratedEquals(type);
   }
 
   @Override

@@ -46,6 +46,11 @@ final class OptionalCodec extends Codec {
   }
 
   @Override
+  boolean hasJsonEquality() {
+    return content.hasJsonEquality();
+  }
+
+  @Override
   public boolean isImmutable() {
     return content.isImmutable();
   }

@@ -62,7 +62,7 @@ interface SharedCollection {
     return origin instanceof SharedCollection shared ? shared.getLastChunks() : null;
   }
 
-  private static boolean overridesEveryMethod(Class<?> type) {
+  static boolean overridesEveryMethod(Class<?> type) {
     // These use no element.
     Set<String> inheritedNames =
         Set.of("comparator", "trimToSize", "ensureCapacity", "putFirst", "putLast");

@@ -39,7 +39,7 @@ final class SharedMap extends TreeMap<Object, Object> implements SharedCollectio
   }
 
   /** Lets an empty tree take the entries without comparing them. */
-  private static final class SortedEntries extends TreeMap<Object, Object> {
+  static final class SortedEntries extends TreeMap<Object, Object> {
     private final List<?> entries;
 
     SortedEntries(Comparator<Object> order, Object[] entries) {

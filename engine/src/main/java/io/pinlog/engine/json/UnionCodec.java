@@ -91,6 +91,11 @@ final class UnionCodec extends Codec {
   }
 
   @Override
+  boolean hasJsonEquality() {
+    return codecsByName.values().stream().allMatch(Codec::hasJsonEquality);
+  }
+
+  @Override
   public boolean isImmutable() {
     return immutable;
   }

@@ -4,7 +4,9 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.JavaType;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.EngineVersions;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
@@ -57,9 +59,21 @@ class SharedCollectionTest {
   @ParameterizedTest
   @ValueSource(strings = {"list", "nestedList", "set", "map", "nestedMap"})
   void behavesLikeAPlainCopy(String name) throws ReflectiveOperationException {
-    Codec codec =
-        codecs.getStateCodec(
-            codecs.resolveType(Types.class.getDeclaredField(name).getGenericType()));
+    JavaType type = codecs.resolveType(Types.class.getDeclaredField(name).getGenericType());
+    Codec plainCodec = codecs.getStateCodec(type);
+    compareWithPlainCopy(name, plainCodec, plainCodec);
+    compareWithPlainCopy(
+        name, plainCodec, new Codecs(EngineVersions.SECOND_VERSION).getStateCodec(type));
+  }
+
+  /** A new method of the JDK would see an empty map. */
+  @Test
+  void nodeMapOverridesEveryMethodOfItsSuperclass() {
+    assertThat(SharedCollection.overridesEveryMethod(NodeMap.class)).isTrue();
+  }
+
+  private static void compareWithPlainCopy(String name, Codec plainCodec, Codec codec)
+      throws ReflectiveOperationException {
     Class<?> type =
         name.equals("set") ? TreeSet.class : name.endsWith("ap") ? TreeMap.class : ArrayList.class;
     List<Method> methods =
@@ -68,6 +82,11 @@ class SharedCollectionTest {
             .filter(method -> PARAMETER_TYPES.containsAll(List.of(method.getParameterTypes())))
             .filter(
                 method -> !Set.of("clear", "retainAll", "replaceAll").contains(method.getName()))
+            // This call passes a list as a key, for which only engine version 1 throws.
+            .filter(
+                method ->
+                    codec.equals(plainCodec)
+                        || !(name.equals("nestedMap") && method.getName().equals("subMap")))
             .sorted(Comparator.comparing(Method::toString))
             .toList();
     List<Method> frequent =
@@ -79,13 +98,14 @@ class SharedCollectionTest {
             ? type.getMethod("put", Object.class, Object.class)
             : type.getMethod("add", Object.class);
     Random random = new Random(1);
-    Object plain = codec.decodeJson(ByteString.copyFromUtf8(type == TreeMap.class ? "{}" : "[]"));
+    Object plain =
+        plainCodec.decodeJson(ByteString.copyFromUtf8(type == TreeMap.class ? "{}" : "[]"));
     Object shared = plain;
     Map<ByteString, Object> versionsByJson = new LinkedHashMap<>();
     int sharedCount = 0;
 
     for (int step = 0; step < 2000; step++) {
-      Object expected = requireNonNull(codec.normalizeValue(plain, null));
+      Object expected = requireNonNull(plainCodec.normalizeValue(plain, null));
       Object found = requireNonNull(codec.normalizeValue(shared, null));
       for (int count = random.nextInt(8); count > 0; count--) {
         List<Method> choices = random.nextInt(8) == 0 ? methods : frequent;
@@ -99,13 +119,13 @@ class SharedCollectionTest {
             .isEqualTo(callMethod(expected, method, name, seed));
       }
       if (random.nextInt(5) > 0) {
-        plain = normalizeOwned(codec, expected);
+        plain = normalizeOwned(plainCodec, expected);
         Object next = normalizeOwned(codec, found);
         shared = requireNonNull(codec.shareValue(next, shared));
-        assertThat(codec.measureJson(shared)).isEqualTo(codec.measureJson(plain));
+        assertThat(codec.measureJson(shared)).isEqualTo(plainCodec.measureJson(plain));
         codec.checkCopy(next, shared);
-        assertThat(codec.encodeJson(shared)).isEqualTo(codec.encodeJson(plain));
-        versionsByJson.put(codec.encodeJson(plain), shared);
+        assertThat(codec.encodeJson(shared)).isEqualTo(plainCodec.encodeJson(plain));
+        versionsByJson.put(plainCodec.encodeJson(plain), shared);
         sharedCount += shared instanceof SharedCollection ? 1 : 0;
       }
     }

@@ -1,6 +1,7 @@
 package io.pinlog.worker.schedule;
 
 import io.pinlog.api.Deployments;
+import io.pinlog.api.EngineVersions;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.Deployment;
@@ -36,6 +37,7 @@ public record StartSignalCheck(ReleaseCache releases, LogicWatchdog watchdog) {
         releases
             .getRelease(assignment.getRelease())
             .getWorkflow(schedule.getStreamType(), assignment.getLogicVersion())
+            .getVariant(EngineVersions.getVersion(assignment))
             .createInstance(signal.getStreamId());
     StepResult result =
         watchdog.runCalls(

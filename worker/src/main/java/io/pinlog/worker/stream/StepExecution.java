@@ -3,6 +3,7 @@ package io.pinlog.worker.stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.EngineVersions;
 import io.pinlog.api.Failures;
 import io.pinlog.api.HeadSnapshots;
 import io.pinlog.api.PinlogException;
@@ -123,12 +124,19 @@ final class StepExecution {
 
   /** Returns the pin of a new segment. Under a shadow, both releases must support it. */
   static Pin selectPin(StreamSession session, VersionAssignment assignment) {
-    Pin pin = getDefinition(session, assignment, assignment.getRelease()).getPin();
+    Pin pin = getPin(session, assignment, assignment.getRelease());
     if (assignment.getShadowRelease().isEmpty()) {
       return pin;
     }
-    Pin shadowPin = getDefinition(session, assignment, assignment.getShadowRelease()).getPin();
+    Pin shadowPin = getPin(session, assignment, assignment.getShadowRelease());
     return shadowPin.getSchemaVersion() < pin.getSchemaVersion() ? shadowPin : pin;
+  }
+
+  private static Pin getPin(
+      StreamSession session, VersionAssignment assignment, ByteString release) {
+    return getDefinition(session, assignment, release)
+        .getVariant(EngineVersions.getVersion(assignment))
+        .getPin();
   }
 
   static WorkflowDefinition getDefinition(

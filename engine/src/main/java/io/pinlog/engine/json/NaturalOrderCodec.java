@@ -1,0 +1,102 @@
+package io.pinlog.engine.json;
+
+import java.math.BigDecimal;
+import java.util.Comparator;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A state's set or map of decimals or enums in engine version 2. For these keys a {@code TreeMap}
+ * differs from a {@code HashMap}: it takes 2.5 and 2.50 for one key, and has enums in the order of
+ * their declaration. Each copy therefore keeps the kind of its original.
+ *
+ * <p>The JSON of a collection in natural order starts with a space, which queries, projectors and
+ * engine version 1 ignore (journal/engine-version-2.md).
+ */
+final class NaturalOrderCodec extends Codec {
+  private final Codec canonical;
+  private final Codec natural;
+
+  NaturalOrderCodec(Codec canonical, Codec natural) {
+    this.canonical = canonical;
+    this.natural = natural;
+  }
+
+  private static boolean hasNaturalOrder(@Nullable Object value) {
+    if (value instanceof SortedMap<?, ?> map) {
+      return isNaturalOrder(map.comparator());
+    } else if (value instanceof SortedSet<?> set) {
+      return isNaturalOrder(set.comparator());
+    }
+    return value instanceof EnumMap
+        || value instanceof EnumSet
+        || ignoresScale(
+            value instanceof Map<?, ?> map ? map.keySet() : (Set<?>) requireValue(value));
+  }
+
+  /** Recognizes a tree of decimals behind a wrapper, such as an unmodifiable map. */
+  private static boolean ignoresScale(Set<?> keys) {
+    BigDecimal longest = null;
+    for (Object key : keys) {
+      if (key instanceof BigDecimal decimal
+          && (longest == null || decimal.scale() > longest.scale())) {
+        longest = decimal;
+      }
+    }
+    return longest != null && keys.contains(longest.setScale(longest.scale() + 1));
+  }
+
+  private static boolean isNaturalOrder(@Nullable Comparator<?> comparator) {
+    return comparator == null || (comparator instanceof KeyOrder order && order.isNatural());
+  }
+
+  private Codec selectCodec(@Nullable Object value) {
+    return hasNaturalOrder(value) ? natural : canonical;
+  }
+
+  @Override
+  @Nullable Object readValue(JsonReader reader) {
+    return (reader.hasLeadingSpace() ? natural : canonical).readValue(reader);
+  }
+
+  @Override
+  void writeValue(@Nullable Object value, JsonWriter writer) {
+    if (hasNaturalOrder(value)) {
+      writer.writeLeadingSpace();
+    }
+    selectCodec(value).writeValue(value, writer);
+  }
+
+  @Override
+  @Nullable Object copyValue(
+      @Nullable Object value, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
+    return selectCodec(value).copyValue(value, reused, sharing);
+  }
+
+  @Override
+  boolean haveSameContent(Object left, Object right) {
+    return hasNaturalOrder(left) == hasNaturalOrder(right)
+        && selectCodec(left).haveSameContent(left, right);
+  }
+
+  @Override
+  @Nullable Codec findChild(String name) {
+    return canonical.findChild(name);
+  }
+
+  @Override
+  boolean isMap() {
+    return canonical.isMap();
+  }
+
+  @Override
+  String describeShape(List<Codec> ancestors) {
+    return canonical.describeShape(ancestors);
+  }
+}
