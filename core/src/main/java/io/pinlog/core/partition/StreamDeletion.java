@@ -3,6 +3,7 @@ package io.pinlog.core.partition;
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.ConsumerGroups;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.RetentionPolicies;
 import io.pinlog.api.v1.DeleteStreamsCommand;
@@ -55,7 +56,8 @@ final class StreamDeletion {
         && !RequestOutcomes.hasOutcomes(reader, stream)) {
       return createRefusal(ErrorCode.NOT_FOUND, "Stream %s does not exist", stream).getFailure();
     } else if (isImported(catalog, stream) && ImportedStreams.isAbandoned(reader, stream)) {
-      return null; // It is read-only, so it can neither close nor have tasks.
+      // It is read-only, so it can neither close nor have tasks.
+      return GroupCheckpoints.findDeletionRefusal(reader, stream, state.getNextPosition());
     } else if (!isEmpty
         && state.getStatus() == StreamStatus.STREAM_OPEN
         && catalog.findApplicationOfType(stream.getStreamType()) != null) {
@@ -160,9 +162,8 @@ final class StreamDeletion {
   private static boolean canDelete(
       CommandContext context, DeleteStreamsCommand command, StreamKey stream, long recordCount) {
     StreamState state = StreamStates.parseState(context.transaction.getStreamState(stream));
-    // A plain stream needs no check by the sender, and its writer may never pause.
-    if ((state.getNextPosition() != recordCount && state.getStatus() != StreamStatus.STREAM_OPEN)
-        || findRefusal(context.transaction, context.getCatalog(), stream, state) != null) {
+    if (!matchesCheckedState(context, command, state, recordCount)
+        || isRefused(context, stream, state)) {
       return false;
     }
     RetentionPolicy policy =
@@ -172,6 +173,34 @@ final class StreamDeletion {
             && !state.hasParking()
             && state.getCloseTimeMs() > 0
             && state.getCloseTimeMs() <= command.getTimeMs() - policy.getClosedAfterMs());
+  }
+
+  /**
+   * Returns whether the sender's check of the projections still holds. A plain stream without one
+   * may have grown, because its writer may never pause.
+   */
+  private static boolean matchesCheckedState(
+      CommandContext context, DeleteStreamsCommand command, StreamState state, long recordCount) {
+    boolean isFifthLevel = context.featureLevel >= FeatureLevels.FIFTH_LEVEL;
+    if (isFifthLevel
+        && command.hasCheckedConfigurationIndex()
+        && command.getCheckedConfigurationIndex()
+            != context.getCatalog().getStored().getConfigurationIndex()) {
+      return false;
+    }
+    return state.getNextPosition() == recordCount
+        || (state.getStatus() == StreamStatus.STREAM_OPEN
+            && !(isFifthLevel && command.getRequiresRecordCount()));
+  }
+
+  /** Below feature level 5, only the inspection finds a group that holds an abandoned stream. */
+  private static boolean isRefused(CommandContext context, StreamKey stream, StreamState state) {
+    Failure refusal = findRefusal(context.transaction, context.getCatalog(), stream, state);
+    return refusal != null
+        && (context.featureLevel >= FeatureLevels.FIFTH_LEVEL
+            || !refusal.getReason().equals(ConsumerGroups.GROUP_BEHIND)
+            || !isImported(context.getCatalog(), stream)
+            || !ImportedStreams.isAbandoned(context.transaction, stream));
   }
 
   /** The tombstone forgets its archive, so the sender must name it as one that it has cleared. */

@@ -28,6 +28,8 @@ import java.util.stream.Stream;
  * Blocks.
  */
 public record ProjectionCheck(RequestExecutor executor, LedGroup group) {
+  static final String REASON = "PROJECTION_REBUILDING";
+
   /** A projection, and the generation that the partition has installed for its application. */
   record Reader(String name, String application, long generation) {}
 
@@ -37,16 +39,33 @@ public record ProjectionCheck(RequestExecutor executor, LedGroup group) {
     String streamType = StreamIds.getType(head.getStreamId());
     for (Reader reader : listReaders(streamType, /* includesForgetting= */ false)) {
       if (needsRecords(readAppliedIndex(reader, streamType, false), head)) {
-        throw new PinlogException(
-            Failure.newBuilder()
-                .setCode(ErrorCode.UNAVAILABLE)
-                .setReason("PROJECTION_REBUILDING")
-                .setMessage(
-                    "Stream %s cannot be deleted yet: projection %s has not applied its records"
-                        .formatted(head.getStreamId(), reader.name()))
-                .build());
+        throw createRefusal(head.getStreamId(), reader);
       }
     }
+  }
+
+  /**
+   * Throws {@code UNAVAILABLE} if a build may still need the archived history of {@code streamId}.
+   * A build has the watermark 0 until it has read the archives.
+   */
+  void checkArchiveRead(String streamId) {
+    String streamType = StreamIds.getType(streamId);
+    for (Reader reader : listReaders(streamType, /* includesForgetting= */ false)) {
+      if (readAppliedIndex(reader, streamType, false) == 0) {
+        throw createRefusal(streamId, reader);
+      }
+    }
+  }
+
+  private static PinlogException createRefusal(String streamId, Reader reader) {
+    return new PinlogException(
+        Failure.newBuilder()
+            .setCode(ErrorCode.UNAVAILABLE)
+            .setReason(REASON)
+            .setMessage(
+                "Stream %s cannot be deleted yet: projection %s has not applied its records"
+                    .formatted(streamId, reader.name()))
+            .build());
   }
 
   /** Returns the projections that have a build of the type, or may have one. */

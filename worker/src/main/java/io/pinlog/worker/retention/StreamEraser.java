@@ -1,6 +1,7 @@
 package io.pinlog.worker.retention;
 
 import com.google.common.collect.Multiset;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
@@ -16,11 +17,14 @@ import io.pinlog.api.v1.StreamInspection;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.archive.Archive;
+import io.pinlog.worker.deploy.job.Waits;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.outcome.RequestIdentity;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -29,6 +33,12 @@ import org.slf4j.LoggerFactory;
 /** Deletes one stream on request, from its partition and from every archive. Blocks. */
 final class StreamEraser {
   private static final Logger LOG = LoggerFactory.getLogger(StreamEraser.class);
+
+  /** The owner of a plain stream between the fence of its writer and its deletion. */
+  private static final String FENCE_OWNER = "pinlog-deletion";
+
+  private static final Duration PROJECTION_POLL_INTERVAL = Duration.ofMillis(50);
+  private static final int MAX_PROJECTION_POLL_COUNT = 40;
 
   private final WorkerContext context;
   private final LedGroup group;
@@ -76,12 +86,7 @@ final class StreamEraser {
       if (request.getDryRun()) {
         break;
       }
-      int archiveNumber = stream.getTombstone().getArchiveNumber();
-      if (archiveNumber > 0) {
-        checkNotRefused(stream);
-        deleteCopy(state, state.getArchives(archiveNumber - 1));
-      }
-      deleteFromPartition(stream);
+      deleteFromPartition(stream, state);
       stream = store.inspectStream(streamId);
     }
     if (request.getDryRun()) {
@@ -159,18 +164,37 @@ final class StreamEraser {
   }
 
   /** The command names all of the group's slots, so that a split after the check refuses it. */
-  private void deleteFromPartition(StreamInspection stream) {
+  private void deleteFromPartition(StreamInspection inspected, RetentionState state) {
     RequestIdentity identity = RequestIdentity.findIdentity(request);
+    ProjectionCheck projections = new ProjectionCheck(context.getExecutor(), group);
+    int archiveNumber = inspected.getTombstone().getArchiveNumber();
+    DeleteStreamsCommand.Builder command =
+        DeleteStreamsCommand.newBuilder()
+            .setOutcomeId(identity == null ? "" : identity.requestId())
+            .setArchiveNumber(archiveNumber);
+    StreamInspection stream = inspected;
     try {
-      if (stream.getHead().getNextPosition() > 0) {
-        new ProjectionCheck(context.getExecutor(), group).checkDeletable(stream);
+      if (archiveNumber > 0) {
+        checkNotRefused(stream);
+        deleteArchivedHistory(projections, state, state.getArchives(archiveNumber - 1));
+      } else if (!projections.listReaders(StreamIds.getType(streamId), false).isEmpty()) {
+        boolean hasRecords = stream.getHead().getNextPosition() > 0;
+        if (hasRecords && stream.getWorkflow()) {
+          projections.checkDeletable(stream);
+        } else if (hasRecords) {
+          // A deletion that a stopped projection refuses must leave the writer alone.
+          awaitProjections(projections, stream);
+          stream = fenceWriter();
+          awaitProjections(projections, stream);
+        }
+        command.setRequiresRecordCount(isAtFifthLevel());
+      }
+      if (isAtFifthLevel()) {
+        command.setCheckedConfigurationIndex(state.getConfigurationIndex());
       }
       new RetentionStore(context.getExecutor(), group.getSlots())
           .deleteStreams(
-              DeleteStreamsCommand.newBuilder()
-                  .setOutcomeId(identity == null ? "" : identity.requestId())
-                  .setTimeMs(context.getEnvironment().getRecordTimeMs(streamId))
-                  .setArchiveNumber(stream.getTombstone().getArchiveNumber()),
+              command.setTimeMs(context.getEnvironment().getRecordTimeMs(streamId)),
               List.of(stream),
               Map.of());
     } catch (PinlogException e) {
@@ -181,6 +205,53 @@ final class StreamEraser {
               e)
           : e;
     }
+  }
+
+  private boolean isAtFifthLevel() {
+    return group.getFeatureLevel() >= FeatureLevels.FIFTH_LEVEL;
+  }
+
+  /** If an interrupted request has removed the copy, a build waits for this deletion instead. */
+  private void deleteArchivedHistory(
+      ProjectionCheck projections, RetentionState state, ArchiveLocation location) {
+    if (RetentionExtension.openArchive(location).hasHistory(streamId)) {
+      projections.checkArchiveRead(streamId);
+    }
+    deleteCopy(state, location);
+  }
+
+  /**
+   * A retry of the request would inspect a later record, which no projection has applied either.
+   */
+  private void awaitProjections(ProjectionCheck projections, StreamInspection stream) {
+    for (int pollCount = 1; ; pollCount++) {
+      try {
+        projections.checkDeletable(stream);
+        return;
+      } catch (PinlogException e) {
+        if (!e.getFailure().getReason().equals(ProjectionCheck.REASON)
+            || pollCount == MAX_PROJECTION_POLL_COUNT) {
+          throw e;
+        }
+      }
+      Waits.awaitCompletion(
+          context.getEnvironment(), new CompletableFuture<>(), PROJECTION_POLL_INTERVAL);
+    }
+  }
+
+  /**
+   * Takes a plain stream from its writer, and returns its state after that writer's last append.
+   */
+  private StreamInspection fenceWriter() {
+    try {
+      Futures.await(new StoreClient(context.getExecutor()).acquireStream(streamId, FENCE_OWNER));
+    } catch (PinlogException e) {
+      // Neither a deleted stream nor one of an abandoned import has a writer.
+      if (e.getCode() != ErrorCode.STREAM_DELETED && e.getCode() != ErrorCode.NOT_CUT_OVER) {
+        throw e;
+      }
+    }
+    return store.inspectStream(streamId);
   }
 
   /** Refuses, before anything is deleted, a stream of which a read-only archive has a copy. */
