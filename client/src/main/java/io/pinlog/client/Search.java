@@ -27,18 +27,20 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One search of every partition. The partitions scan one field in the same order, so a cursor is a
- * key of that order, and stays valid through splits. Blocks.
+ * key of that order, and stays valid through splits. An entry can move between two reads, so a page
+ * comes from one read of each partition. Blocks.
  */
 final class Search {
   private static final int DEFAULT_PAGE_COUNT = 100;
   private static final int MAX_PAGE_COUNT = 10_000;
 
-  /** Bounds the time of a page whose conditions match few of the scanned entries. */
-  private static final int MAX_ROUND_COUNT = 32;
+  private static final int MAX_EXAMINED_COUNT = 262_144;
+
+  /** The entries that each partition examines, in the successive attempts to fill a page. */
+  private static final List<Integer> EXAMINED_COUNTS = List.of(8_192, 32_768, MAX_EXAMINED_COUNT);
 
   private static final long FRESHNESS_POLL_MS = 20;
   private static final long FRESHNESS_TIMEOUT_SECONDS = 30;
@@ -91,11 +93,10 @@ final class Search {
       countMatches(cursor);
       return response.build();
     }
-    for (int round = 0; cursor != null; round++) {
-      if (response.getHeadsCount() == limit || round == MAX_ROUND_COUNT) {
-        return response.setCursor(cursor.toByteString()).build();
+    for (int examinedCount : EXAMINED_COUNTS) {
+      if (!readPage(cursor, examinedCount)) {
+        break;
       }
-      cursor = addMatches(cursor, round == 0);
     }
     return response.build();
   }
@@ -112,21 +113,25 @@ final class Search {
             .getCursor();
   }
 
-  /** Returns the next cursor. Matches beyond what every partition has scanned are read again. */
-  private @Nullable SearchCursor addMatches(SearchCursor cursor, boolean isFirstRound) {
-    PartitionSearch search = template.toBuilder().setCursor(cursor).build();
+  /**
+   * Replaces the response, and returns whether a higher {@code maxExaminedCount} may add matches.
+   * Those beyond what every partition has scanned are left to the next page.
+   */
+  private boolean readPage(SearchCursor cursor, int maxExaminedCount) {
+    PartitionSearch search =
+        template.toBuilder().setCursor(cursor).setMaxExaminedCount(maxExaminedCount).build();
     List<Part> parts =
         await(Partitions.callEach(partitions, partition -> query(partition, search)));
+    response.clear();
     parts.forEach(this::addCompleteness);
-    if (isFirstRound) {
-      parts.forEach(this::addFreshness);
-    }
-    ByteString lastKey =
+    parts.forEach(this::addFreshness);
+    PartitionMatches shortestScan =
         parts.stream()
-            .filter(part -> part.matches().hasCursor())
-            .map(part -> part.matches().getCursor().getLastKey())
-            .min(SearchValues.ORDER)
-            .orElse(null);
+            .map(Part::matches)
+            .filter(PartitionMatches::hasCursor)
+            .min(Comparator.comparing(scan -> scan.getCursor().getLastKey(), SearchValues.ORDER))
+            .orElse(PartitionMatches.getDefaultInstance());
+    ByteString lastKey = shortestScan.hasCursor() ? shortestScan.getCursor().getLastKey() : null;
     List<SearchMatch> matches = new ArrayList<>();
     parts.forEach(part -> matches.addAll(part.matches().getMatchesList()));
     matches.sort(Comparator.comparing(SearchMatch::getKey, SearchValues.ORDER));
@@ -140,7 +145,10 @@ final class Search {
         lastKey = match.getKey();
       }
     }
-    return lastKey == null ? null : cursor.toBuilder().setLastKey(lastKey).build();
+    if (lastKey != null) {
+      response.setCursor(cursor.toBuilder().setLastKey(lastKey).build().toByteString());
+    }
+    return response.getHeadsCount() < limit && shortestScan.getHasReachedExaminedLimit();
   }
 
   private void countMatches(SearchCursor cursor) {
@@ -153,7 +161,12 @@ final class Search {
 
   /** The result has the watermark of the first page, which holds for all. */
   private CompletableFuture<Part> countPartition(GroupInfo partition, SearchCursor cursor) {
-    return query(partition, template.toBuilder().setCursor(cursor).build())
+    PartitionSearch.Builder search = template.toBuilder().setCursor(cursor);
+    if (!cursor.hasRows()) {
+      // A read of the range is faster than those of every row, which follow if it does not finish.
+      search.setMaxExaminedCount(MAX_EXAMINED_COUNT);
+    }
+    return query(partition, search.build())
         .thenCompose(
             first ->
                 !first.matches().hasCursor()

@@ -133,6 +133,15 @@ final class SearchRows {
     return new KeyBuilder().addLong(indexId).addInt(field);
   }
 
+  /** Returns the key of an entry after {@link #startEntryKey}. */
+  static ByteString createKeySuffix(ByteString value, StreamKey stream) {
+    return addKeySuffix(new KeyBuilder(), value, stream);
+  }
+
+  private static ByteString addKeySuffix(KeyBuilder key, ByteString value, StreamKey stream) {
+    return key.addBytes(value).addString(stream.getStreamId()).addSlot(stream.getSlot()).build();
+  }
+
   /** Returns the stream of an entry, given its key after {@link #startEntryKey}. */
   static StreamKey parseStream(ByteString keySuffix) {
     return new StreamKey(
@@ -148,12 +157,7 @@ final class SearchRows {
       ByteString value,
       StreamKey stream,
       int delta) {
-    ByteString key =
-        startEntryKey(indexId, field)
-            .addBytes(value)
-            .addString(stream.getStreamId())
-            .addSlot(stream.getSlot())
-            .build();
+    ByteString key = addKeySuffix(startEntryKey(indexId, field), value, stream);
     if (delta > 0) {
       transaction.putValue(Table.SEARCH_ENTRIES, key, ByteString.EMPTY);
     } else {

@@ -8,9 +8,11 @@ import io.pinlog.api.SearchValues;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FieldRange;
 import io.pinlog.api.v1.IndexProgress;
+import io.pinlog.api.v1.IndexRow;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.PartitionMatches;
 import io.pinlog.api.v1.PartitionSearch;
+import io.pinlog.api.v1.RowCursor;
 import io.pinlog.api.v1.SearchCursor;
 import io.pinlog.api.v1.SearchMatch;
 import io.pinlog.api.v1.SearchQuery;
@@ -31,11 +33,14 @@ import java.util.function.Predicate;
 
 /**
  * Answers a search in one partition. It scans the entries of one field in its range, and checks the
- * other conditions on each row, and the filters on each head.
+ * other conditions on each row, and the filters on each head. An entry can move between two reads,
+ * so a count that needs several starts again in the order of stream keys.
  */
 final class SearchScan {
   /** Bounds the work of a page whose other conditions match few entries. */
-  private static final int MAX_EXAMINED_COUNT = 8192;
+  private static final int DEFAULT_EXAMINED_COUNT = 8192;
+
+  private static final int MAX_EXAMINED_COUNT = 32 * DEFAULT_EXAMINED_COUNT;
 
   /** The entries that are counted to compare the selectivity of conditions. */
   private static final int MAX_PROBED_COUNT = 2048;
@@ -47,8 +52,10 @@ final class SearchScan {
   private final StreamListing listing;
   private final PageLimit limit;
   private final PartitionMatches.Builder result = PartitionMatches.newBuilder();
+  private final int maxExaminedCount;
   private int examinedCount;
   private ByteString lastKey;
+  private ByteString currentStreamKey = ByteString.EMPTY;
 
   private SearchScan(HistoryView view, PartitionSearch search) {
     this.view = view;
@@ -66,6 +73,10 @@ final class SearchScan {
     listing = new StreamListing(filter);
     limit = new PageLimit(request.getMaxStreamCount());
     lastKey = search.getCursor().getLastKey();
+    maxExaminedCount =
+        search.getMaxExaminedCount() <= 0
+            ? DEFAULT_EXAMINED_COUNT
+            : Math.min(search.getMaxExaminedCount(), MAX_EXAMINED_COUNT);
   }
 
   static SearchResult answerQuery(HistoryView view, Catalog catalog, SearchQuery query) {
@@ -128,19 +139,70 @@ final class SearchScan {
       result.putMissingCounts(
           range.getField(), SearchRows.countRows(view, index.getId(), getFieldNumber(range)));
     }
+    SearchCursor cursor = search.getCursor();
+    String field = cursor.hasRows() ? cursor.getRows().getField() : cursor.getField();
     FieldRange scanned =
         search.getRangesList().stream()
-            .filter(range -> range.getField().equals(search.getCursor().getField()))
+            .filter(range -> range.getField().equals(field))
             .findAny()
             .orElseThrow(
                 () ->
                     createRefusal(
                         ErrorCode.INVALID_ARGUMENT,
                         "Expected the cursor of a search with the same conditions"));
-    if (!scanEntries(scanned, lastKey, this::visitEntry)) {
-      result.setCursor(search.getCursor().toBuilder().setLastKey(lastKey));
+    if (cursor.hasRows()) {
+      countRows(scanned);
+    } else if (!scanEntries(scanned, lastKey, this::visitEntry)) {
+      if (search.getRequest().getCount()) {
+        result
+            .clearCount()
+            .setCursor(
+                cursor.toBuilder().clearField().setRows(RowCursor.newBuilder().setField(field)));
+      } else {
+        result.setCursor(cursor.toBuilder().setLastKey(lastKey));
+      }
     }
     return result.build();
+  }
+
+  /** The table has the rows of all indexes. A read ends only between two streams. */
+  private void countRows(FieldRange scanned) {
+    view.scanRange(
+        Table.SEARCH_ROWS,
+        search.getCursor().getRows().getNextStreamKey(),
+        null,
+        (key, value) -> {
+          ByteString streamKey = key.substring(0, key.size() - Long.BYTES);
+          if (examinedCount++ >= maxExaminedCount && !streamKey.equals(currentStreamKey)) {
+            SearchCursor.Builder next = search.getCursor().toBuilder();
+            next.getRowsBuilder().setNextStreamKey(streamKey);
+            result.setCursor(next);
+            return false;
+          }
+          currentStreamKey = streamKey;
+          if (Keys.decodeLong(key, streamKey.size()) == index.getId()) {
+            StreamKey stream = new StreamKey(Keys.decodeStreamId(streamKey));
+            List<ByteString> values =
+                StoredMessages.parseMessage(IndexRow.parser(), value).getValuesList();
+            if (matchesValues(values)
+                && followsLastKey(values.get(getFieldNumber(scanned)), stream)) {
+              countMatch(stream);
+            }
+          }
+          return true;
+        });
+  }
+
+  private boolean followsLastKey(ByteString value, StreamKey stream) {
+    return lastKey.isEmpty()
+        || SearchValues.ORDER.compare(SearchRows.createKeySuffix(value, stream), lastKey) > 0;
+  }
+
+  /** Without a filter, a count reads no head. */
+  private void countMatch(StreamKey stream) {
+    if (filter.getSerializedSize() == 0 || matchesFilter(view.getStream(stream))) {
+      result.setCount(result.getCount() + 1);
+    }
   }
 
   /** The watermark passes the records of other types, for which no cursor may be stored. */
@@ -164,7 +226,7 @@ final class SearchScan {
 
   /**
    * A failed row may match any condition, so only the filters can exclude it. Beyond {@code
-   * MAX_EXAMINED_COUNT} such rows, the rest are assumed to pass them.
+   * DEFAULT_EXAMINED_COUNT} such rows, the rest are assumed to pass them.
    */
   private void checkFailedRows() {
     AtomicInteger count = new AtomicInteger();
@@ -173,7 +235,7 @@ final class SearchScan {
         index.getId(),
         Long.MAX_VALUE,
         stream -> {
-          if (count.incrementAndGet() < MAX_EXAMINED_COUNT
+          if (count.incrementAndGet() < DEFAULT_EXAMINED_COUNT
               && !matchesFilter(view.getStream(stream))) {
             return true;
           } else if (search.getRequest().getAllowIncomplete()) {
@@ -212,16 +274,14 @@ final class SearchScan {
   }
 
   private boolean visitEntry(ByteString key) {
-    if (examinedCount++ == MAX_EXAMINED_COUNT) {
+    if (examinedCount++ == maxExaminedCount) {
+      result.setHasReachedExaminedLimit(true);
       return false;
     }
     StreamKey stream = SearchRows.parseStream(key);
     if (matchesRanges(stream)) {
       if (search.getRequest().getCount()) {
-        // Without a filter, a count reads no head.
-        if (filter.getSerializedSize() == 0 || matchesFilter(view.getStream(stream))) {
-          result.setCount(result.getCount() + 1);
-        }
+        countMatch(stream);
       } else if (!addMatch(key, view.getStream(stream))) {
         return false;
       }
@@ -243,10 +303,11 @@ final class SearchScan {
   }
 
   private boolean matchesRanges(StreamKey stream) {
-    if (search.getRangesCount() == 1) {
-      return true;
-    }
-    List<ByteString> values = SearchRows.getRow(view, index.getId(), stream).getValuesList();
+    return search.getRangesCount() == 1
+        || matchesValues(SearchRows.getRow(view, index.getId(), stream).getValuesList());
+  }
+
+  private boolean matchesValues(List<ByteString> values) {
     return search.getRangesList().stream()
         .allMatch(range -> SearchValues.containsValue(range, values.get(getFieldNumber(range))));
   }
