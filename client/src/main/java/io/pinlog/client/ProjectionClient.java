@@ -139,7 +139,9 @@ public final class ProjectionClient {
 
   /**
    * Like {@link #startRebuild}, but a JDBC projection starts again from empty tables, even if
-   * another cluster or a lost history wrote them. Any other cluster is refused afterwards.
+   * another cluster or a lost history wrote them. Any other cluster is refused afterwards. With
+   * {@link #allowIncomplete}, the new tables may omit deleted streams, and the previous ones then
+   * stay in another schema.
    */
   public CompletableFuture<ProjectionView> replaceTables(String name) {
     ProjectionRequest request =
@@ -149,7 +151,10 @@ public final class ProjectionClient {
             status ->
                 status.getPartitions(0).getSqlSchema().isEmpty()
                     ? startRebuild(name)
-                    : readPages(request, Slots.ALL)
+                    // Only the first partition that gets the request checks all for deleted
+                    // streams.
+                    : readPages(request, Slots.createRange(0, 1))
+                        .thenCompose(first -> readPages(request, Slots.ALL))
                         .thenCompose(pages -> combinePages(name, pages, 0)));
   }
 

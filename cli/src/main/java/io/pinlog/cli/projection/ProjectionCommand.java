@@ -178,6 +178,12 @@ public final class ProjectionCommand implements TopLevelCommand {
             "After a restore: empty a JDBC projection's tables, whichever cluster wrote them, and fill them from this one.")
     private boolean replacesTables;
 
+    @Option(
+        names = "--allow-incomplete",
+        description =
+            "With --replace-tables: accept tables that lack deleted streams. The previous ones stay in another schema.")
+    private boolean allowsIncomplete;
+
     @Option(names = "--cancel", description = "Discard the rebuild that is in progress.")
     private boolean cancels;
 
@@ -187,6 +193,10 @@ public final class ProjectionCommand implements TopLevelCommand {
       if (cancels && replacesTables) {
         throw new PinlogException(
             ErrorCode.INVALID_ARGUMENT, "Expected --cancel or --replace-tables, found both");
+      } else if (allowsIncomplete && !replacesTables) {
+        throw new PinlogException(
+            ErrorCode.INVALID_ARGUMENT,
+            "Expected --replace-tables with --allow-incomplete, found none");
       } else if (cancels) {
         printResult(
             ApiJson.formatProjection(await(projections.cancelRebuild(name))),
@@ -194,8 +204,9 @@ public final class ProjectionCommand implements TopLevelCommand {
         return;
       }
       long previousGeneration = await(projections.getStatus(name)).getPartitions(0).getGeneration();
+      ProjectionClient replacer = allowsIncomplete ? projections.allowIncomplete() : projections;
       ProjectionView view =
-          await(replacesTables ? projections.replaceTables(name) : projections.startRebuild(name));
+          await(replacesTables ? replacer.replaceTables(name) : projections.startRebuild(name));
       if (replacesTables && !view.getPartitions(0).getSqlSchema().isEmpty()) {
         printResult(
             ApiJson.formatProjection(view),

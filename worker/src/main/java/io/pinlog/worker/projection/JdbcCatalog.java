@@ -130,6 +130,23 @@ final class JdbcCatalog {
         });
   }
 
+  /** Returns false if there are no tables, or {@code requestId} has already replaced them. */
+  boolean wouldReplaceTables(String ownClusterId, String requestId) {
+    registerProjection(ownClusterId);
+    return !session
+        .callInTransaction(
+            () ->
+                schema.queryLongs(
+                    """
+                    SELECT 1 FROM pinlog_projections.projections
+                    WHERE name = ? AND rebuild_request_id <> ? AND EXISTS (SELECT FROM pg_namespace WHERE nspname = ?::name)
+                    """,
+                    name,
+                    requestId,
+                    getLiveSchema()))
+        .isEmpty();
+  }
+
   /** Creates the catalog and the projection's row if needed, and returns the row's cluster ID. */
   private String registerProjection(String ownClusterId) {
     clusterId = ownClusterId;
@@ -488,10 +505,39 @@ final class JdbcCatalog {
   void dropBuild(long buildId) {
     runFenced(
         () -> {
-          if (JdbcSchemas.tryDropSchema(session, schema.getBuildSchema(buildId))) {
+          if (isReplacementComplete(buildId)
+              && JdbcSchemas.tryDropSchema(session, schema.getBuildSchema(buildId))) {
             schema.executeSql("DELETE FROM pinlog_projections.builds WHERE build_id = ?", buildId);
           }
         });
+  }
+
+  /**
+   * Returns whether the later build that is live has every deleted stream, which each partition
+   * knows once its watermark is above 0. Throws if it lacks one that only {@code buildId} may have.
+   */
+  private boolean isReplacementComplete(long buildId) throws SQLException {
+    boolean isComplete = true;
+    for (long liveId : listBuildIds("live")) {
+      if (liveId < buildId
+          || schema
+              .queryLongs(
+                  "SELECT 1 FROM pg_namespace WHERE oid = to_regnamespace(?)",
+                  schema.getBuildSchema(buildId))
+              .isEmpty()) {
+        continue;
+      }
+      for (ProjectionBuild progress : listProgress(liveId)) {
+        if (progress.getOmitsDeletedStreams()
+            && !targets.getManifest(progress).getForgetsDeletedStreams()) {
+          throw new SQLException(
+              "schema %s keeps the previous tables, because the live ones lack deleted streams; declare forgetsDeletedStreams, or drop it"
+                  .formatted(schema.getBuildSchema(buildId)));
+        }
+        isComplete &= progress.getCursor().getLowIndex() > 0;
+      }
+    }
+    return isComplete;
   }
 
   private void createSchema(BuildPlan plan, boolean isPublished) throws SQLException {

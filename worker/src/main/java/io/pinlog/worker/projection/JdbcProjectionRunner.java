@@ -23,6 +23,7 @@ import io.pinlog.client.StoreClient;
 import io.pinlog.client.internal.MetadataClient;
 import io.pinlog.engine.ProjectionStep;
 import io.pinlog.engine.SqlStatement;
+import io.pinlog.worker.deploy.builds.DeletedStreams;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.ownership.OwnedApplication;
 import io.pinlog.worker.projection.BuildTargets.Role;
@@ -101,8 +102,7 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     long requestNanos = context.getEnvironment().getNanoTime();
     if (request.hasRebuild()) {
       checkOwnership();
-      catalog.replaceTables(
-          clusterId.get(), request.getRebuild(), planBuild(targets.getLiveBuild()));
+      replaceTables(request);
       refreshBuilds();
       loop.wakeUp();
     } else if (request.getOperationCase() != ProjectionRequest.OperationCase.OPERATION_NOT_SET) {
@@ -114,6 +114,21 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     boolean isFresh = awaitRefresh(requestNanos, request.getMaxCheckpointAgeMs());
     ProjectionResponse status = describeStatus();
     return isFresh ? status : markStale(status);
+  }
+
+  /** The tables are the only copy of what deleted streams have contributed. */
+  private void replaceTables(ProjectionRequest request) {
+    ProjectionManifest target = targets.getLiveBuild().getManifest();
+    if (!request.getAllowIncomplete()
+        && !target.getForgetsDeletedStreams()
+        && catalog.wouldReplaceTables(clusterId.get(), request.getRebuild())
+        && new DeletedStreams(context.getExecutor()).wouldOmit(target.getStreamType())) {
+      throw new PinlogException(
+          ErrorCode.LOGIC_FAILED,
+          ProjectionBuilds.describeRefusal(target)
+              + " To start incomplete tables and keep the present ones under another schema name, add --allow-incomplete.");
+    }
+    catalog.replaceTables(clusterId.get(), request.getRebuild(), planBuild(targets.getLiveBuild()));
   }
 
   /**

@@ -148,6 +148,52 @@ class ProjectionOperationsTest {
   }
 
   @Test
+  void tablesWithDeletedStreamsAreReplacedOnlyWithAFlagAndThenKept() throws IOException {
+    String source =
+        """
+        import io.pinlog.sdk.*;
+        record Add(long amount) {}
+        @Workflow(type = "replaced", version = 1, startsOn = Add.class)
+        class Payment implements Logic<Add, Add> {
+          public Add applyEvent(Add state, Add add, Context context) { return context.completeWorkflow(add); }
+        }
+        @Projection(type = "replaced", name = "replaced", jdbcSecret = "reports")
+        class Revenue implements JdbcProjector<Add> {
+          public void createTables(SqlBatch sql) { sql.addStatement("CREATE TABLE total AS SELECT 0::bigint AS amount"); }
+          public void applyEvent(Add add, RecordInfo record, SqlBatch sql) {
+            sql.addStatement("UPDATE total SET amount = amount + ?", add.amount());
+          }
+        }
+        """;
+    Path jar = cluster.getCluster().getDirectory().resolve("replaced.jar");
+    await(
+        new DeployClient(cluster.getClient())
+            .deployRelease(Files.write(jar, ReleaseCompiler.compileRelease(source))));
+    SqlLedger ledger = new SqlLedger(postgres, "replaced");
+    sendAndAwait("replaced", 7);
+    cluster.runCommand("workflow", "delete", "replaced/a", "--yes").requireSuccess();
+
+    assertThat(
+            cluster
+                .runCommand("projection", "rebuild", "replaced", "--replace-tables")
+                .errorOutput())
+        .contains("would omit the deleted streams", "--allow-incomplete");
+    assertThat(ledger.readTotal()).isEqualTo(7);
+
+    String tableId = ledger.queryColumn("SELECT 'replaced.total'::regclass::oid").getFirst();
+    cluster
+        .runCommand("projection", "rebuild", "replaced", "--replace-tables", "--allow-incomplete")
+        .requireSuccess();
+    waitUntil(
+        () ->
+            readStatus(cluster.getClient(), "replaced")
+                .getWarning()
+                .contains("keeps the previous tables"));
+    assertThat(ledger.queryColumn("SELECT relname FROM pg_class WHERE oid = " + tableId))
+        .containsExactly("total");
+  }
+
+  @Test
   void restoredDisksDoNotContinueFromACheckpointOfTheLostHistory(@TempDir Path directory)
       throws IOException {
     // One projection has a lost record. The other has only passed the log indexes of a new one.
