@@ -54,7 +54,11 @@ public final class GroupConsumer {
     partitions = new ReadyPartitions(calls, ranges);
   }
 
-  /** Leases up to 100 records. The batch is empty if none arrive within {@code timeout}. */
+  /**
+   * Leases up to 100 records. The batch is empty if none arrive within {@code timeout}. If a
+   * request to some partition has reached its own timeout, a retryable {@link PinlogException}
+   * replaces an empty batch, and polling again continues without loss.
+   */
   public ConsumerBatch pollBatch(Duration timeout) throws InterruptedException {
     int waitMs = Ints.saturatedCast(TimeUnit.MILLISECONDS.convert(timeout));
     return pollBatch(PollGroupRequest.newBuilder().setWaitMs(waitMs).build(), () -> false);
@@ -78,17 +82,27 @@ public final class GroupConsumer {
       long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
       long remainingMs = request.getWaitMs() - elapsedMs;
       boolean isPassRunning = !pass.isDone() && elapsedMs < PARTITION_TIMEOUT_MS;
+      // A late partition may have records, so the poll continues with the others until it answers.
+      boolean hasLatePartition = !isPassRunning && !pass.isDone();
+      long waitMs = hasLatePartition ? ABANDONMENT_CHECK_INTERVAL_MS : remainingMs;
       boolean isReady =
-          (isPassRunning || remainingMs <= 0)
+          (isPassRunning || waitMs <= 0)
               ? partitions.awaitPass(pass, isPassRunning ? PARTITION_TIMEOUT_MS - elapsedMs : 0)
-              : partitions.awaitProbes(Math.min(remainingMs, ABANDONMENT_CHECK_INTERVAL_MS));
+              : partitions.awaitProbes(Math.min(waitMs, ABANDONMENT_CHECK_INTERVAL_MS));
       if (isReady && !isAbandoned.getAsBoolean()) {
         ConsumerBatch batch = leasePages(readPages(request));
         if (batch.getChangesCount() > 0) {
           return batch;
         }
       }
-      if (remainingMs <= (isReady ? -PARTITION_TIMEOUT_MS : 0) && !isPassRunning) {
+      boolean hasEnded =
+          remainingMs <= (isReady ? -PARTITION_TIMEOUT_MS : 0)
+              && !isPassRunning
+              && !hasLatePartition;
+      if (hasEnded || elapsedMs >= PARTITION_TIMEOUT_MS) {
+        partitions.checkAvailable();
+      }
+      if (hasEnded) {
         break;
       }
     }
@@ -165,7 +179,15 @@ public final class GroupConsumer {
 
   private ConsumerBatch leasePages(List<GroupCalls.Page> pages) throws InterruptedException {
     long leaseId = LEASE_IDS.nextLong() | 1;
-    var leases = pages.stream().map(page -> calls.acquireLease(page, leaseId)).toList();
+    var leases =
+        pages.stream()
+            .map(
+                page ->
+                    calls
+                        .acquireLease(page, leaseId)
+                        .whenComplete(
+                            (attempt, error) -> partitions.recordOutcome(getSlots(page), error)))
+            .toList();
     awaitAnswers(leases, PARTITION_TIMEOUT_MS);
     ConsumerBatch.Builder batch = ConsumerBatch.newBuilder();
     BatchReceipt.Builder receipt =

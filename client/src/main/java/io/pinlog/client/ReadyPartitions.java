@@ -8,8 +8,10 @@ import io.pinlog.client.internal.Partitions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -32,6 +34,9 @@ final class ReadyPartitions {
   private final Set<SlotRange> ready = new LinkedHashSet<>();
   private final Set<SlotRange> taken = new HashSet<>();
   private final Set<SlotRange> waiting = new HashSet<>();
+
+  /** The retryable failures of the partitions that may have had a batch ever since. */
+  private final Map<SlotRange, PinlogException> outages = new LinkedHashMap<>();
 
   ReadyPartitions(GroupCalls calls, List<SlotRange> ranges) {
     this.calls = calls;
@@ -87,8 +92,47 @@ final class ReadyPartitions {
     }
     for (SlotRange slots : ranges) {
       calls
-          .probePartition(slots, PROBE_WAIT_MS)
-          .whenComplete((probe, error) -> finishProbe(slots, probe, error));
+          .probePartition(slots, hasOutage(slots) ? 0 : PROBE_WAIT_MS)
+          .whenComplete(
+              (probe, error) -> {
+                recordProbe(slots, probe, error);
+                finishProbe(slots, probe, error);
+              });
+    }
+  }
+
+  private synchronized boolean hasOutage(SlotRange slots) {
+    return outages.containsKey(slots);
+  }
+
+  /** Throws the failure of a partition that may have a batch, if there is one. */
+  synchronized void checkAvailable() {
+    if (!outages.isEmpty()) {
+      PinlogException cause = outages.values().iterator().next();
+      throw new PinlogException(
+          cause.getCode(),
+          "Consumer group %s: expected an answer from %d partitions, found none from %d. %s"
+              .formatted(
+                  calls.group().getName(), partitions.size(), outages.size(), cause.getMessage()),
+          cause);
+    }
+  }
+
+  /**
+   * Records the outcome of a request after which the partition has no batch left, or has failed.
+   */
+  synchronized void recordOutcome(SlotRange slots, @Nullable Throwable error) {
+    if (error != null && isRetryable(error) && partitions.contains(slots)) {
+      outages.put(slots, PinlogException.from(error));
+    } else {
+      outages.remove(slots);
+    }
+  }
+
+  /** A ready partition may still fail to return its batch. */
+  private void recordProbe(SlotRange slots, @Nullable GroupProbe probe, @Nullable Throwable error) {
+    if (probe == null || !probe.getIsReady()) {
+      recordOutcome(slots, error);
     }
   }
 
@@ -103,6 +147,9 @@ final class ReadyPartitions {
   /** {@code error} is that of the last request to the partition. */
   synchronized void returnPartition(SlotRange slots, @Nullable Throwable error) {
     taken.remove(slots);
+    if (error != null) {
+      recordOutcome(slots, error);
+    }
     if (error != null && Partitions.hasSplit(error, slots)) {
       splitPartition(slots).forEach(this::markReady);
     } else if (partitions.contains(slots)) {
@@ -120,6 +167,7 @@ final class ReadyPartitions {
                         .probePartition(slots, 0)
                         .handle(
                             (probe, error) -> {
+                              recordProbe(slots, probe, error);
                               if (error == null ? probe.getIsReady() : !isRetryable(error)) {
                                 markReady(slots);
                               }

@@ -85,7 +85,12 @@ public final class StreamFollower {
     ReadStreamRequest.Builder request =
         ReadStreamRequest.newBuilder().setStreamId(streamId).setFromPosition(nextPosition);
     ReadStreamResponse page =
-        readPage(request.clone().setWaitMs((int) waitMs).setMaxRecordCount(upcast ? 1 : 0));
+        readPage(
+            request
+                .clone()
+                .setIsFollowing(true)
+                .setWaitMs((int) waitMs)
+                .setMaxRecordCount(upcast ? 1 : 0));
     checkPosition(page.getHead().getNextPosition());
     if (upcast && page.getRecordsCount() > 0) {
       page = readPage(request.setUpcast(true));

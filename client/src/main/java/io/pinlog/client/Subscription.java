@@ -55,6 +55,7 @@ public final class Subscription {
   private static final class Partition {
     SubscriptionCursor cursor;
     boolean caughtUp;
+    boolean hasBacklog;
     boolean finished;
     long idleDelayNanos;
     long nextReadNanos = System.nanoTime();
@@ -221,6 +222,11 @@ public final class Subscription {
     return partitions.stream().allMatch(partition -> partition.caughtUp);
   }
 
+  /** Returns whether some partition has answered that log entries follow its cursor. */
+  public boolean hasBacklog() {
+    return partitions.stream().anyMatch(partition -> partition.hasBacklog);
+  }
+
   /** Returns one watermark per partition, in slot order. */
   public List<Watermark> getWatermarks() {
     return partitions.stream()
@@ -268,9 +274,12 @@ public final class Subscription {
             MAX_IDLE_DELAY.toNanos(),
             Math.max(MIN_IDLE_DELAY.toNanos(), 2 * partition.idleDelayNanos));
     partition.caughtUp = false;
+    partition.hasBacklog = false;
     try {
       ReadChangesResponse response = SerializedRecords.parseChanges(Futures.await(page.response()));
+      partition.hasBacklog = !response.getCaughtUp();
       if (!canAdvanceCursor(partition, response.getCursor())) {
+        partition.hasBacklog = true;
         partition.finished = true;
         return List.of();
       }

@@ -1,23 +1,32 @@
 package io.pinlog.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ConsumerBatch;
 import io.pinlog.api.v1.ConsumerGroup;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StoreQuery;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Counts the requests of a consumer to many partitions, whose leaders hold its waiting probes. */
 @Timeout(120)
@@ -49,6 +58,63 @@ class GroupConsumerTest {
 
     assertThat(batch.getChangesList()).hasSize(50).doesNotHaveDuplicates();
     assertThat(requestCount).as("a probe, a read, a lease and an ack each").hasValue(4 * 50);
+  }
+
+  /** Each kind of request to one partition fails, until the partition is back. */
+  @ParameterizedTest
+  @CsvSource({"probe, 0", "probe, 60000", "read, 0", "lease, 0"})
+  void unavailablePartitionFailsOnlyThePollsThatWouldBeEmpty(String failingKind, int waitMs)
+      throws InterruptedException {
+    AtomicBoolean isUnavailable = new AtomicBoolean(true);
+    RequestExecutor executor =
+        request -> {
+          String kind =
+              request.hasStoreCommand()
+                  ? "lease"
+                  : request.getStoreQuery().hasReadChanges() ? "read" : "probe";
+          if (isUnavailable.get() && kind.equals(failingKind) && getFirstSlot(request) == 0) {
+            return CompletableFuture.failedFuture(
+                new PinlogException(ErrorCode.UNAVAILABLE, "no leader"));
+          }
+          return executeRequest(request);
+        };
+    GroupConsumer partial = createConsumer(executor);
+    readySlots.add(0);
+
+    assertThatThrownBy(() -> partial.pollBatch(Duration.ofMillis(waitMs)))
+        .hasMessageContainingAll("found none from 1", "no leader");
+    readySlots.add(SLOTS_PER_PARTITION);
+    assertThat(partial.pollBatch(Duration.ZERO).getChangesList()).hasSize(1);
+
+    isUnavailable.set(false);
+    readySlots.clear();
+    // A poll may still have the earlier probe's result.
+    partial.pollBatch(Duration.ZERO);
+    assertThat(partial.pollBatch(Duration.ZERO).getChangesList()).isEmpty();
+  }
+
+  @Test
+  void pollWithoutAWaitEndsOnlyAfterEveryPartitionHasAnswered() {
+    CompletableFuture<Response> timeout = new CompletableFuture<>();
+    CompletableFuture.delayedExecutor(3, TimeUnit.SECONDS)
+        .execute(
+            () ->
+                timeout.completeExceptionally(new PinlogException(ErrorCode.UNAVAILABLE, "late")));
+    GroupConsumer partial =
+        createConsumer(request -> request.getSlot() == 0 ? timeout : executeRequest(request));
+    assertThatThrownBy(() -> partial.pollBatch(Duration.ZERO)).hasMessageContaining("late");
+  }
+
+  private static int getFirstSlot(Request request) {
+    return request.getStoreQuery().hasReadChanges()
+        ? request.getStoreQuery().getReadChanges().getCursor().getSlots().getStart()
+        : request.getSlot();
+  }
+
+  private static GroupConsumer createConsumer(RequestExecutor executor) {
+    return new GroupConsumer(
+        new GroupCalls(executor, ConsumerGroup.newBuilder().setName("a").build(), 1),
+        List.of(getSlots(0), getSlots(1)));
   }
 
   private CompletableFuture<Response> executeRequest(Request request) {

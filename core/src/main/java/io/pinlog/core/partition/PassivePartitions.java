@@ -72,7 +72,12 @@ public final class PassivePartitions {
   /** The histories of a fenced partition stay readable, for the writes that a promotion lacks. */
   static void checkQuery(Catalog catalog, Request query) {
     switch (query.getStoreQuery().getOperationCase()) {
-      case READ_STREAM, LIST_STREAMS, GET_PARTITION_STATE -> {}
+      case READ_STREAM -> {
+        if (query.getStoreQuery().getReadStream().getIsFollowing()) {
+          checkActive(catalog);
+        }
+      }
+      case LIST_STREAMS, GET_PARTITION_STATE -> {}
       default -> checkActive(catalog);
     }
   }

@@ -86,6 +86,7 @@ public final class Forwarder {
   private final DeployClient deploys;
   private final ScheduleClient schedules;
   private final RequestExecutor executor;
+  private final RequestExecutor readerExecutor;
   private final MemoryBudget budget;
   private final MemoryBudget subscriptionBudget;
   private final RequestBudgets pacing;
@@ -106,7 +107,8 @@ public final class Forwarder {
     projections = new ProjectionClient(executor);
     cluster = new ClusterClient(executor);
     this.budget = budget;
-    groupConsumers = new GroupConsumers(executor, subscriptionBudget);
+    readerExecutor = new ReaderExecutor(executor, executor::execute);
+    groupConsumers = new GroupConsumers(executor, readerExecutor, subscriptionBudget);
   }
 
   public HandoffResponse acquireStream(AcquireStreamRequest request) {
@@ -234,14 +236,14 @@ public final class Forwarder {
   }
 
   public SubscriptionReader openSubscription(SubscribeRequest request) {
-    return new SubscriptionReader(executor, subscriptionBudget, pacing, request);
+    return new SubscriptionReader(readerExecutor, subscriptionBudget, pacing, request);
   }
 
   public StreamFollower openFollower(FollowStreamRequest request) {
     StreamFollower follower =
         request.getFromLatest()
-            ? StreamFollower.openAtLatest(executor, request.getStreamId())
-            : StreamFollower.open(executor, request.getStreamId(), request.getFromPosition());
+            ? StreamFollower.openAtLatest(readerExecutor, request.getStreamId())
+            : StreamFollower.open(readerExecutor, request.getStreamId(), request.getFromPosition());
     follower.setUpcast(request.getUpcast());
     return follower;
   }

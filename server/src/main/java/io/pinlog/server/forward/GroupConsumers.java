@@ -26,6 +26,7 @@ public final class GroupConsumers {
   private static final int MAX_WAIT_MS = 60_000;
 
   private final ConsumerGroupClient client;
+  private final ConsumerGroupClient readerClient;
   private final MemoryBudget budget;
   private final Map<String, GroupConsumer> consumers =
       CacheBuilder.newBuilder()
@@ -34,7 +35,8 @@ public final class GroupConsumers {
           .<String, GroupConsumer>build()
           .asMap();
 
-  GroupConsumers(RequestExecutor executor, MemoryBudget budget) {
+  GroupConsumers(RequestExecutor executor, RequestExecutor readerExecutor, MemoryBudget budget) {
+    readerClient = new ConsumerGroupClient(readerExecutor);
     client = new ConsumerGroupClient(executor);
     this.budget = budget;
   }
@@ -84,7 +86,7 @@ public final class GroupConsumers {
         consumers.remove(name, cached); // Another group may have the name now.
       }
     }
-    GroupConsumer opened = client.openConsumer(name);
+    GroupConsumer opened = readerClient.openConsumer(name);
     return call.apply(consumers.computeIfAbsent(name, _ -> opened));
   }
 }

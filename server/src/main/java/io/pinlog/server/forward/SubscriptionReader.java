@@ -76,7 +76,10 @@ public final class SubscriptionReader implements AutoCloseable {
     subscription.setUpcast(upcast);
   }
 
-  /** Returns the next changes. Once caught up, waits at most {@code idleTimeout} for one. */
+  /**
+   * Returns the next changes. Once caught up, waits at most {@code idleTimeout} for one. If only
+   * silent partitions may have any, it waits for their answer or their error.
+   */
   public SubscriptionPage readPage(Duration idleTimeout) {
     return fillPage(idleTimeout, /* isSinglePage= */ false);
   }
@@ -124,7 +127,8 @@ public final class SubscriptionReader implements AutoCloseable {
         complete =
             pageBytes == 0
                 ? elapsedNanos >= idleTimeout.toNanos()
-                    && (subscription.isCaughtUp() || elapsedNanos >= SCAN_TIMEOUT.toNanos())
+                    && (subscription.isCaughtUp()
+                        || (elapsedNanos >= SCAN_TIMEOUT.toNanos() && subscription.hasBacklog()))
                 : subscription.isRoundComplete()
                     || pageBytes >= targetBytes
                     || elapsedNanos >= fillTimeout.toNanos();

@@ -2,7 +2,6 @@ package io.pinlog.server.grpc;
 
 import io.grpc.stub.ServerCallStreamObserver;
 import io.grpc.stub.StreamObserver;
-import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.FollowStreamRequest;
 import io.pinlog.api.v1.FollowStreamResponse;
 import io.pinlog.api.v1.StreamChange;
@@ -41,15 +40,9 @@ final class FollowCalls {
           LockSupport.parkNanos(POLL_TIMEOUT.toNanos());
           continue;
         }
-        try {
-          List<StreamChange> changes = follower.pollChanges(POLL_TIMEOUT);
-          if (!changes.isEmpty()) {
-            call.onNext(createResponse(follower, changes));
-          }
-        } catch (PinlogException e) {
-          if (!e.isRetryable() || Thread.currentThread().isInterrupted()) {
-            throw e;
-          }
+        List<StreamChange> changes = follower.pollChanges(POLL_TIMEOUT);
+        if (!changes.isEmpty()) {
+          call.onNext(createResponse(follower, changes));
         }
       }
     } catch (RuntimeException | InterruptedException e) {

@@ -494,18 +494,12 @@ public final class PublicServices {
           LockSupport.parkNanos(WATERMARK_INTERVAL.toNanos());
           continue;
         }
-        try {
-          SubscriptionPage page =
-              reader.readPage(lastProgress.getCaughtUp() ? WATERMARK_INTERVAL : Duration.ZERO);
-          if (!page.equals(lastProgress)) {
-            call.onNext(page);
-            sentNanos = System.nanoTime();
-            lastProgress = page.toBuilder().clearChanges().build();
-          }
-        } catch (PinlogException e) {
-          if (!e.isRetryable()) {
-            throw e;
-          }
+        SubscriptionPage page =
+            reader.readPage(lastProgress.getCaughtUp() ? WATERMARK_INTERVAL : Duration.ZERO);
+        if (!page.equals(lastProgress)) {
+          call.onNext(page);
+          sentNanos = System.nanoTime();
+          lastProgress = page.toBuilder().clearChanges().build();
         }
       }
     } catch (RuntimeException e) {

@@ -87,10 +87,11 @@ final class EventStream extends DefaultFullHttpResponse {
         events.append("\ndata: ").append(ApiJson.formatChange(change)).append("\n\n");
       }
     } catch (PinlogException e) {
-      hasFailed = !e.isRetryable();
-      if (hasFailed) {
-        return "event: failure\ndata: " + ApiJson.formatError(e.getFailure()) + "\n\n";
-      }
+      hasFailed = true;
+      // After a comment, the end of the response makes a client reconnect, perhaps to another node.
+      return (e.isRetryable() ? ": " : "event: failure\ndata: ")
+          + ApiJson.formatError(e.getFailure())
+          + "\n\n";
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       return null;
