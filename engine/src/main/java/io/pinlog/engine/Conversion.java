@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.engine.json.PayloadCodec;
 import io.pinlog.engine.loading.UserCode;
 import io.pinlog.engine.schema.ConversionRoutes;
@@ -69,8 +70,19 @@ final class Conversion {
     routes =
         new ConversionRoutes(
             streamType,
-            (isUpcaster, schema) ->
-                environment.findConverterRelease(isUpcaster, schema).map(Release::getManifest),
+            new ConversionRoutes.Lookup() {
+              @Override
+              public Optional<ReleaseManifest> findRelease(boolean isUpcaster, Payload schema) {
+                return environment
+                    .findConverterRelease(isUpcaster, schema)
+                    .map(Release::getManifest);
+              }
+
+              @Override
+              public List<Payload> listUnavailableTargets(Payload schema) {
+                return environment.listUnavailableTargets(schema);
+              }
+            },
             receiver,
             allowsLists);
   }
@@ -80,14 +92,25 @@ final class Conversion {
    * UNKNOWN_VERSION} if the receiver would have to upcast the result of a downcaster.
    */
   Optional<List<Payload>> convertPayload(Payload payload, boolean allowsDowncasts) {
+    return convertPayload(payload, allowsDowncasts, schema -> false);
+  }
+
+  /** Omits each result that has no route and satisfies {@code isIgnored}. */
+  Optional<List<Payload>> convertPayload(
+      Payload payload, boolean allowsDowncasts, Predicate<Payload> isIgnored) {
     List<Event> results = new ArrayList<>();
-    return convertEvent(new Event(payload, null, null), allowsDowncasts, new HashSet<>(), results)
+    return convertEvent(
+            new Event(payload, null, null), allowsDowncasts, isIgnored, new HashSet<>(), results)
         ? Optional.of(encodeEvents(results))
         : Optional.empty();
   }
 
   boolean hasRoute(Payload payload) {
     return routes.hasRoute(ConversionRoutes.getSchema(payload));
+  }
+
+  boolean mayConvertTo(Payload payload, Predicate<String> isConsumed) {
+    return routes.mayConvertTo(ConversionRoutes.getSchema(payload), isConsumed);
   }
 
   /** Returns whether a downcaster has run. */
@@ -135,7 +158,11 @@ final class Conversion {
   }
 
   private boolean convertEvent(
-      Event event, boolean allowsDowncasts, Set<Payload> pathSchemas, List<Event> results) {
+      Event event,
+      boolean allowsDowncasts,
+      Predicate<Payload> isIgnored,
+      Set<Payload> pathSchemas,
+      List<Event> results) {
     Payload schema = event.getSchema();
     ConversionRoutes.Step step = routes.selectStep(schema);
     if (step == ConversionRoutes.Step.DELIVER) {
@@ -150,7 +177,8 @@ final class Conversion {
     } else if (routes.findUpcaster(schema).isPresent() && pathSchemas.add(schema)) {
       boolean isConverted =
           runConverter(true, event).stream()
-              .allMatch(next -> convertEvent(next, allowsDowncasts, pathSchemas, results));
+              .allMatch(
+                  next -> convertEvent(next, allowsDowncasts, isIgnored, pathSchemas, results));
       pathSchemas.remove(schema);
       if (isConverted) {
         return true;
@@ -161,7 +189,7 @@ final class Conversion {
     if (target.isPresent()) {
       throw createForbiddenRouteException(schema, target.get());
     }
-    return false;
+    return isIgnored.test(schema);
   }
 
   private List<Event> runConverter(boolean isUpcaster, Event event) {

@@ -27,6 +27,11 @@ public final class EventConverter {
     /** Finds the one release whose upcaster or downcaster converts from a schema. May block. */
     Optional<Release> findConverterRelease(boolean isUpcaster, Payload schema);
 
+    /** Returns the results of the converters from a schema that are suspended or unbound. */
+    default List<Payload> listUnavailableTargets(Payload schema) {
+      return List.of();
+    }
+
     /** Returns false for a generation of release 0.3.0. Its records must deliver one event. */
     default boolean isFourthLevel() {
       return true;
@@ -207,17 +212,28 @@ public final class EventConverter {
     return parts.orElse(events);
   }
 
+  /** Returns false only if the projector consumes none of what {@code event} can convert to. */
+  public boolean mayConsumeEvent(ProjectionDefinition projector, Payload event) {
+    return createConversion(projector::getAccess).mayConvertTo(event, projector::consumesName);
+  }
+
   /**
-   * Converts an input or an emitted event of {@code record}. Without a route it returns {@code
-   * payload} if the projector ignores that, and otherwise throws {@code UNKNOWN_VERSION}.
+   * Converts an input or an emitted event of {@code record}. It omits an event without a route
+   * unless {@link #mayConsumeEvent} is true for that, and then throws {@code UNKNOWN_VERSION}.
    */
   public List<Payload> convertForProjector(
       StreamRecord record, Payload payload, ProjectionDefinition projector) {
     if (projector.canReadPayload(payload)) {
       return List.of(payload);
     }
+    Conversion conversion = createConversion(projector::getAccess);
+    Predicate<Payload> isIgnored =
+        event -> !conversion.mayConvertTo(event, projector::consumesName);
+    boolean isOriginalIgnored = isIgnored.test(payload);
     Optional<List<Payload>> events =
-        createConversion(projector::getAccess).convertPayload(payload, /* allowsDowncasts= */ true);
+        isOriginalIgnored
+            ? Optional.empty()
+            : conversion.convertPayload(payload, /* allowsDowncasts= */ true, isIgnored);
     if (events.isPresent()) {
       return events.get();
     }
@@ -229,17 +245,25 @@ public final class EventConverter {
           throw Conversion.createForbiddenRouteException(payload, event);
         }
       }
-      if (delivered.stream().allMatch(projector::canReadPayload)) {
-        return delivered;
+      List<Payload> readable = delivered.stream().filter(projector::canReadPayload).toList();
+      if (delivered.stream()
+          .anyMatch(event -> !projector.canReadPayload(event) && !isIgnored.test(event))) {
+        throw createMissingRouteException(payload);
+      } else if (!readable.isEmpty() || delivered.isEmpty()) {
+        return readable;
       }
     }
-    if (projector.consumesName(payload.getType())) {
-      throw new PinlogException(
-          ErrorCode.UNKNOWN_VERSION,
-          "expected a converter from %s (schema version %d) to the projector's schema version, found none"
-              .formatted(payload.getType(), payload.getSchemaVersion()));
+    if (!isOriginalIgnored) {
+      throw createMissingRouteException(payload);
     }
     return List.of(payload);
+  }
+
+  private static PinlogException createMissingRouteException(Payload payload) {
+    return new PinlogException(
+        ErrorCode.UNKNOWN_VERSION,
+        "expected a converter from %s (schema version %d) to the projector's schema version, found none that is bound and not suspended; deploy one"
+            .formatted(payload.getType(), payload.getSchemaVersion()));
   }
 
   private Conversion createConversion(Function<Payload, Access> receiver) {

@@ -179,6 +179,66 @@ class ConversionTest {
     }
   }
 
+  /** The projector's release has neither Report nor Weight, which another release converts. */
+  @ParameterizedTest
+  @CsvSource({
+    "Fee2, false, 1",
+    "Weight, false, 0",
+    "Fee3, false, -1",
+    "Fee2, true, -1",
+    "Weight, true, 0"
+  })
+  void projectorIgnoresOnlyWhatCannotConvertToItsEvents(
+      String resultClass, boolean isUnavailable, int expectedCount) {
+    Release supplier =
+        EngineTest.compileRelease(
+            """
+            import io.pinlog.sdk.*;
+            import java.util.*;
+            sealed interface Event {}
+            record Note() implements Event {}
+            @Schema(name = "%s", version = %s) record Result(long cents, String currency) implements Event {}
+            record Report() {}
+            @Workflow(type = "account", version = 2, startsOn = Note.class)
+            class AccountLogic implements Logic<Note, Event> {
+              public Note applyEvent(Note state, Event event, Context context) { return state; }
+              @Upcaster static List<Event> split(Report report) { return List.of(new Note(), new Result(1, "EUR")); }
+            }
+            """
+                .formatted(
+                    resultClass.replaceAll("[0-9]", ""), resultClass.equals("Fee3") ? 3 : 2));
+    Payload target = Ledgers.createPayload(resultClass.replaceAll("[0-9]", ""), 2, "");
+    EventConverter converter =
+        !isUnavailable
+            ? EventConverter.fromReleases("account", List.of(supplier))
+            : new EventConverter(
+                "account",
+                new EventConverter.Environment() {
+                  @Override
+                  public Optional<Release> findConverterRelease(
+                      boolean isUpcaster, Payload schema) {
+                    return Optional.empty();
+                  }
+
+                  @Override
+                  public List<Payload> listUnavailableTargets(Payload schema) {
+                    return schema.getType().equals("Report") ? List.of(target) : List.of();
+                  }
+                });
+    StreamRecord record = createSignal("Report", 1, "{}");
+    var projector = compileRelease(1, "Fee2", "").findProjection("totals").orElseThrow();
+
+    if (expectedCount < 0) {
+      assertThatThrownBy(
+              () -> converter.convertForProjector(record, record.getPayload(), projector))
+          .hasMessageContaining("expected a converter from Report");
+    } else {
+      assertThat(converter.convertForProjector(record, record.getPayload(), projector))
+          .filteredOn(event -> event.getType().equals("Fee"))
+          .hasSize(expectedCount);
+    }
+  }
+
   private static List<Payload> listProjectedEvents(
       StreamRecord record, WorkflowDefinition writer, List<Release> releases) {
     EventConverter converter = EventConverter.fromReleases("account", releases);

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 
 /** Predicts from manifests which conversions a generation can run. Not thread-safe. */
 public final class ConverterGraph {
@@ -76,7 +77,7 @@ public final class ConverterGraph {
         .map(SchemaKey::new);
   }
 
-  /** Returns whether {@code schema} converts to events that {@code projector} reads. */
+  /** Returns whether {@code schema} converts to events that {@code projector} reads or ignores. */
   public boolean canProjectEvent(SchemaKey schema, ProjectorManifest projector) {
     Function<Payload, Access> receiver =
         event ->
@@ -85,8 +86,25 @@ public final class ConverterGraph {
                 : ConversionRoutes.containsSchema(projector.getUpcastEventsList(), event)
                     ? Access.UPCAST
                     : Access.DIRECT;
-    return new ConversionRoutes(streamType, this::findRelease, receiver, /* allowsLists= */ true)
-        .hasRoute(schema.createPayload());
+    ConversionRoutes.Lookup lookup =
+        new ConversionRoutes.Lookup() {
+          @Override
+          public Optional<ReleaseManifest> findRelease(boolean isUpcaster, Payload source) {
+            return ConverterGraph.this.findRelease(isUpcaster, source);
+          }
+
+          @Override
+          public List<Payload> listUnavailableTargets(Payload source) {
+            return new Bindings(deployment, manifests)
+                .listUnavailableTargets(streamType, new SchemaKey(source));
+          }
+        };
+    ConversionRoutes routes =
+        new ConversionRoutes(streamType, lookup, receiver, /* allowsLists= */ true);
+    Predicate<String> isConsumed =
+        name -> projector.getEventsList().stream().anyMatch(event -> event.getType().equals(name));
+    return routes.hasRoute(
+        schema.createPayload(), event -> !routes.mayConvertTo(event, isConsumed));
   }
 
   private ConversionRoutes createLogicRoutes(List<LogicManifest> readers) {

@@ -52,6 +52,10 @@ public final class SchemaCheck {
     new SignalCheck(deployment, environment, check.versions, check::isLive, check.findings)
         .checkSignals();
     deployment.getProjectionsList().forEach(check::checkProjection);
+    if (deployment.getBindingTable().getUnboundConvertersCount() > 0) {
+      check.checkUnboundConverters(deployment);
+      environment.listForeignDeployments().forEach(check::checkUnboundConverters);
+    }
     DowncastCheck.checkDowncasters(
         new Bindings(deployment, environment::getManifest),
         check.versions,
@@ -224,6 +228,46 @@ public final class SchemaCheck {
               ", which %s stores. Add a converter to the schema version that the projector reads."
                   .formatted(version));
           checkedEvents.add(event);
+        }
+      }
+    }
+  }
+
+  /** Reports the stored events that a projection of {@code owner} consumed under another name. */
+  private void checkUnboundConverters(Deployment owner) {
+    Bindings bindings = new Bindings(owner, environment::getManifest);
+    Deployment withoutUnbound = Bindings.clearUnboundConverters(deployment);
+    for (ProjectionManifest projection : owner.getProjectionsList()) {
+      String streamType = projection.getStreamType();
+      ReleaseManifest release =
+          bindings
+              .findMainProjector(projection)
+              .map(environment::getManifest)
+              .orElse(ReleaseManifest.getDefaultInstance());
+      ProjectorManifest projector =
+          findProjector(release, projection.getName())
+              .orElse(ProjectorManifest.getDefaultInstance());
+      // The projector's release reads the events of its own logic without a bound converter.
+      Set<SchemaKey> readableEvents = new HashSet<>();
+      release.getLogicList().stream()
+          .filter(logic -> logic.getStreamType().equals(streamType))
+          .forEach(logic -> readableEvents.addAll(SchemaKey.collectKeys(logic.getEventsList())));
+      ConverterGraph boundConverters =
+          new ConverterGraph(withoutUnbound, streamType, environment::getManifest);
+      for (DeployedLogic version : versions) {
+        for (SchemaKey event : DeployedLogic.listStoredSchemas(version.logic())) {
+          if (version.getStreamType().equals(streamType)
+              && !readableEvents.contains(event)
+              && bindings.findProjector(projection, event).isEmpty()
+              && !getConverters(version).canProjectEvent(event, projector)
+              && boundConverters.canProjectEvent(event, projector)
+              && hasRecords(version)) {
+            findings.addFinding(
+                true,
+                "Projection %s cannot read %s".formatted(projection.getName(), event),
+                ", which %s stores, without its unbound converter. Keep that bound, or add an upcaster to the projector."
+                    .formatted(version));
+          }
         }
       }
     }

@@ -5,8 +5,11 @@ import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.UpcasterManifest;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -45,6 +48,11 @@ public final class ConversionRoutes {
   /** Finds the one release whose upcaster or downcaster converts from a schema. */
   public interface Lookup {
     Optional<ReleaseManifest> findRelease(boolean isUpcaster, Payload schema);
+
+    /** Returns the results of the converters from a schema that are suspended or unbound. */
+    default List<Payload> listUnavailableTargets(Payload schema) {
+      return List.of();
+    }
   }
 
   private final String streamType;
@@ -143,8 +151,38 @@ public final class ConversionRoutes {
 
   /** Returns whether every event of {@code schema} converts, whatever its upcasters return. */
   public boolean hasRoute(Payload schema) {
+    return hasRoute(schema, next -> false);
+  }
+
+  /** Like {@link #hasRoute(Payload)}, but a schema that satisfies {@code isIgnored} needs none. */
+  public boolean hasRoute(Payload schema, Predicate<Payload> isIgnored) {
     return canUpcastTo(
-        schema, next -> receiver.apply(next) != Access.NONE || canDowncast(next), new HashMap<>());
+        schema,
+        next -> receiver.apply(next) != Access.NONE || canDowncast(next) || isIgnored.test(next),
+        new HashMap<>());
+  }
+
+  /**
+   * Returns whether {@code isConsumed} accepts the name of {@code schema}, or of any result of any
+   * sequence of converters from it, whether or not those can run.
+   */
+  public boolean mayConvertTo(Payload schema, Predicate<String> isConsumed) {
+    Set<Payload> visited = new HashSet<>();
+    Deque<Payload> pending = new ArrayDeque<>(List.of(schema));
+    while (!pending.isEmpty()) {
+      Payload next = pending.remove();
+      if (isConsumed.test(next.getType())) {
+        return true;
+      } else if (visited.add(next)) {
+        findUpcaster(next)
+            .ifPresent(
+                upcaster ->
+                    upcaster.getTargetsList().forEach(target -> pending.add(getSchema(target))));
+        findDowncastTarget(next).ifPresent(pending::add);
+        pending.addAll(lookup.listUnavailableTargets(next));
+      }
+    }
+    return false;
   }
 
   /**

@@ -73,12 +73,15 @@ final class BuildCode {
       return List.of();
     }
     String streamType = build.getStreamType();
+    Optional<Deployment> typeDeployment = RecordConverter.findDeployment(context, streamType);
+    if (typeDeployment.isEmpty() && context.getOwnedApplications().isEmpty()) {
+      // Without the converters of the stream type's application, records would seem to be ignored.
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE, "Projection " + name + " is changing its owner");
+    }
     // The stream type may belong to another application, or to none.
     RecordConverter converter =
-        new RecordConverter(
-            context,
-            RecordConverter.findDeployment(context, streamType).orElse(deployment),
-            streamType);
+        new RecordConverter(context, typeDeployment.orElse(deployment), streamType);
     ProjectionDefinition main = getDefinition(build);
     Map<SchemaKey, ProjectionDefinition> projectorsByEvent = new HashMap<>();
     ProjectorSelection projectors =
