@@ -13,6 +13,7 @@ import io.pinlog.api.v1.LeadershipState;
 import io.pinlog.api.v1.LedPartitionLoad;
 import io.pinlog.api.v1.PartitionOffer;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 
@@ -54,6 +55,9 @@ public final class LeadershipPolicy {
   /** How long a node that was elected without a worker waits for a ready peer. */
   private static final long RETENTION_MS = 5_000;
 
+  /** The time that Raft gets to find a successor which does not avoid leadership. */
+  static final long FALLBACK_DELAY_MS = 300;
+
   /** A transfer of one group, with its reason for the log. */
   public record Transfer(long targetId, String reason) {}
 
@@ -80,6 +84,7 @@ public final class LeadershipPolicy {
   private final List<Integer> ledGroupIds = new ArrayList<>();
   private long lowDelayStartMs;
   private long retentionEndMs;
+  private long lastServingMs;
   private boolean hasServed;
 
   public LeadershipPolicy(long nowMs) {
@@ -88,6 +93,7 @@ public final class LeadershipPolicy {
     offers = new PartitionOffers(cpu, machine, requests::recordShedding, nowMs);
     grayFailures = new GrayFailureDetector(nowMs);
     lowDelayStartMs = nowMs;
+    lastServingMs = nowMs;
     retentionEndMs = nowMs + RETENTION_MS;
   }
 
@@ -114,10 +120,14 @@ public final class LeadershipPolicy {
             .setCpuPercent(node.cpuPercent())
             .setRequiredCpuPercent(cpu.getRequiredPercent())
             .setStolenPercent(node.stolenPercent())
-            .setSlowMachine(machine.isSlow());
+            .setSlowMachine(machine.isSlow())
+            .setCanServe(observed.canServe());
     Map<Integer, Transfer> transfers = offers.offerGroups(node, ledGroupIds, report, nowMs);
-    if (hasServed && !observed.canServe() && !degraded) {
-      addFallbackTransfers(node, transfers);
+    if (observed.canServe() || ledGroupIds.isEmpty()) {
+      lastServingMs = nowMs;
+    } else if (hasServed || nowMs - lastServingMs >= RETENTION_MS) {
+      addFallbackTransfers(
+          node, hasServed && nowMs - lastServingMs >= FALLBACK_DELAY_MS, transfers);
     }
     if (!transfers.isEmpty()) {
       grayFailures.recordTransfer(nowMs);
@@ -142,6 +152,7 @@ public final class LeadershipPolicy {
   /** Returns whether peers need {@code current} before the next periodic heartbeat. */
   public static boolean isUrgentChange(LeadershipReport previous, LeadershipReport current) {
     return previous.getState() != current.getState()
+        || previous.getCanServe() != current.getCanServe()
         || previous.getSlowMachine() != current.getSlowMachine()
         || (previous.getDelayMs() < MAX_READY_DELAY_MS)
             != (current.getDelayMs() < MAX_READY_DELAY_MS)
@@ -159,25 +170,20 @@ public final class LeadershipPolicy {
   }
 
   /**
-   * A voter that is degraded or warming up takes no group that is yielded, but serves better than a
-   * leader that cannot. It does not pass the group back, because this node avoids leadership too.
+   * A voter that avoids leadership takes no group that is yielded, but any that can serve is better
+   * than a leader that cannot. It does not pass the group back, because this node avoids it too.
    */
-  private static void addFallbackTransfers(NodeObservation node, Map<Integer, Transfer> transfers) {
+  private static void addFallbackTransfers(
+      NodeObservation node, boolean includesWarmVoters, Map<Integer, Transfer> transfers) {
     for (NodeObservation.HostedGroup group : node.listLedGroups()) {
-      List<Long> voterIds =
-          group.status().caughtUpMembers().stream()
-              .filter(group.status().configuration()::isVoter)
-              .toList();
-      if (group.isPartition() && voterIds.stream().noneMatch(node::isWarm)) {
-        voterIds.stream()
-            .filter(
-                id ->
-                    node.getReport(id).getState() == LEADERSHIP_WARMING_UP
-                        || node.getReport(id).getDegradation() != Degradation.DEGRADATION_NONE)
-            .findFirst()
-            .map(id -> new Transfer(id, "this node cannot serve, and no other voter is warm"))
-            .ifPresent(transfer -> transfers.putIfAbsent(group.getId(), transfer));
-      }
+      group.status().caughtUpMembers().stream()
+          .filter(id -> group.status().configuration().isVoter(id) && node.canPeerServe(id))
+          .max(
+              Comparator.<Long, Boolean>comparing(node::isWarm)
+                  .thenComparing(id -> node.getReport(id).getState() != LEADERSHIP_INELIGIBLE))
+          .filter(id -> group.isPartition() && (!node.isWarm(id) || includesWarmVoters))
+          .map(id -> new Transfer(id, "this node cannot serve, and no better voter has taken over"))
+          .ifPresent(transfer -> transfers.putIfAbsent(group.getId(), transfer));
     }
   }
 

@@ -1,6 +1,7 @@
 package io.pinlog.core.placement;
 
 import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.Degradation;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.LeadershipReport;
 import io.pinlog.api.v1.LeadershipState;
@@ -93,6 +94,16 @@ public record NodeObservation(
 
   LeadershipReport getReport(long peerId) {
     return peers.getOrDefault(peerId, LeadershipReport.getDefaultInstance());
+  }
+
+  /** A release before 0.5.0 does not say so for a peer that is stopping or draining. */
+  boolean canPeerServe(long peerId) {
+    LeadershipReport report = getReport(peerId);
+    return report.hasCanServe()
+        ? report.getCanServe()
+        : isWarm(peerId)
+            || report.getState() == LeadershipState.LEADERSHIP_WARMING_UP
+            || report.getDegradation() != Degradation.DEGRADATION_NONE;
   }
 
   /** Returns whether the peer is eligible and has finished its warm-up. */

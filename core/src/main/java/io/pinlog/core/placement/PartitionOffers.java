@@ -180,11 +180,13 @@ final class PartitionOffers {
       return transfer;
     }
     return findReplacementId(node, group)
-        .filter(
-            id ->
-                !group.isPartition()
-                    || node.getReport(id).getState() != LeadershipState.LEADERSHIP_WARMING_UP)
+        .filter(id -> !group.isPartition() || isReplacement(node.getReport(id)))
         .map(id -> new Transfer(id, "placement prefers it"));
+  }
+
+  private static boolean isReplacement(LeadershipReport target) {
+    return target.getState() != LeadershipState.LEADERSHIP_WARMING_UP
+        && (target.getCanServe() || !target.hasCanServe());
   }
 
   private Optional<Transfer> grantAnyRequest(

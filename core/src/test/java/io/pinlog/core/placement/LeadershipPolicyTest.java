@@ -3,13 +3,16 @@ package io.pinlog.core.placement;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import io.pinlog.api.v1.Degradation;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class LeadershipPolicyTest extends LeadershipPolicyFixture {
@@ -56,6 +59,49 @@ final class LeadershipPolicyTest extends LeadershipPolicyFixture {
     assertThat(moves).hasSize(3);
     runFor(15_000);
     assertThat(leaderIds).containsAllEntriesOf(Map.of(3, A, 6, A, 9, A));
+  }
+
+  /** The fixture has no Raft, so no follower takes a yielded group, as after a slow fsync. */
+  @ParameterizedTest
+  @MethodSource("listFollowerStates")
+  void leaderThatCannotServeTransfersToTheBestVoterThatCan(List<FollowerState> states) {
+    runFor(2_000);
+    for (int index = 0; index < states.size(); index++) {
+      long nodeId = B + index;
+      switch (states.get(index)) {
+        case WARM -> {}
+        case WARMING_UP -> warmingIds.add(nodeId);
+        case DRAINING -> stoppingIds.add(nodeId);
+        case WITHOUT_WORKER -> ineligibleIds.add(nodeId);
+      }
+    }
+    runFor(2 * TICK_MS);
+
+    ineligibleIds.add(A);
+    runFor(LeadershipPolicy.FALLBACK_DELAY_MS + TICK_MS);
+
+    FollowerState best = Collections.min(states);
+    for (int groupId : List.of(3, 6, 9)) {
+      long leaderId = requireNonNull(leaderIds.get(groupId));
+      if (best == FollowerState.WITHOUT_WORKER) {
+        assertThat(leaderId).isEqualTo(A);
+      } else {
+        assertThat(leaderId).isNotEqualTo(A);
+        assertThat(states.get((int) (leaderId - B))).isEqualTo(best);
+      }
+    }
+  }
+
+  /** From the best successor to the worst. */
+  enum FollowerState {
+    WARM,
+    WARMING_UP,
+    DRAINING,
+    WITHOUT_WORKER
+  }
+
+  static List<List<FollowerState>> listFollowerStates() {
+    return Lists.cartesianProduct(List.of(FollowerState.values()), List.of(FollowerState.values()));
   }
 
   @Test
