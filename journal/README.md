@@ -101,6 +101,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [Kubernetes](kubernetes.md) | Holds |
 | [Rollbacks and finalizations](rollback-fence.md) | A rollback hands off first, and a finalization continues from snapshots |
 | [One route for each schema](conversion-routes.md) | Holds |
+| [Engine version 2](engine-version-2.md) | Holds |
 | [Background replay and state checksums](background-replay.md) | Holds |
 | [Deploys that a pipeline can trust](pipeline-deploys.md) | Holds |
 | [Migrations name what they change](named-migrations.md) | Holds |
@@ -389,6 +390,8 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A pause or a replacement dropped the times that were due](bugs/schedule-edit-drops-due-times.md)
 - [A corrupt JAR that nothing used failed every scrub](bugs/scrub-fails-on-unused-release.md)
 - [A standby accepted tokens that the primary had revoked](bugs/standby-accepts-revoked-token.md)
+- [A stored set ignored `equals`](bugs/stored-set-ignores-equals.md)
+- [The shape of a tree decided differently live and on replay](bugs/tree-shape-decides-replay.md)
 - [`unpark` did not run a step that had timed out](bugs/unpark-keeps-cached-timeout.md)
 - [`projection wait` trusted a checkpoint that it had read before a failover](bugs/wait-trusts-a-hung-database.md)
 - [Callers that had timed out kept every client from connecting](bugs/abandoned-connections-fill-the-accept-queue.md)
@@ -515,6 +518,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [The scan missed the default `toString` of elements and components](bugs/scan-misses-printed-elements.md)
 - [The scan missed `==` between parts of a state](bugs/scan-misses-reference-comparisons.md)
 - [The scan omitted the classes of refused signals](bugs/scan-omits-refused-signals.md)
+- [The scan missed a static list behind a field, and three uses of hash order](bugs/scan-misses-stored-static-objects.md)
 - [The scan refuses a deterministic `equals`](bugs/scan-refuses-equals-shortcut.md)
 - [New rules of the scan refused deterministic code](bugs/scan-refuses-ordinary-code.md)
 - [A scrub missed damage under cached blocks](bugs/scrub-reads-page-cache.md)

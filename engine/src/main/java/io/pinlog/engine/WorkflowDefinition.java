@@ -253,6 +253,30 @@ public final class WorkflowDefinition {
     return Stream.concat(converterClasses.stream(), classes.stream()).distinct().toList();
   }
 
+  /** Returns the release's classes that a state can hold. */
+  public Set<Class<?>> listStateClasses() {
+    Set<Class<?>> classes = new LinkedHashSet<>();
+    codecs.collectClasses(stateType, classes);
+    return classes;
+  }
+
+  /** Returns the release's classes that an input can hold. */
+  public Set<Class<?>> listEventClasses() {
+    Set<Class<?>> classes = new LinkedHashSet<>();
+    eventReader
+        .listCodecs()
+        .forEach(codec -> codecs.collectClasses(codecs.resolveType(codec.type()), classes));
+    return classes;
+  }
+
+  /** Returns the sets and maps whose membership engine version 1 can get wrong. */
+  public List<String> listEngineDependentTypes() {
+    Codecs ownCodecs = new Codecs(EngineVersions.SECOND_VERSION);
+    ownCodecs.getStateCodec(stateType);
+    eventReader.listCodecs().forEach(codec -> ownCodecs.getEventCodec(codec.type()));
+    return ownCodecs.listEngineDependentTypes();
+  }
+
   LogicManifest getManifest() {
     return manifest;
   }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.EffectRequests;
+import io.pinlog.api.EngineVersions;
 import io.pinlog.api.FieldChanges;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Replies;
@@ -81,7 +82,7 @@ import org.jspecify.annotations.Nullable;
 public final class WorkflowTester implements AutoCloseable {
   public static final Instant START_TIME = Instant.parse("2030-01-01T00:00:00Z");
 
-  private final Codecs codecs = new Codecs();
+  private final Codecs codecs = Codecs.createLenient(EngineVersions.LATEST_VERSION);
 
   /** The current release is first. */
   private final Deque<Release> releases = new ArrayDeque<>();
@@ -93,6 +94,7 @@ public final class WorkflowTester implements AutoCloseable {
 
   private final MemorySchedules schedules = new MemorySchedules(tasks, new TesterStreams());
   private long requestCount;
+  private int engineVersion = EngineVersions.LATEST_VERSION;
 
   private WorkflowTester(Release release) {
     releases.add(release);
@@ -108,6 +110,19 @@ public final class WorkflowTester implements AutoCloseable {
 
   public static WorkflowTester fromRelease(Release release) {
     return new WorkflowTester(release);
+  }
+
+  /**
+   * Sets the engine version that later starts and migrations pin, which is the latest by default.
+   * Use 1 for a logic version that was first deployed below feature level 5.
+   */
+  public void setEngineVersion(int engineVersion) {
+    if (!EngineVersions.isKnownVersion(engineVersion)) {
+      throw new IllegalArgumentException(
+          "Expected an engineVersion from 1 to %d, found %d"
+              .formatted(EngineVersions.LATEST_VERSION, engineVersion));
+    }
+    this.engineVersion = engineVersion;
   }
 
   /** Makes {@code release} current. Existing workflows stay on the release that they run on. */
@@ -233,7 +248,10 @@ public final class WorkflowTester implements AutoCloseable {
       Map<String, String> movedFields) {
     FieldChanges.validateMoves(movedFields);
     WorkflowDefinition target =
-        releases.getFirst().getWorkflow(StreamIds.getType(streamId), logicVersion);
+        releases
+            .getFirst()
+            .getWorkflow(StreamIds.getType(streamId), logicVersion)
+            .getVariant(engineVersion);
     WorkflowInstance source = getInstance(streamId);
     StepResult.Accepted migration =
         source.migrateTo(target, createRequestId(), tasks.getTimeMs()).requireAccepted();
@@ -500,7 +518,10 @@ public final class WorkflowTester implements AutoCloseable {
               .map(LogicManifest::getLogicVersion)
               .max(Integer::compare);
       if (version.isPresent()) {
-        return release.getWorkflow(type, version.get()).createInstance(streamId);
+        return release
+            .getWorkflow(type, version.get())
+            .getVariant(engineVersion)
+            .createInstance(streamId);
       }
     }
     throw new PinlogException(

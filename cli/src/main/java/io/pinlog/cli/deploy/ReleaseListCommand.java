@@ -4,6 +4,7 @@ import static io.pinlog.client.Futures.await;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.EngineVersions;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.Deployment;
@@ -42,6 +43,7 @@ final class ReleaseListCommand extends ClientCommand {
       long openCount,
       long closedCount,
       long parkedCount,
+      int engineVersion,
       boolean replayMismatch) {}
 
   record Result(
@@ -107,6 +109,7 @@ final class ReleaseListCommand extends ClientCommand {
                   count.getOpenCount(),
                   count.getClosedCount(),
                   count.getParkedCount(),
+                  EngineVersions.getVersion(assignment),
                   state.getReplayMismatchesList().stream()
                       .anyMatch(
                           found ->
@@ -126,9 +129,26 @@ final class ReleaseListCommand extends ClientCommand {
         }
       }
     }
+    footer.append(describeFirstEngineVersions(versions));
     printResult(
         new Result(versions, bindings, rollbackReleases),
         table.toString() + footer + BindingRow.formatTable(bindings));
+  }
+
+  private static String describeFirstEngineVersions(List<Version> versions) {
+    List<String> names =
+        versions.stream()
+            .filter(version -> version.engineVersion() == EngineVersions.FIRST_VERSION)
+            .filter(
+                version ->
+                    version.newStreamPercent() > 0
+                        || version.openCount() + version.parkedCount() > 0)
+            .map(version -> version.type() + " version " + version.logicVersion())
+            .toList();
+    return names.isEmpty()
+        ? ""
+        : "\nLive on engine version 1, whose sets ignore equals: %s. `pinlog deploy JAR --dry-run` names the affected collections of a version."
+            .formatted(String.join(", ", names));
   }
 
   private static String describeMismatch(ReplayMismatch mismatch) {

@@ -39,11 +39,17 @@ final class DataClassCheck {
   private final ClassHierarchy hierarchy;
   private final Map<String, ClassNode> dataClasses = new TreeMap<>();
 
+  /** The classes in whose fields a tree of enums keeps the order of their declaration. */
+  private final Set<String> naturalOrderClasses = new HashSet<>();
+
+  /** No input, projector or state of engine version 1 has one of {@code stateOnlyClasses}. */
   DataClassCheck(
       ClassHierarchy hierarchy,
       List<Class<?>> roots,
+      Set<Class<?>> stateOnlyClasses,
       Map<ClassHierarchy.MethodBody, MethodFlow> flows) {
     this.hierarchy = hierarchy;
+    stateOnlyClasses.forEach(type -> naturalOrderClasses.add(Type.getInternalName(type)));
     roots.stream()
         .filter(
             root ->
@@ -71,16 +77,24 @@ final class DataClassCheck {
     if (!storesValue(method, instruction)) {
       return false;
     }
+    Set<AbstractValue> values = valueFlow.getOperandValues(method, instruction, 0);
+    boolean keepsEnumOrder =
+        instruction instanceof FieldInsnNode store
+            && naturalOrderClasses.contains(store.owner)
+            && !AbstractValue.containsProperty(
+                values, AbstractValue.Property.WRAPPED, new HashSet<>());
     String signature = method.node().signature;
     if (instruction instanceof FieldInsnNode access) {
       FieldNode field = hierarchy.resolveField(access);
       signature = field == null ? null : field.signature;
     }
-    Set<AbstractValue> values = valueFlow.getOperandValues(method, instruction, 0);
     return AbstractValue.containsProperty(
             values, AbstractValue.Property.CUSTOM_ORDER, new HashSet<>())
         || (signature != null
-            && KEY_CLASS.matcher(signature).results().anyMatch(key -> hasOwnOrder(key.group(1)))
+            && KEY_CLASS
+                .matcher(signature)
+                .results()
+                .anyMatch(key -> hasOwnOrder(key.group(1), keepsEnumOrder))
             && AbstractValue.containsProperty(
                 values, AbstractValue.Property.NATURAL_ORDER, new HashSet<>()));
   }
@@ -126,7 +140,7 @@ final class DataClassCheck {
   }
 
   /** The engine sorts enums by name, and the release's other classes by their JSON text. */
-  private boolean hasOwnOrder(String keyClassName) {
+  private boolean hasOwnOrder(String keyClassName, boolean keepsEnumOrder) {
     ClassNode key = hierarchy.findClass(keyClassName);
     if (key == null || (key.access & Opcodes.ACC_ENUM) == 0) {
       return key != null;
@@ -136,7 +150,7 @@ final class DataClassCheck {
             .filter(field -> (field.access & Opcodes.ACC_ENUM) != 0)
             .map(field -> field.name)
             .toList();
-    return !names.equals(names.stream().sorted().toList());
+    return !keepsEnumOrder && !names.equals(names.stream().sorted().toList());
   }
 
   /** Adds the views, and the classes of what the logic passes to its context. */
@@ -147,8 +161,15 @@ final class DataClassCheck {
               && call.desc.contains("Ljava/lang/Object;)"))
           || (instruction.getOpcode() == Opcodes.ARETURN
               && method.node().name.equals("createView"))) {
-        flow.getOperandSources(instruction, 0)
-            .forEach(source -> addDataClass(flow.getSourceType(source).getInternalName()));
+        for (AbstractInsnNode source : flow.getOperandSources(instruction, 0)) {
+          String name = flow.getSourceType(source).getInternalName();
+          addDataClass(name);
+          if (instruction.getOpcode() != Opcodes.ARETURN) {
+            Map<String, ClassNode> eventClasses = new TreeMap<>();
+            collectDataClasses(hierarchy, name, eventClasses);
+            naturalOrderClasses.removeAll(eventClasses.keySet());
+          }
+        }
       }
     }
   }

@@ -62,7 +62,11 @@ final class DeterminismScan {
   private final ReferenceComparisons referenceComparisons;
 
   /** Skips the code of the classes whose internal names {@code isTrusted} accepts. */
-  DeterminismScan(ClassHierarchy hierarchy, List<Class<?>> roots, Predicate<String> isTrusted) {
+  DeterminismScan(
+      ClassHierarchy hierarchy,
+      List<Class<?>> roots,
+      Set<Class<?>> stateOnlyClasses,
+      Predicate<String> isTrusted) {
     this.hierarchy = hierarchy;
     this.isTrusted = isTrusted;
     reachability = new Reachability(hierarchy, roots);
@@ -73,7 +77,7 @@ final class DeterminismScan {
             .toList();
     paths.forEach(path -> flows.computeIfAbsent(path.method(), MethodFlow::new));
     identityHashes = new IdentityHashes(hierarchy, reachability);
-    dataClasses = new DataClassCheck(hierarchy, roots, flows);
+    dataClasses = new DataClassCheck(hierarchy, roots, stateOnlyClasses, flows);
     valueFlow = new ValueFlow(hierarchy, reachability, identityHashes, dataClasses, flows);
     referenceComparisons = new ReferenceComparisons(hierarchy, dataClasses, valueFlow, flows);
     staticMutation = new StaticMutationAnalysis(hierarchy, flows);

@@ -26,13 +26,13 @@ enum Hazard {
   RESOURCE_ERROR(
       "can recover from a stack overflow or an exhausted heap, which a replay does not repeat; catch RuntimeException"),
   DISCARDED_ORDER(
-      "receives a collection with an order of its own, but stored sets and maps are sorted by value (enums by name, records by their JSON); use a List, or a HashSet or HashMap if order does not matter"),
+      "receives a collection with an order of its own, but stored sets and maps are sorted by value (enums by name, records by their JSON); use a List, or a HashSet or HashMap if order does not matter. From engine version 2, a field that only states have may also hold an EnumMap or EnumSet"),
   JSON_ANNOTATION(
       "would be ignored, because the JSON form has every field under its own name; rename the field, or hide it with Logic.createView"),
 
   DEFAULT_CHARSET("uses the default charset; pass a Charset"),
   ITERATION_ORDER(
-      "depends on the iteration order of Set.of, Map.of, their copyOf, or a hash table with enum or identity keys, which differs between JVM runs; use a List or a sorted collection");
+      "depends on the iteration order of Set.of, Map.of, their copyOf, or a hash table with enum or identity keys, which differs between JVM runs; use a List, a sorted collection such as a TreeMap or an EnumMap, or a sort without ties");
 
   private final String explanation;
 

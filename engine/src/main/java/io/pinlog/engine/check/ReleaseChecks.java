@@ -3,6 +3,7 @@ package io.pinlog.engine.check;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.EngineVersions;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.DowncasterManifest;
 import io.pinlog.api.v1.EffectManifest;
@@ -22,10 +23,14 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URL;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The checks that need only one release. They read its bytecode and execute none of it. */
@@ -136,14 +141,64 @@ public final class ReleaseChecks {
 
   /** Throws {@code RELEASE_REFUSED}, with call paths, if logic can reach nondeterministic code. */
   public static void checkDeterminism(Release release) {
-    refuseNondeterminism(findViolations(release));
+    checkDeterminism(release, logic -> EngineVersions.LATEST_VERSION, List::of);
+  }
+
+  /**
+   * Like {@link #checkDeterminism(Release)}, but returns a description of what a release of {@code
+   * replacedReleases} has too. Those may be older than a rule of the scan, and must be able to get
+   * a hotfix.
+   */
+  public static Optional<String> checkDeterminism(
+      Release release,
+      ToIntFunction<LogicManifest> engineVersions,
+      Supplier<List<Release>> replacedReleases) {
+    List<String> violations = findViolations(release, engineVersions);
+    List<String> added = new ArrayList<>(violations);
+    for (Release replaced : violations.isEmpty() ? List.<Release>of() : replacedReleases.get()) {
+      List<String> existing = new ArrayList<>(findViolations(replaced, engineVersions));
+      existing.replaceAll(ReleaseChecks::removeSourcePositions);
+      added.removeIf(violation -> existing.remove(removeSourcePositions(violation)));
+    }
+    refuseNondeterminism(added);
+    return describeNondeterminism(violations);
   }
 
   /** Returns the message with which {@link #checkDeterminism} would refuse {@code release}. */
   public static Optional<String> findNondeterminism(Release release) {
-    return Optional.of(findViolations(release))
-        .filter(violations -> !violations.isEmpty())
-        .map(violations -> formatViolations(NONDETERMINISM_SUMMARY, violations));
+    return findNondeterminism(release, logic -> EngineVersions.LATEST_VERSION);
+  }
+
+  public static Optional<String> findNondeterminism(
+      Release release, ToIntFunction<LogicManifest> engineVersions) {
+    return describeNondeterminism(findViolations(release, engineVersions));
+  }
+
+  private static Optional<String> describeNondeterminism(List<String> violations) {
+    return violations.isEmpty()
+        ? Optional.empty()
+        : Optional.of(formatViolations(NONDETERMINISM_SUMMARY, violations));
+  }
+
+  /** Describes each logic version whose sets or maps will not behave as they are declared. */
+  public static List<String> listCollectionWarnings(
+      Release release, ToIntFunction<LogicManifest> engineVersions) {
+    List<String> warnings = new ArrayList<>();
+    for (LogicManifest logic : release.getManifest().getLogicList()) {
+      if (engineVersions.applyAsInt(logic) == EngineVersions.FIRST_VERSION) {
+        List<String> types =
+            release
+                .getWorkflow(logic.getStreamType(), logic.getLogicVersion())
+                .listEngineDependentTypes();
+        if (!types.isEmpty()) {
+          warnings.add(
+              "version %d of %s runs on engine version 1, which compares the elements or keys of %s by their JSON, and not with equals or compareTo. A logic version that is added at feature level 5 gets engine version 2"
+                  .formatted(
+                      logic.getLogicVersion(), logic.getStreamType(), String.join(" and ", types)));
+        }
+      }
+    }
+    return warnings;
   }
 
   /**
@@ -151,13 +206,7 @@ public final class ReleaseChecks {
    * of the scan, and its source may be gone.
    */
   public static void checkPatch(Release original, Release patched) {
-    List<String> violations = new ArrayList<>(findViolations(patched));
-    if (!violations.isEmpty()) {
-      List<String> existing = new ArrayList<>(findViolations(original));
-      existing.replaceAll(ReleaseChecks::removeSourcePositions);
-      violations.removeIf(violation -> existing.remove(removeSourcePositions(violation)));
-    }
-    refuseNondeterminism(violations);
+    checkDeterminism(patched, logic -> EngineVersions.FIRST_VERSION, () -> List.of(original));
   }
 
   /** An edit elsewhere in a file changes its line numbers and the numbers of its lambdas. */
@@ -165,13 +214,15 @@ public final class ReleaseChecks {
     return violation.replaceAll("(?m)(\\$\\d+)?\\([^()]+:\\d+\\)$", "");
   }
 
-  private static List<String> findViolations(Release release) {
+  private static List<String> findViolations(
+      Release release, ToIntFunction<LogicManifest> engineVersions) {
     List<Class<?>> roots = listRootClasses(release);
     ClassHierarchy hierarchy = new ClassHierarchy(release.getArchive());
     DeterminismScan scan =
         new DeterminismScan(
             hierarchy,
             roots,
+            listStateOnlyClasses(release, engineVersions),
             parseTrustedClasses(release.getArchive().readEntry(TRUSTED_CLASSES_RESOURCE)));
     return scan.findViolations();
   }
@@ -189,6 +240,25 @@ public final class ReleaseChecks {
         LoggingScan.findViolations(
             new Reachability(hierarchy, roots).getPaths(),
             parseTrustedClasses(readProjectFile(loader, TRUSTED_CLASSES_RESOURCE))));
+  }
+
+  /** Returns the classes that only the states of engine version 2 or later are decoded into. */
+  private static Set<Class<?>> listStateOnlyClasses(
+      Release release, ToIntFunction<LogicManifest> engineVersions) {
+    Set<Class<?>> classes = new HashSet<>();
+    Set<Class<?>> excluded = new HashSet<>();
+    for (LogicManifest logic : release.getManifest().getLogicList()) {
+      WorkflowDefinition workflow =
+          release.getWorkflow(logic.getStreamType(), logic.getLogicVersion());
+      (engineVersions.applyAsInt(logic) == EngineVersions.FIRST_VERSION ? excluded : classes)
+          .addAll(workflow.listStateClasses());
+      excluded.addAll(workflow.listEventClasses());
+    }
+    for (ProjectionManifest projection : release.getManifest().getProjectionsList()) {
+      excluded.addAll(release.findProjection(projection.getName()).orElseThrow().getRootClasses());
+    }
+    classes.removeAll(excluded);
+    return classes;
   }
 
   private static List<Class<?>> listRootClasses(Release release) {

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -40,6 +41,7 @@ public final class Codecs {
   private final int engineVersion;
   private final boolean isLenient;
   private volatile boolean hasSetsOfMutableElements;
+  private final Set<String> engineDependentTypes = new TreeSet<>();
 
   /** Creates the codecs of engine version 1. */
   public Codecs() {
@@ -70,6 +72,14 @@ public final class Codecs {
   /** Returns false if {@link Codec#checkAliases} accepts every state of these codecs. */
   public boolean needsAliasCheck() {
     return hasSetsOfMutableElements;
+  }
+
+  /**
+   * Returns the sets and maps of these codecs whose membership engine version 1 can get wrong. Only
+   * the codecs of a later version know them.
+   */
+  public synchronized List<String> listEngineDependentTypes() {
+    return List.copyOf(engineDependentTypes);
   }
 
   public JavaType resolveType(Type type) {
@@ -233,6 +243,7 @@ public final class Codecs {
     } else if (element.isImmutable() && element.hasJsonEquality()) {
       return createTreeCodec(key, element, order -> new CollectionCodec(element, true, order));
     }
+    engineDependentTypes.add(key.type().toCanonical());
     if (key.allowsNull() && !element.isImmutable()) {
       hasSetsOfMutableElements = true;
     }
@@ -244,9 +255,12 @@ public final class Codecs {
   }
 
   /** Creates the codec of a set or map of engine version 2, whose JSON order finds its keys. */
-  private static Codec createTreeCodec(Key key, Codec keyCodec, Function<KeyOrder, Codec> factory) {
+  private Codec createTreeCodec(Key key, Codec keyCodec, Function<KeyOrder, Codec> factory) {
     Class<?> keyClass = key.type().containedTypeOrUnknown(0).getRawClass();
     Codec canonical = factory.apply(new KeyOrder(keyCodec, keyClass, false));
+    if (key.allowsNull() && keyClass == BigDecimal.class) {
+      engineDependentTypes.add(key.type().toCanonical());
+    }
     // An event has one canonical text, whichever collection the logic has passed.
     return key.allowsNull() && (keyClass.isEnum() || keyClass == BigDecimal.class)
         ? new NaturalOrderCodec(canonical, factory.apply(new KeyOrder(keyCodec, keyClass, true)))

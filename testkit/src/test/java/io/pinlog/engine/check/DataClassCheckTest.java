@@ -1,8 +1,10 @@
 package io.pinlog.engine.check;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.pinlog.api.EngineVersions;
 import io.pinlog.engine.Release;
 import io.pinlog.testkit.ReleaseCompiler;
 import java.util.List;
@@ -47,7 +49,7 @@ class DataClassCheckTest {
         "false | Map<Integer, Integer> | Stream.of(2, 1).collect(Collectors.toMap(n -> n, n -> n, Integer::sum, LinkedHashMap::new))",
         "false | Map<String, Integer> | new TreeMap<>(String.CASE_INSENSITIVE_ORDER)",
         "false | List<Map<String, Integer>> | List.of(new LinkedHashMap<>())",
-        "false | Set<Priority> | EnumSet.noneOf(Priority.class)",
+        "false | Set<Priority> | Collections.unmodifiableSet(EnumSet.noneOf(Priority.class))",
         "true | Set<Grade> | EnumSet.noneOf(Grade.class)",
         "true | Set<Priority> | new HashSet<>()",
         "true | Set<Integer> | new TreeSet<>()",
@@ -67,6 +69,32 @@ class DataClassCheckTest {
             .hasMessageContaining("Holder.items " + Hazard.DISCARDED_ORDER.getExplanation());
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "Set<Priority> | EnumSet.noneOf(Priority.class)",
+        "Map<Priority, Long> | new EnumMap<>(Priority.class)",
+        "Map<Priority, Long> | new TreeMap<>()"
+      })
+  void onlyAStateOfTheSecondEngineVersionKeepsTheOrderOfEnums(String type, String value) {
+    String creation =
+        "Holder holder = new Holder(" + value + "); context.logInfo(\"\" + holder.items());";
+    Release stored = compileRelease(type, "Holder", creation + "return holder;");
+    Release emitted =
+        compileRelease(type, "Holder", creation + "context.emitEvent(holder); return holder;");
+
+    assertThat(ReleaseChecks.findNondeterminism(stored)).isEmpty();
+    assertThat(ReleaseChecks.findNondeterminism(stored, logic -> EngineVersions.FIRST_VERSION))
+        .get()
+        .asString()
+        .contains(Hazard.DISCARDED_ORDER.getExplanation());
+    assertThat(ReleaseChecks.findNondeterminism(emitted))
+        .get()
+        .asString()
+        .contains(Hazard.DISCARDED_ORDER.getExplanation());
   }
 
   @Test

@@ -1,10 +1,14 @@
 package io.pinlog.engine.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pinlog.engine.Release;
 import io.pinlog.testkit.ReleaseCompiler;
+import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -128,10 +132,31 @@ class IndirectFlowScanTest {
     assertFinding(isRefused, body, Hazard.ITERATION_ORDER);
   }
 
+  @Test
+  void hotfixIsRefusedOnlyForWhatItAdds() {
+    String body = "claim.documents = DEFAULTS; claim.documents.add(name);";
+    Supplier<List<Release>> replaced = () -> List.of(compileRelease(body));
+
+    assertThat(
+            ReleaseChecks.checkDeterminism(
+                compileRelease("claim.rule = null;\n" + body), logic -> 1, replaced))
+        .get()
+        .asString()
+        .contains(Hazard.MUTABLE_STATIC.getExplanation());
+    assertThatThrownBy(
+            () ->
+                ReleaseChecks.checkDeterminism(
+                    compileRelease(body + "RULE.addUse();"), logic -> 1, replaced))
+        .hasMessageContaining("Sample.RULE")
+        .hasMessageNotContaining("DEFAULTS");
+  }
+
+  private static Release compileRelease(String body) {
+    return Release.load(ReleaseCompiler.compileRelease(SOURCE.replace("BODY", body)));
+  }
+
   private static void assertFinding(boolean isRefused, String body, Hazard hazard) {
-    Optional<String> finding =
-        ReleaseChecks.findNondeterminism(
-            Release.load(ReleaseCompiler.compileRelease(SOURCE.replace("BODY", body))));
+    Optional<String> finding = ReleaseChecks.findNondeterminism(compileRelease(body));
     if (isRefused) {
       assertThat(finding).get().asString().contains(hazard.getExplanation());
     } else {
