@@ -338,6 +338,7 @@ class CollectionSemanticsTest {
           Set<Parcel> a = Set.of(new Parcel(1)), b = a;                   |                                                       | define equals and hashCode
           Set<Invoice> a = Set.of(new Invoice(1, 0), new Invoice(2, 0));  | state.a.forEach(invoice -> invoice.id = 1);           | expected distinct elements
           Set<Invoice> a = new HashSet<>(); Invoice b;                    | state.a.add(state.b = new Invoice(1, 0));             |
+          Truck a = new Truck(), b; static class Truck { Set<Parcel> parcels = Set.of(new Parcel(1)); } | state.b = state.a; |
           Set<Load> a = new HashSet<>(); Parcel b;                        | state.a.add(new Load(state.b = new Parcel(1)));       |
           Set<Parcel> a = Set.of(new Parcel(1)); Parcel b, c;             | state.b = state.c = new Parcel(1);                    |
           """)

@@ -15,8 +15,9 @@ final class AliasCheck {
   private final IdentityHashMap<Object, Integer> referenceCounts = new IdentityHashMap<>();
   private final List<Element> elements = new ArrayList<>();
 
-  void addReference(Object item) {
-    referenceCounts.merge(item, 1, Integer::sum);
+  /** Returns whether it is the first reference. */
+  boolean addReference(Object item) {
+    return referenceCounts.merge(item, 1, Integer::sum) == 1;
   }
 
   void addElement(Codec codec, Object item) {

@@ -50,10 +50,9 @@ final class JsonWriter {
     return writer;
   }
 
-  void recordReference(Object value) {
-    if (aliasCheck != null) {
-      aliasCheck.addReference(value);
-    }
+  /** Returns false if an alias check has already visited the fields of {@code value}. */
+  boolean recordReference(Object value) {
+    return aliasCheck == null || aliasCheck.addReference(value);
   }
 
   void recordSetElement(Codec codec, @Nullable Object item) {

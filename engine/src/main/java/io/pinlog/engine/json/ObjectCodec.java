@@ -159,7 +159,9 @@ final class ObjectCodec extends Codec {
   @Override
   void writeValue(@Nullable Object value, JsonWriter writer) {
     Object owner = requireExactType(value);
-    writer.recordReference(owner);
+    if (!immutable && !writer.recordReference(owner)) {
+      return;
+    }
     writer.openContainer('{');
     for (Property property : properties) {
       Object fieldValue = property.getValue(owner);
