@@ -60,7 +60,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class StoredDataTest {
   /** The cluster maps of the fixtures hold these ports. */
   private static final Map<String, Integer> BASE_PORTS =
-      Map.of("0.1.0", 23_971, "0.2.0", 16_971, "0.3.0", 10_971);
+      Map.of("0.1.0", 23_971, "0.2.0", 16_971, "0.3.0", 10_971, "0.4.0", 23_961);
 
   /** The fixture's archive URL is relative to a node's working directory. */
   private static final Path ARCHIVE_PATH = Path.of("target/compatibility-archive");
@@ -205,6 +205,41 @@ class StoredDataTest {
   }
 
   @Test
+  void opensDataDirectoriesOfLevelFourAndContinuesTheirWork() throws Exception {
+    extractFixture("0.4.0");
+    try (LocalCluster cluster =
+            LocalCluster.start(createOptions(directory).setBasePort(BASE_PORTS.get("0.4.0")));
+        PinlogClient client = cluster.connectClient()) {
+      assertThat(FeatureLevels.getActiveLevel(await(client.getClusterMap())))
+          .isEqualTo(FeatureLevels.FOURTH_LEVEL);
+      assertContent(cluster, client, "0.4.0", /* hasIncompleteRows= */ false);
+      runCommand(cluster, "rollback", "wallet");
+
+      runCommand(cluster, "cluster", "finalize-upgrade");
+
+      JobFixture.assertJobsContinue(client);
+      runCommand(cluster, "backup", "create", directory.resolve("backup").toString());
+      runCommand(cluster, "cluster", "scrub");
+      runCommand(cluster, "replay");
+    }
+  }
+
+  @Test
+  void restoresBackupOfLevelFour() throws Exception {
+    extractFixture("0.4.0");
+    try (LocalCluster cluster =
+            LocalCluster.start(
+                createOptions(directory.resolve("restored")).setNodeCount(1).setPartitionCount(4));
+        PinlogClient client = cluster.connectClient()) {
+      runCommand(cluster, "backup", "restore", directory.resolve("backup").toString());
+
+      assertContent(cluster, client, "0.4.0", /* hasIncompleteRows= */ false);
+      JobFixture.assertJobsContinue(client);
+      runCommand(cluster, "finalize", "wallet");
+    }
+  }
+
+  @Test
   @KnownIssue(symptom = "rows precede feature level 4")
   void partitionWithUpgradedRowsSplitsAfterADeletion() throws Exception {
     extractFixture("0.3.0");
@@ -281,7 +316,7 @@ class StoredDataTest {
       LocalCluster cluster, PinlogClient client, String release, boolean hasIncompleteRows)
       throws IOException {
     boolean isFirstRelease = release.equals("0.1.0");
-    assertHistories(cluster, client, isFirstRelease ? 20 : 21);
+    assertHistories(cluster, client, isFirstRelease ? 20 : release.equals("0.4.0") ? 23 : 21);
     ProjectionClient projections = new ProjectionClient(client);
     waitUntil(() -> await(projections.getStatus("deposits")).getLagMs() == 0);
     assertThat(hasIncompleteRows(client)).isEqualTo(hasIncompleteRows);
