@@ -59,6 +59,9 @@ public final class BackupLocation {
   /** Empty for the root. */
   private final String manifestDirectory;
 
+  /** Empty unless a backup is being written. */
+  private volatile String probeName = "";
+
   public BackupLocation(Path directory) {
     this(directory.toAbsolutePath().toUri().toString(), Map.of());
   }
@@ -134,6 +137,21 @@ public final class BackupLocation {
       throw createConflict();
     }
     return channel;
+  }
+
+  /** From now on, an operation fails while the directory lacks this file. "" ends that. */
+  void setProbeName(String name) {
+    probeName = name;
+  }
+
+  /** A mount point without its file system is an empty directory, which accepts writes. */
+  void checkMounted() throws IOException {
+    String name = probeName;
+    if (directory.isPresent() && !name.isEmpty() && !Files.exists(directory.get().resolve(name))) {
+      throw new IOException(
+          "Expected this command's file %s, found none: the file system is not mounted, or the location was emptied"
+              .formatted(formatPath(name)));
+    }
   }
 
   /** The first releases wrote their backups with the default mode. */
@@ -282,7 +300,10 @@ public final class BackupLocation {
   /** A directory's errors name their file, and a bucket's do not. */
   <T> T callStore(StoreCall<T> call) throws IOException {
     try {
-      return call.call();
+      checkMounted();
+      T result = call.call();
+      checkMounted();
+      return result;
     } catch (IOException e) {
       if (directory.isPresent()) {
         throw e;

@@ -19,7 +19,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
 
 /** Refuses a backup with a missing or damaged file. Thread-safe; blocks. */
 public record BackupVerifier(BackupLocation location) {
@@ -58,21 +57,19 @@ public record BackupVerifier(BackupLocation location) {
   }
 
   void checkPieces(List<BackupLayer> layers, Instant intactTime) throws IOException {
-    checkFiles(
-        layers.stream()
-            .flatMap(layer -> layer.getPiecesList().stream())
-            .map(BackupPieces::describeFile)
-            .toList(),
-        intactTime);
+    checkFiles(listPieceFiles(layers), intactTime);
+  }
+
+  static List<BackupFile> listPieceFiles(List<BackupLayer> layers) {
+    return layers.stream()
+        .flatMap(layer -> layer.getPiecesList().stream())
+        .map(BackupPieces::describeFile)
+        .toList();
   }
 
   /** Checks the size of every file, and reads those that were modified after {@code intactTime}. */
   void checkFiles(List<BackupFile> files, Instant intactTime) throws IOException {
-    Map<String, ObjectInfo> objects = new HashMap<>();
-    for (String directory :
-        files.stream().map(BackupVerifier::getDirectory).collect(Collectors.toSet())) {
-      location.describeObjects(directory).forEach(found -> objects.put(found.name(), found));
-    }
+    Map<String, ObjectInfo> objects = describeDirectories(files);
     List<BackupFile> modified = new ArrayList<>();
     for (BackupFile file : files) {
       ObjectInfo found = objects.get(file.getName());
@@ -86,6 +83,28 @@ public record BackupVerifier(BackupLocation location) {
       }
     }
     Parallel.runAll(modified, this::checkContent);
+  }
+
+  /** Returns the files that are absent or have another size, and reads none. */
+  List<BackupFile> listMissingFiles(List<BackupFile> files) {
+    Map<String, ObjectInfo> objects = describeDirectories(files);
+    return files.stream()
+        .filter(
+            file -> {
+              ObjectInfo found = objects.get(file.getName());
+              return found == null || found.sizeBytes() != file.getSizeBytes();
+            })
+        .toList();
+  }
+
+  /** Returns the objects in the directories of {@code files}, by name. */
+  private Map<String, ObjectInfo> describeDirectories(List<BackupFile> files) {
+    Map<String, ObjectInfo> objects = new HashMap<>();
+    Parallel.mapAll(
+            files.stream().map(BackupVerifier::getDirectory).distinct().toList(),
+            location::describeObjects)
+        .forEach(listing -> listing.forEach(found -> objects.put(found.name(), found)));
+    return objects;
   }
 
   private void checkContent(BackupFile file) throws IOException {

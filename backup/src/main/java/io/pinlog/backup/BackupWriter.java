@@ -37,12 +37,15 @@ public record BackupWriter(PinlogClient client, BackupLocation location) {
       BackupManifest previous = readPreviousManifest(map);
       BackupManifest.Builder manifest = startManifest(previous, map, token);
       if (manifest.getFeatureLevel() >= FeatureLevels.FOURTH_LEVEL) {
-        new LayerWriter(client, location, previous, map.getClusterId(), progress)
+        new LayerWriter(
+                client, location, previous, map.getClusterId(), /* isContinuous= */ false, progress)
             .writeBackup(manifest);
       } else {
         new ThirdLevelWriter(client, location, previous, manifest).writeBackup();
       }
       return new Result(manifest.build(), location.readBytes.get(), location.writtenBytes.get());
+    } finally {
+      location.setProbeName("");
     }
   }
 

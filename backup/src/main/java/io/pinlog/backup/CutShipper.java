@@ -25,7 +25,9 @@ import java.util.function.Consumer;
 /**
  * Runs a continuous backup: one cut after another, each a complete backup that replaces the one
  * before it. When a promotion has created the fence, it fences the cluster and adds a final cut.
- * Not thread-safe; blocks.
+ *
+ * <p>A cut is published only if its history contains that of the previous cut, and the location has
+ * its files. Not thread-safe; blocks.
  */
 public final class CutShipper {
   private static final Duration CUT_INTERVAL = Duration.ofSeconds(1);
@@ -90,15 +92,22 @@ public final class CutShipper {
       if (latest.getIsFinal()) {
         return latest;
       }
+      location.checkNoForeignPromotion(map.getClusterId());
       LayerWriter writer =
-          new LayerWriter(client, location.cuts, latest, map.getClusterId(), progress);
+          new LayerWriter(
+              client,
+              location.cuts,
+              latest,
+              map.getClusterId(),
+              /* isContinuous= */ true,
+              progress);
       writer.startUploads();
       sendToPartitions(BackupRequest.newBuilder().setWatchFence(root.getUrl()));
       while (!latest.getIsFinal()) {
         Stopwatch elapsed = Stopwatch.createStarted();
         Duration interval = CUT_INTERVAL;
         try {
-          if (!tryShipCut(writer)) {
+          if (!tryShipCut(writer, map.getClusterId())) {
             interval = CUT_RETRY_DELAY;
           }
         } catch (IOException | UncheckedIOException | PinlogException e) {
@@ -113,8 +122,15 @@ public final class CutShipper {
   }
 
   /** Returns false if the next attempt is due at once. */
-  private boolean tryShipCut(LayerWriter writer) throws IOException {
-    Optional<PrimaryFence> fence = location.findFence();
+  private boolean tryShipCut(LayerWriter writer, String clusterId) throws IOException {
+    ClusterMap map = await(new ClusterClient(client).getClusterMap());
+    if (!map.getClusterId().equals(clusterId)) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Expected cluster %s at the addresses, found cluster %s"
+              .formatted(clusterId, map.getClusterId()));
+    }
+    Optional<PrimaryFence> fence = location.findOwnFence(clusterId);
     if (fence.isPresent()) {
       sendToPartitions(BackupRequest.newBuilder().setFence(fence.get().getStandbyClusterId()));
     }
@@ -132,7 +148,12 @@ public final class CutShipper {
     manifest.setIsFinal(
         indexes.stream()
             .noneMatch(index -> index.getActivation().getCatalog().getFencedBy().isEmpty()));
-    publishCut(manifest.build());
+    BackupManifest cut = manifest.build();
+    if (!writer.confirmFiles(cut, indexes)) {
+      tailAge.reset();
+      return true;
+    }
+    publishCut(cut);
     collector.addCut(latest, indexes);
     writer.startNextBackup(latest);
     if (location.findFence().isPresent()) {

@@ -8,6 +8,7 @@ import io.pinlog.api.BackupPieces;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
+import io.pinlog.api.v1.BackupFile;
 import io.pinlog.api.v1.BackupManifest;
 import io.pinlog.api.v1.BackupPiece;
 import io.pinlog.api.v1.BackupResponse;
@@ -24,6 +25,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -50,6 +52,7 @@ final class LayerWriter {
   private final ClusterReader reader;
   private final BackupLocation location;
   private final BackupVerifier verifier;
+  private final MissingFileFinder missingFileFinder;
   private final Consumer<String> progress;
   private final PartitionUpload.Context context;
 
@@ -63,6 +66,7 @@ final class LayerWriter {
       BackupLocation location,
       BackupManifest previous,
       String clusterId,
+      boolean isContinuous,
       Consumer<String> progress)
       throws IOException {
     this.client = client;
@@ -71,12 +75,14 @@ final class LayerWriter {
     this.progress = progress;
     reader = new ClusterReader(client);
     verifier = new BackupVerifier(location);
+    missingFileFinder = new MissingFileFinder(location);
     context =
         new PartitionUpload.Context(
             new NodeRequests(client, progress),
             location,
             new ProgressFiles(location, clusterId, previous.getBackupId()),
-            BackupPieces.PROBE_PREFIX + UUID.randomUUID());
+            BackupPieces.PROBE_PREFIX + UUID.randomUUID(),
+            isContinuous);
   }
 
   void writeBackup(BackupManifest.Builder manifest) throws IOException, InterruptedException {
@@ -107,9 +113,38 @@ final class LayerWriter {
     }
   }
 
+  /**
+   * Returns whether the location has every file of the cut that {@link #tryWriteCut} has just
+   * written. If not, a round must follow, and the next cut writes those files again.
+   */
+  boolean confirmFiles(BackupManifest cut, List<PartitionIndex> indexes) throws IOException {
+    List<BackupFile> files = new ArrayList<>(BackupVerifier.listFiles(cut));
+    indexes.forEach(
+        index -> files.addAll(BackupVerifier.listPieceFiles(LayerChains.listLayers(index))));
+    Set<BackupFile> missingFiles = missingFileFinder.findMissingFiles(files);
+    if (missingFiles.isEmpty()) {
+      return true;
+    }
+    progress.accept(
+        "%s lacks %d files of the next cut, such as %s; copying their data again"
+            .formatted(location, missingFiles.size(), missingFiles.iterator().next().getName()));
+    // The next cut reuses none of its files.
+    previous = BackupManifest.getDefaultInstance();
+    for (int index = 0; index < indexes.size(); index++) {
+      if (BackupVerifier.listPieceFiles(indexes.get(index).getChain().getLayersList()).stream()
+          .anyMatch(missingFiles::contains)) {
+        uploads.get(index).discardLayers();
+      }
+    }
+    return false;
+  }
+
   /** Continues after the published manifest {@code completed}. */
   void startNextBackup(BackupManifest completed) {
     previous = completed;
+    for (int index = 0; index < uploads.size(); index++) {
+      uploads.get(index).setPreviousLogIndex(completed.getPartitions(index).getLogIndex());
+    }
     pausesDeletions = false;
     context.progressFiles().setPreviousBackupId(completed.getBackupId());
   }
@@ -142,6 +177,7 @@ final class LayerWriter {
     }
     uploads = Parallel.mapAll(partitions, partition -> startUpload(partition, intactTime));
     location.writeObject(context.probeName(), new byte[0]);
+    location.setProbeName(context.probeName());
   }
 
   private PartitionUpload startUpload(GroupInfo partition, Instant intactTime) throws IOException {

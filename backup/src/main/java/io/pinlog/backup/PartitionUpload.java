@@ -34,16 +34,24 @@ final class PartitionUpload {
    * What the partitions of a backup share.
    *
    * @param probeName see {@link UploadRequest}
+   * @param isContinuous whether each backup replaces the previous one, and so must contain it
    */
   record Context(
-      NodeRequests nodes, BackupLocation location, ProgressFiles progressFiles, String probeName) {}
+      NodeRequests nodes,
+      BackupLocation location,
+      ProgressFiles progressFiles,
+      String probeName,
+      boolean isContinuous) {}
 
   final GroupInfo partition;
   private final Context context;
   private final PartitionProgress.Builder progress;
 
-  /** The log index of the previous backup's cut. */
-  private final long previousLogIndex;
+  /** The log index of the previous backup's cut, or 0. */
+  private long previousLogIndex;
+
+  /** Whether the progress file lacks the chain's marker. */
+  private boolean isChainUnsaved;
 
   private long saveNanos = System.nanoTime();
   private boolean isRelayed;
@@ -69,7 +77,19 @@ final class PartitionUpload {
   }
 
   PartitionUpload createHalf(GroupInfo half) {
-    return new PartitionUpload(context, half, progress.build(), previousLogIndex);
+    PartitionUpload upload = new PartitionUpload(context, half, progress.build(), previousLogIndex);
+    upload.isChainUnsaved = isChainUnsaved;
+    return upload;
+  }
+
+  void setPreviousLogIndex(long logIndex) {
+    previousLogIndex = logIndex;
+  }
+
+  /** Makes the next marker start a full copy. The chain's marker still proves the history. */
+  void discardLayers() {
+    progress.clearTarget().clearWitness().clearState().clearRecords();
+    progress.getChainBuilder().clearLayers();
   }
 
   boolean hasOpenLayers() {
@@ -93,6 +113,9 @@ final class PartitionUpload {
 
   /** Finishes the layers that an interrupted run has begun, or adds ones up to a new marker. */
   void extendChain() throws IOException {
+    if (isChainUnsaved) {
+      saveProgress();
+    }
     if (!hasOpenLayers()) {
       startLayers();
     }
@@ -110,8 +133,9 @@ final class PartitionUpload {
 
   /** Returns the partition's backup, up to the commit that the hold has selected. */
   PartitionIndex uploadTail(long holdId, BackupResponse activation) throws IOException {
-    PartitionIndex.Builder index =
-        PartitionIndex.newBuilder().setChain(progress.getChain()).setActivation(activation);
+    // After a failure, only a new marker shows whether the partition has another history.
+    hasTail = true;
+    PartitionIndex.Builder index = PartitionIndex.newBuilder().setActivation(activation);
     BackupMarker end = BackupMarker.newBuilder().setLogIndex(activation.getLogIndex()).build();
     for (LayerKind kind : List.of(LayerKind.LAYER_STATE, LayerKind.LAYER_RECORDS)) {
       LayerUpload.Builder upload = createUpload(kind);
@@ -120,10 +144,11 @@ final class PartitionUpload {
       }
       index.addTailLayers(upload.getLayer());
     }
+    checkNotBehind(activation.getLogIndex());
     hasTail =
         activation.getLogIndex() != progress.getChain().getMarker().getLogIndex()
             || index.getTailLayersList().stream().anyMatch(BackupLayer::getIsFull);
-    return index.build();
+    return index.setChain(progress.getChain()).build();
   }
 
   private void startLayers() {
@@ -137,25 +162,35 @@ final class PartitionUpload {
             .nodes()
             .callLeader(partition, BackupRequest.newBuilder().setMark(requested), MARK_TIMEOUT)
             .getMarker();
-    if (marker.getLogIndex() < previousLogIndex) {
+    if (marker.getParentId() == 0 && context.isContinuous() && previousLogIndex > 0) {
       throw new PinlogException(
           ErrorCode.CONFLICT,
-          "Partition %d is behind the previous backup: expected a log index of at least %d, found %d"
-              .formatted(partition.getGroupId(), previousLogIndex, marker.getLogIndex()));
-    } else if (marker.getParentId() == 0) {
+          ("Partition %d lacks the history of the latest cut, as after a return to disk snapshots. %s may have"
+                  + " the only copy of acknowledged writes: promote its standby, restore it, or ship to a new location")
+              .formatted(partition.getGroupId(), context.location()));
+    }
+    checkNotBehind(marker.getLogIndex());
+    if (marker.getParentId() == 0 || progress.getChain().getLayersCount() == 0) {
       // After all nodes have returned to old disks, the same log indexes hold other records.
-      progress
-          .getChainBuilder()
-          .clearMarker()
-          .clearLayers()
-          .clearWitness()
-          .setOriginMarkerId(marker.getId());
+      progress.getChainBuilder().clearLayers().setOriginMarkerId(marker.getId());
+    }
+    if (marker.getParentId() == 0) {
+      progress.getChainBuilder().clearMarker().clearWitness();
     }
     progress
         .setTarget(marker)
         .clearWitness()
         .setState(createUpload(LayerKind.LAYER_STATE))
         .setRecords(createUpload(LayerKind.LAYER_RECORDS));
+  }
+
+  private void checkNotBehind(long logIndex) {
+    if (logIndex < previousLogIndex) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Partition %d is behind the previous backup: expected a log index of at least %d, found %d"
+              .formatted(partition.getGroupId(), previousLogIndex, logIndex));
+    }
   }
 
   /** The state comes first, because only it needs the marker's boundary. */
@@ -184,12 +219,14 @@ final class PartitionUpload {
         .addAllLayers(layers);
     progress.clearTarget().clearWitness().clearState().clearRecords();
     // The next marker removes this one's parent, which the previous backup ends at.
+    isChainUnsaved = true;
     saveProgress();
   }
 
   private void saveProgress() throws IOException {
     context.progressFiles().saveProgress(progress.build());
     saveNanos = System.nanoTime();
+    isChainUnsaved = false;
   }
 
   private LayerUpload.Builder createUpload(LayerKind kind) {
@@ -220,9 +257,17 @@ final class PartitionUpload {
             .setRequiredMarkerId(
                 holdId == 0 ? end.getId() : progress.getChain().getMarker().getId())
             .setRequiredWitness(
-                holdId == 0 ? progress.getWitness() : progress.getChain().getWitness());
+                holdId == 0 ? progress.getWitness() : progress.getChain().getWitness())
+            // A disk snapshot can have the marker and lack the tail.
+            .setNeedsWitness(
+                holdId != 0
+                    && context.isContinuous()
+                    && layer.getKind() == LayerKind.LAYER_RECORDS
+                    && end.getLogIndex() != progress.getChain().getMarker().getLogIndex());
     UploadResponse response = context.nodes().limitRelays(isRelayed, request, this::sendUpload);
-    if (response.hasWitness()) {
+    if (response.hasWitness() && holdId != 0) {
+      progress.getChainBuilder().setWitness(response.getWitness());
+    } else if (response.hasWitness()) {
       progress.setWitness(response.getWitness());
     }
     if (!response.getIsBoundaryLost()) {

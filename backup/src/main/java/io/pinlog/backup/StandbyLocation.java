@@ -106,6 +106,32 @@ public final class StandbyLocation {
     }
   }
 
+  /**
+   * Returns the fence of {@code primaryClusterId}. Fails with {@code CONFLICT} if the location has
+   * the fence of another cluster.
+   */
+  Optional<PrimaryFence> findOwnFence(String primaryClusterId) throws IOException {
+    Optional<PrimaryFence> fence = findFence();
+    fence.ifPresent(found -> checkPrimary(found.getPrimaryClusterId(), primaryClusterId));
+    return fence;
+  }
+
+  /** Fails with {@code CONFLICT} if the location has a file of another cluster's promotion. */
+  void checkNoForeignPromotion(String primaryClusterId) throws IOException {
+    findFence().ifPresent(found -> checkPrimary(found.getPrimaryClusterId(), primaryClusterId));
+    findPromotion()
+        .ifPresent(found -> checkPrimary(found.getCut().getClusterId(), primaryClusterId));
+  }
+
+  private void checkPrimary(String foundClusterId, String expectedClusterId) {
+    if (!foundClusterId.equals(expectedClusterId)) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "%s has the promotion of a standby of cluster %s, not of cluster %s; use a new location"
+              .formatted(cuts, foundClusterId, expectedClusterId));
+    }
+  }
+
   @Override
   public String toString() {
     return cuts.toString();

@@ -17,6 +17,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Locale;
 import java.util.concurrent.Callable;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,6 +34,10 @@ import picocli.CommandLine.Parameters;
       BackupCommand.Restore.class
     })
 public final class BackupCommand implements TopLevelCommand {
+  /** Also matches a mistyped URL, which must not become a directory on this machine. */
+  private static final Pattern URL_START =
+      Pattern.compile("(?i)\\s*([a-z][a-z0-9+.-]*:/|s3:|s3//|file:)");
+
   /** The counts include what the backup shares with earlier ones. */
   record Summary(
       int number,
@@ -74,7 +79,7 @@ public final class BackupCommand implements TopLevelCommand {
   record CreationJson(@JsonUnwrapped Summary summary, long readBytes, long writtenBytes) {}
 
   static BackupLocation openLocation(String text) {
-    return text.matches("(?s)[A-Za-z][A-Za-z0-9+.-]*://.*")
+    return URL_START.matcher(text).lookingAt()
         ? new BackupLocation(text, System.getenv())
         : new BackupLocation(Path.of(text));
   }

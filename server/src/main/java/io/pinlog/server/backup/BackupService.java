@@ -158,7 +158,8 @@ public final class BackupService implements AutoCloseable {
   private UploadResponse upload(GroupRuntime group, Request request) {
     UploadRequest upload = request.getBackupRequest().getUpload();
     if (upload.getHoldId() != 0) {
-      return holds.useSelectedView(request, view -> uploadPieces(view, request));
+      UploadResponse tail = holds.useSelectedView(request, view -> uploadPieces(view, request));
+      return upload.getNeedsWitness() ? addWitness(group, request, tail) : tail;
     }
     UploadResponse response;
     try (HistoryView view = getStateMachine(group).getBackups().openView()) {
@@ -169,6 +170,10 @@ public final class BackupService implements AutoCloseable {
         return response;
       }
     }
+    return addWitness(group, request, response);
+  }
+
+  private UploadResponse addWitness(GroupRuntime group, Request request, UploadResponse response) {
     Response witness =
         proposeCommand(
                 group,

@@ -1,0 +1,65 @@
+package io.pinlog.backup;
+
+import com.google.common.base.Stopwatch;
+import io.pinlog.api.v1.BackupFile;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Checks that a location has the files of a cut, before the cut is published. Listing a large
+ * location takes longer than a cut, so in between it checks only the new files of a directory,
+ * which a node may have written to an empty mount point. Not thread-safe; blocks.
+ */
+final class MissingFileFinder {
+  /** Listings take at most this share of the time. */
+  private static final int LISTING_TIME_DIVISOR = 50;
+
+  /** A bucket charges for each page of a listing. */
+  private static final Duration MIN_BUCKET_LISTING_INTERVAL = Duration.ofSeconds(20);
+
+  private final BackupLocation location;
+  private Set<BackupFile> foundFiles = Set.of();
+  private long listingDueNanos = System.nanoTime();
+
+  MissingFileFinder(BackupLocation location) {
+    this.location = location;
+  }
+
+  /** Returns the files that are absent or have another size. */
+  Set<BackupFile> findMissingFiles(List<BackupFile> files) throws IOException {
+    Optional<Path> directory = location.findDirectory();
+    Set<BackupFile> missingFiles = new HashSet<>();
+    if (System.nanoTime() - listingDueNanos >= 0) {
+      Stopwatch elapsed = Stopwatch.createStarted();
+      missingFiles.addAll(new BackupVerifier(location).listMissingFiles(files));
+      listingDueNanos =
+          System.nanoTime()
+              + Math.max(
+                  LISTING_TIME_DIVISOR * elapsed.elapsed().toNanos(),
+                  directory.isPresent() ? 0 : MIN_BUCKET_LISTING_INTERVAL.toNanos());
+    } else if (directory.isPresent()) {
+      missingFiles.addAll(
+          location.callStore(
+              () ->
+                  files.stream()
+                      .filter(file -> !foundFiles.contains(file))
+                      .filter(
+                          file ->
+                              directory.get().resolve(file.getName()).toFile().length()
+                                  != file.getSizeBytes())
+                      .toList()));
+    }
+    if (missingFiles.isEmpty()) {
+      foundFiles = new HashSet<>(files);
+    } else {
+      // Others may be missing too.
+      listingDueNanos = System.nanoTime();
+    }
+    return missingFiles;
+  }
+}
