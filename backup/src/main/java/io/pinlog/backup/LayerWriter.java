@@ -126,7 +126,7 @@ final class LayerWriter {
       return true;
     }
     progress.accept(
-        "%s lacks %d files of the next cut, such as %s; copying their data again"
+        "%s has %d missing or damaged files, such as %s; copying their data again"
             .formatted(location, missingFiles.size(), missingFiles.iterator().next().getName()));
     // The next cut reuses none of its files.
     previous = BackupManifest.getDefaultInstance();

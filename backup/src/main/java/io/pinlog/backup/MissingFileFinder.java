@@ -1,10 +1,13 @@
 package io.pinlog.backup;
 
 import com.google.common.base.Stopwatch;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.v1.BackupFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -13,7 +16,8 @@ import java.util.Set;
 /**
  * Checks that a location has the files of a cut, before the cut is published. Listing a large
  * location takes longer than a cut, so in between it checks only the new files of a directory,
- * which a node may have written to an empty mount point. Not thread-safe; blocks.
+ * which a node may have written to an empty mount point. It also reads the files in turn, to find
+ * silent corruption. Not thread-safe; blocks.
  */
 final class MissingFileFinder {
   /** Listings take at most this share of the time. */
@@ -22,15 +26,20 @@ final class MissingFileFinder {
   /** A bucket charges for each page of a listing. */
   private static final Duration MIN_BUCKET_LISTING_INTERVAL = Duration.ofSeconds(20);
 
+  /** About 22 GB a day, which may cross regions. */
+  private static final long READ_BYTES_PER_SECOND = 256 << 10;
+
   private final BackupLocation location;
   private Set<BackupFile> foundFiles = Set.of();
   private long listingDueNanos = System.nanoTime();
+  private long readDueNanos = System.nanoTime();
+  private String lastReadName = "";
 
   MissingFileFinder(BackupLocation location) {
     this.location = location;
   }
 
-  /** Returns the files that are absent or have another size. */
+  /** Returns the files that are absent, or that are found to be damaged. */
   Set<BackupFile> findMissingFiles(List<BackupFile> files) throws IOException {
     Optional<Path> directory = location.findDirectory();
     Set<BackupFile> missingFiles = new HashSet<>();
@@ -54,6 +63,9 @@ final class MissingFileFinder {
                                   != file.getSizeBytes())
                       .toList()));
     }
+    if (missingFiles.isEmpty() && System.nanoTime() - readDueNanos >= 0) {
+      readNextFile(files).ifPresent(missingFiles::add);
+    }
     if (missingFiles.isEmpty()) {
       foundFiles = new HashSet<>(files);
     } else {
@@ -61,5 +73,24 @@ final class MissingFileFinder {
       listingDueNanos = System.nanoTime();
     }
     return missingFiles;
+  }
+
+  /** Returns the file if it is damaged. */
+  private Optional<BackupFile> readNextFile(List<BackupFile> files) throws IOException {
+    BackupFile file =
+        Collections.min(
+            files,
+            Comparator.comparing((BackupFile other) -> other.getName().compareTo(lastReadName) <= 0)
+                .thenComparing(BackupFile::getName));
+    lastReadName = file.getName();
+    readDueNanos =
+        System.nanoTime()
+            + Duration.ofSeconds(file.getSizeBytes()).dividedBy(READ_BYTES_PER_SECOND).toNanos();
+    boolean isIntact =
+        location
+            .findObject(file.getName())
+            .map(Hashes::computeSha256)
+            .equals(Optional.of(file.getSha256()));
+    return isIntact ? Optional.empty() : Optional.of(file);
   }
 }
