@@ -20,6 +20,12 @@ final class TokenHolder {
   /** Until then, a replica that knows no leader expects the next one. */
   private long electionEndMs;
 
+  /**
+   * A claim uses up the token, and a group with one voter down elects a leader only after it. So a
+   * claimant expects a token until it is trusted and has known a leader.
+   */
+  private boolean awaitsFirstLeader;
+
   TokenHolder(RaftContext context) {
     this.context = context;
   }
@@ -39,7 +45,7 @@ final class TokenHolder {
         || !members.isVoter(context.nodeId)
         || !TokenWitness.isSupported(members)
         || !context.environment.isHealthExtended()) {
-      return false;
+      return awaitsFirstLeader && findGrant() == null;
     }
     if (witnessId != 0) {
       context.sendMessage(witnessId, context.nonce, new TokenRequest());
@@ -76,6 +82,7 @@ final class TokenHolder {
     if (token.hardState().equals(context.getHardState())
         && context.log.getMetadata().containsEntry(token.logIndex(), token.logTerm())) {
       claimedToken = token;
+      awaitsFirstLeader = true;
       sendClaim();
     }
   }
@@ -83,6 +90,7 @@ final class TokenHolder {
   void onTick(boolean leaderKnown) {
     if (leaderKnown) {
       electionEndMs = context.getTimeMillis() + context.options.minElectionMs();
+      awaitsFirstLeader &= !context.getHealth().isTrusted();
     }
     sendClaim();
   }
@@ -114,6 +122,7 @@ final class TokenHolder {
 
   /** A replica that has found corruption in its log no longer continues its predecessor. */
   void discardClaim() {
+    awaitsFirstLeader = false;
     claimedToken = null;
   }
 

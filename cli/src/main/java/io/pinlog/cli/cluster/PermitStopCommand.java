@@ -25,7 +25,9 @@ public final class PermitStopCommand extends NodeChangeCommand {
   @Override
   protected void changeNodes(ClusterClient cluster, ClusterMap map, Set<Long> nodeIds) {
     createPoller(cluster)
-        .waitUntilDone(_ -> requestPermits(cluster, nodeIds), "No permit was granted");
+        .waitUntilDone(
+            _ -> requestPermits(cluster, nodeIds),
+            cancel ? "The permits may remain" : "Do not stop the nodes");
     printResult(
         new PermitJson(formatNodeIds(nodeIds), !cancel),
         describeNodes(map, nodeIds, cancel ? "has no permit" : "may stop"));

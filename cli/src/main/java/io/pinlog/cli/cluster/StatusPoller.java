@@ -12,7 +12,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 
 /**
- * Waits for a change that the cluster makes in the background.
+ * Waits for a change that the cluster makes in the background, also through retryable failures.
  *
  * @param progressTimeout how long the description of the pending work may stay the same
  */
@@ -32,20 +32,33 @@ record StatusPoller(
     String lastDescription = "";
     long progressNanos = System.nanoTime();
     while (true) {
-      ClusterStatus status = Futures.await(cluster.getStatus());
-      Optional<String> description = pendingWork.apply(status);
-      if (description.isEmpty()) {
-        return status;
+      ClusterStatus status = ClusterStatus.getDefaultInstance();
+      String description;
+      String cause = "";
+      try {
+        status = Futures.await(cluster.getStatus());
+        Optional<String> pending = pendingWork.apply(status);
+        if (pending.isEmpty()) {
+          return status;
+        }
+        description = pending.get();
+      } catch (PinlogException e) {
+        if (!e.isRetryable()) {
+          throw e;
+        }
+        // The message changes between attempts, which is no progress.
+        description = "the cluster to answer";
+        cause = ": " + e.getFailure().getMessage();
       }
-      if (!description.get().equals(lastDescription)) {
-        lastDescription = description.get();
+      if (!description.equals(lastDescription)) {
+        lastDescription = description;
         progressNanos = System.nanoTime();
-        progressListener.accept("Waiting for " + lastDescription);
+        progressListener.accept("Waiting for " + description + cause);
       } else if (System.nanoTime() - progressNanos > progressTimeout.toNanos()) {
         throw new PinlogException(
             ErrorCode.UNAVAILABLE,
-            "Waited %d s for %s. %s"
-                .formatted(progressTimeout.toSeconds(), lastDescription, timeoutAdvice));
+            "Waited %d s for %s%s. %s"
+                .formatted(progressTimeout.toSeconds(), description, cause, timeoutAdvice));
       }
       Polling.sleepFor(
           POLL_INTERVAL.plus(POLL_INTERVAL_PER_NODE.multipliedBy(status.getNodesCount())));

@@ -160,6 +160,16 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
             insecure,
             allowedHosts,
             Runtime.getRuntime().maxMemory());
+    // A server uses its restart tokens as soon as it has started, and must then store new ones.
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(
+                () -> {
+                  if (startedServer.isDone()) {
+                    startedServer.resultNow().close();
+                  }
+                },
+                "node-shutdown"));
     NodeServer server = startServer(config);
     Supplier<String> clusterId = () -> server.getClusterNode().getClusterMap().getClusterId();
     server.addResource(
@@ -170,7 +180,6 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
             clusterId,
             server.getClusterNode().getNodeId(),
             server.getClusterNode()::getConfigurationIndexes));
-    Runtime.getRuntime().addShutdownHook(new Thread(server::close, "node-shutdown"));
     OptimizeCommand.scheduleIfMissing();
     ThreadClassifier.startClassifier();
     if (!inProcessWorker) {

@@ -27,13 +27,25 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A node's replicas and its cluster membership. Thread-safe; only {@link #open}, {@link
- * #handOffLeadership} and {@link #close} block.
+ * #openSilent}, {@link #handOffLeadership} and {@link #close} block.
  */
 public interface ClusterNode extends AutoCloseable {
   /** Locks and recovers the data directory, and starts the replicas. The caller owns the port. */
   static ClusterNode open(ClusterNodeConfig config) throws IOException {
+    ClusterNode node = openSilent(config);
+    node.startReplication();
+    return node;
+  }
+
+  /**
+   * Like {@link #open}, but no replica sends a message until {@link #startReplication}. The first
+   * one uses up its restart token, which a start that fails must leave to the next.
+   */
+  static ClusterNode openSilent(ClusterNodeConfig config) throws IOException {
     return NodeRuntime.open(config);
   }
+
+  void startReplication();
 
   long getNodeId();
 
@@ -110,7 +122,7 @@ public interface ClusterNode extends AutoCloseable {
   Set<ByteString> getReferencedReleases();
 
   /**
-   * Starts a graceful shutdown: reports the node as not ready, and waits 13 s at most for peers to
+   * Starts a graceful shutdown: reports the node as not ready, and waits 16 s at most for peers to
    * take over its leaderships. Then closes the replicas that obtain a restart token. Call it while
    * the port is still open.
    */

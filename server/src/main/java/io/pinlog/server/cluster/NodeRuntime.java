@@ -22,9 +22,11 @@ import io.pinlog.api.v1.PeerHeartbeat;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.core.replica.CorruptDataException;
+import io.pinlog.core.replica.FrameCodec.GroupMessage;
 import io.pinlog.core.replica.HostEnvironment;
 import io.pinlog.core.replica.ReplicaEvent;
 import io.pinlog.core.replica.ReplicaOptions;
+import io.pinlog.core.replica.Transport;
 import io.pinlog.core.replica.host.ReplicaHost;
 import io.pinlog.server.backup.BackupService;
 import io.pinlog.server.backup.FenceWatcher;
@@ -108,6 +110,20 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   private final LeadershipManager leadership;
   private final RestartTokens restartTokens;
   private long logIndexSum;
+  private volatile boolean isReplicating;
+
+  /** Drops the replicas' frames until {@link #startReplication}. */
+  private final class ReplicaTransport implements Transport {
+    @Override
+    public boolean sendFrame(long peerId, List<GroupMessage> messages) {
+      return isReplicating && transport.sendFrame(peerId, messages);
+    }
+
+    @Override
+    public boolean isWritable(long peerId) {
+      return transport.isWritable(peerId);
+    }
+  }
 
   private NodeRuntime(ClusterNodeConfig config, Closer closer) throws IOException {
     this.closer = closer;
@@ -148,7 +164,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
             ReplicaOptions.DEFAULT.limitToHeap(config.memoryBytes()),
             new HostEnvironment(
                 log,
-                transport,
+                new ReplicaTransport(),
                 threads::runOnLoop,
                 NodeRuntime::getClockMs,
                 random,
@@ -252,6 +268,11 @@ final class NodeRuntime implements ClusterNode, PeerListener {
         closer.close();
       }
     }
+  }
+
+  @Override
+  public void startReplication() {
+    isReplicating = true;
   }
 
   @Override

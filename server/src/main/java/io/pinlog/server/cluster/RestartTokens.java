@@ -23,7 +23,10 @@ import org.slf4j.LoggerFactory;
  */
 record RestartTokens(ChecksummedFile file, ReplicaHost host, NodeThreads threads) {
   private static final Logger LOG = LoggerFactory.getLogger(RestartTokens.class);
-  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
+
+  /** Covers the election that a replica waits for if it stops soon after its start. */
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(4);
+
   private static final Duration REQUEST_INTERVAL = Duration.ofMillis(10);
 
   /** A write to a full disk is repeated until it succeeds, which must not prevent the stop. */

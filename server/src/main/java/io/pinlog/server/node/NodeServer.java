@@ -91,7 +91,7 @@ public final class NodeServer implements AutoCloseable {
       listener = addResource(new PortListener(config.security()));
       node =
           addResource(
-              ClusterNode.open(
+              ClusterNode.openSilent(
                   new ClusterNodeConfig(
                       config.dataDirectory(),
                       config.clusterIdFile(),
@@ -114,6 +114,7 @@ public final class NodeServer implements AutoCloseable {
       addResource(launcher.startWorker(localAddress, credentials, workerLink));
       startServices(config, imports, bindAddress, fatalErrorHandler);
       addResource(node::handOffLeadership);
+      node.startReplication();
     } catch (IOException | RuntimeException e) {
       close();
       throw e;

@@ -47,6 +47,27 @@ final class ClusterRecoveryTest {
   }
 
   @Test
+  void startThatFailsLeavesTheRestartTokensToTheNext() throws IOException {
+    cluster.startCluster(3);
+    cluster.nodes.getLast().stop();
+    waitUntilRunningNodesAreReady();
+    TestNode restarted = cluster.nodes.get(1);
+    restarted.stopGracefully();
+    try (ClusterNode failed = ClusterNode.openSilent(restarted.createConfig())) {
+      // Only a replica that campaigns names the voters that it waits for.
+      awaitCondition()
+          .until(
+              () ->
+                  failed.getNodeStatus().getReplicasList().stream()
+                      .allMatch(report -> report.getAwaitedNodeIdsCount() > 0));
+    }
+
+    restarted.start();
+    waitUntilRunningNodesAreReady();
+    cluster.assertKeysArePresent();
+  }
+
+  @Test
   void powerFailureAfterAMoveHealsAlthoughOneNodeLosesItsReplicas() throws IOException {
     cluster.startCluster(2);
     TestNode damaged = cluster.addNode();

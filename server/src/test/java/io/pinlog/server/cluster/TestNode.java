@@ -51,9 +51,11 @@ final class TestNode {
   }
 
   void start() throws IOException {
-    node =
-        ClusterNode.open(
-            new ClusterNodeConfig(dataDirectory, address, seedAddresses, "", fatalErrorHandler));
+    node = ClusterNode.open(createConfig());
+  }
+
+  ClusterNodeConfig createConfig() {
+    return new ClusterNodeConfig(dataDirectory, address, seedAddresses, "", fatalErrorHandler);
   }
 
   void stop() {

@@ -56,6 +56,26 @@ class RestartTokenTest {
     scenario.commitWrite(scenario.getStatus(A).leaderId());
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 20, 300})
+  void replicaThatStopsBeforeTheElectionWaitsForANewToken(long runMs) {
+    scenario.crashNode(C);
+    stopGracefully(B);
+    scenario.runFor(5_000);
+    scenario.startNode(B);
+    scenario.runFor(runMs);
+    for (int elapsedMs = 0;
+        elapsedMs < 4_000 && scenario.getProcess(B).host.requestRestartTokens();
+        elapsedMs += 10) {
+      scenario.runFor(10);
+    }
+    scenario.cluster.getNode(B).stopGracefully();
+    assertThat(scenario.createBackup(B).restartTokens()).containsOnlyKeys(0);
+
+    scenario.startNode(B);
+    scenario.waitUntil(() -> !scenario.getStatus(B).recovering());
+  }
+
   @Test
   void tokenSurvivesAReboot() {
     scenario.crashNode(C);
