@@ -56,9 +56,9 @@ After a lossy promotion, the old primary's later leases, receipt, cursor and epo
 The finds share a cause: only the partitions were followed and fenced, not the metadata group.
 
 - A standby [accepted revoked tokens](bugs/standby-accepts-revoked-token.md), and a fenced primary acknowledged a revocation. Both are fixed.
-- Open: a `rollback` on a fenced primary gives a waiting deploy a final refusal, and the promoted cluster completes that request ID (2 of 2 runs; before the `rollback`, the caller had no answer for 70 s).
+- A `rollback` on a fenced primary gave a waiting deploy a final refusal, and the promoted cluster completed that request ID (2 of 2 runs; before the `rollback`, the caller had no answer for 70 s).
   To reproduce it, stop the shipper, start `promote --wait 90`, deploy to the fenced primary, start the shipper, and roll back on the primary.
-- Open: a fenced primary acknowledges `token create`. A fence in the metadata group, before the final cut, would close both.
+- A fenced primary acknowledged `token create`. [A fence in the metadata group](bugs/metadata-group-is-not-fenced.md), before the final cut, closes both.
 
 ## Not done
 

@@ -6,12 +6,14 @@ import com.google.common.base.Stopwatch;
 import com.google.common.base.Throwables;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.BackupManifest;
 import io.pinlog.api.v1.BackupRequest;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.PartitionIndex;
 import io.pinlog.api.v1.PrimaryFence;
+import io.pinlog.api.v1.Request;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.PinlogClient;
 import java.io.Closeable;
@@ -60,6 +62,7 @@ public final class CutShipper {
   private Stopwatch tailAge = Stopwatch.createUnstarted();
 
   private boolean reportsNextCut = true;
+  private boolean isMetadataWatching;
 
   /** {@code token} is the one with which the client authenticates, or "" without security. */
   public CutShipper(
@@ -131,8 +134,19 @@ public final class CutShipper {
               .formatted(clusterId, map.getClusterId()));
     }
     Optional<PrimaryFence> fence = location.findOwnFence(clusterId);
+    // The level may rise while the shipper runs.
+    boolean fencesMetadata = FeatureLevels.getActiveLevel(map) >= FeatureLevels.FIFTH_LEVEL;
+    if (fencesMetadata && !isMetadataWatching) {
+      sendToMetadataGroup(BackupRequest.newBuilder().setWatchFence(root.getUrl()));
+      isMetadataWatching = true;
+    }
     if (fence.isPresent()) {
-      sendToPartitions(BackupRequest.newBuilder().setFence(fence.get().getStandbyClusterId()));
+      BackupRequest.Builder request =
+          BackupRequest.newBuilder().setFence(fence.get().getStandbyClusterId());
+      sendToPartitions(request);
+      if (fencesMetadata) {
+        sendToMetadataGroup(request);
+      }
     }
     if (!tailAge.isRunning() || tailAge.elapsed().compareTo(MARKER_INTERVAL) >= 0) {
       tailAge = writer.runRounds();
@@ -145,9 +159,11 @@ public final class CutShipper {
       writer.followSplits();
       return false;
     }
+    // The leaders may have fenced the partitions, but not yet the metadata that this cut has read.
     manifest.setIsFinal(
-        indexes.stream()
-            .noneMatch(index -> index.getActivation().getCatalog().getFencedBy().isEmpty()));
+        fence.isPresent()
+            && indexes.stream()
+                .noneMatch(index -> index.getActivation().getCatalog().getFencedBy().isEmpty()));
     BackupManifest cut = manifest.build();
     if (!writer.confirmFiles(cut, indexes)) {
       tailAge.reset();
@@ -206,6 +222,16 @@ public final class CutShipper {
       reportsNextCut = true;
       progress.accept("Cannot ship a cut, and will try again: " + obstacle);
     }
+  }
+
+  private void sendToMetadataGroup(BackupRequest.Builder request) {
+    await(
+        client.execute(
+            Request.newBuilder()
+                .setGroupId(Protocol.METADATA_GROUP_ID)
+                .setBackupRequest(request)
+                .build(),
+            COMMAND_TIMEOUT));
   }
 
   /** Also reaches both halves of a partition that splits meanwhile. */

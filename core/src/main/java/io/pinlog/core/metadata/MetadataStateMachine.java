@@ -24,6 +24,7 @@ import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.Table;
 import java.util.HashSet;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -55,6 +56,13 @@ public final class MetadataStateMachine extends HistoryStateMachine {
     return Set.of();
   }
 
+  /** Returns the location in which the leader looks for a promotion's fence. Thread-safe. */
+  public Optional<String> findWatchedFenceUrl() {
+    try (HistoryView view = openView()) {
+      return MetadataFence.findWatchedUrl(view);
+    }
+  }
+
   @Override
   protected Supplier<Response> applyDecodedCommand(
       HistoryTransaction transaction, long index, Command decoded) {
@@ -67,6 +75,11 @@ public final class MetadataStateMachine extends HistoryStateMachine {
   }
 
   private Response applyRequest(HistoryTransaction transaction, Request request) {
+    boolean hasFence = getFeatureLevel() >= FeatureLevels.FIFTH_LEVEL;
+    if (hasFence
+        && (request.getBackupRequest().hasWatchFence() || request.getBackupRequest().hasFence())) {
+      return MetadataFence.applyCommand(transaction, request.getBackupRequest());
+    }
     MetadataCommand command = getCommand(request);
     validateCommand(command);
     ByteString requestId = command.getRequestIdBytes();
@@ -78,6 +91,9 @@ public final class MetadataStateMachine extends HistoryStateMachine {
     }
     if (getFeatureLevel() >= FeatureLevels.FOURTH_LEVEL) {
       checkStandbyWrite(transaction, request);
+    }
+    if (hasFence) {
+      MetadataFence.checkWrite(transaction, command);
     }
     long revision = readRevision(transaction) + 1;
     Response response = compareAndSet(transaction, command, revision);

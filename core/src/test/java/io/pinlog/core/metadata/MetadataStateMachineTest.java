@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.BackupRequest;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.MetadataCommand;
 import io.pinlog.api.v1.MetadataEntry;
@@ -104,6 +105,44 @@ final class MetadataStateMachineTest {
                 applyRequest(Request.newBuilder())))
         .allMatch(response -> response.getFailure().getCode() == ErrorCode.INVALID_ARGUMENT);
     assertThat(listEntries("", "")).isEqualTo(MetadataResponse.getDefaultInstance());
+  }
+
+  @Test
+  void fencedGroupAcceptsOnlyMembershipRevocationsAndRetries() {
+    Response earlier = writeEntries("1", createEntry("a", "", 0));
+    applyRequest(
+        Request.newBuilder().setBackupRequest(BackupRequest.newBuilder().setFence("standby")));
+
+    for (String key : List.of("b", "token/key/name/late", "application/state/revoked/")) {
+      assertThat(writeEntries(key, createEntry(key, "", 0)).getFailure())
+          .matches(
+              failure ->
+                  failure.getCode() == ErrorCode.UNAVAILABLE
+                      && failure.getMessage().contains("fenced"));
+    }
+    assertThat(writeEntries("1", createEntry("a", "", 0))).isEqualTo(earlier);
+    assertThat(writeEntries("2", createEntry("cluster/map", "", 0)).hasFailure()).isFalse();
+    assertThat(
+            writeEntries(
+                    "3",
+                    createEntry("token/key/name/old", "", 0),
+                    createEntry("token/key/revoked/old", "", 0))
+                .hasFailure())
+        .isFalse();
+  }
+
+  @Test
+  void fenceNeedsTheFifthLevel() {
+    featureLevel = FeatureLevels.FOURTH_LEVEL;
+
+    assertThat(
+            applyRequest(
+                    Request.newBuilder()
+                        .setBackupRequest(BackupRequest.newBuilder().setFence("standby")))
+                .getFailure()
+                .getMessage())
+        .isEqualTo("The metadata group expected METADATA_COMMAND, found BACKUP_REQUEST");
+    assertThat(writeEntries("1", createEntry("a", "", 0)).hasFailure()).isFalse();
   }
 
   private Response writeEntries(String requestId, MetadataEntry... entries) {

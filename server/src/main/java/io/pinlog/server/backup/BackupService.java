@@ -83,14 +83,19 @@ public final class BackupService implements AutoCloseable {
   /** The future never fails: an error is a failure response. */
   public CompletableFuture<Response> handleRequest(Request request) {
     GroupRuntime group = groups.findGroup(request.getGroupId());
-    if (request.getGroupId() == Protocol.METADATA_GROUP_ID || !request.hasPartitionSlots()) {
+    boolean isMetadata = request.getGroupId() == Protocol.METADATA_GROUP_ID;
+    boolean isFence =
+        request.getBackupRequest().hasWatchFence() || request.getBackupRequest().hasFence();
+    int requiredLevel = isMetadata ? FeatureLevels.FIFTH_LEVEL : FeatureLevels.FOURTH_LEVEL;
+    if (isMetadata ? !isFence : !request.hasPartitionSlots()) {
       return refuseRequest(
           ErrorCode.INVALID_ARGUMENT, "A backup request needs a partition's group_id and slots");
     } else if (group == null) {
       return refuseRequest(
           ErrorCode.NOT_LEADER, "The node has no replica of group " + request.getGroupId());
-    } else if (FeatureLevels.getActiveLevel(membership.getMap()) < FeatureLevels.FOURTH_LEVEL) {
-      return refuseRequest(ErrorCode.UNAVAILABLE, "The node has not reached feature level 4");
+    } else if (FeatureLevels.getActiveLevel(membership.getMap()) < requiredLevel) {
+      return refuseRequest(
+          ErrorCode.UNAVAILABLE, "The node has not reached feature level " + requiredLevel);
     }
     return routeRequest(group, request).exceptionally(error -> convertError(group, error));
   }

@@ -5,7 +5,7 @@ import io.pinlog.api.v1.PrimaryFence;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.StoredCatalog;
 import io.pinlog.backup.StandbyLocation;
-import io.pinlog.core.partition.PartitionStateMachine;
+import io.pinlog.core.metadata.MetadataStateMachine;
 import io.pinlog.server.group.GroupRuntime;
 import io.pinlog.server.group.GroupTable;
 import io.pinlog.server.membership.Membership;
@@ -22,8 +22,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Fences the partitions that this node leads once a standby has created the fence in the location
- * of their continuous backup. It needs no shipper. Not thread-safe; blocks.
+ * Fences the groups that this node leads once a standby has created the fence in the location of
+ * their continuous backup. It needs no shipper. Not thread-safe; blocks.
  */
 public final class FenceWatcher {
   public static final Duration INTERVAL = Duration.ofSeconds(1);
@@ -43,11 +43,9 @@ public final class FenceWatcher {
   public void checkFences() {
     Map<String, List<GroupRuntime>> groupsByUrl = new HashMap<>();
     for (GroupRuntime group : groups.getGroups()) {
-      if (group.isLeader() && group.getStateMachine() instanceof PartitionStateMachine partition) {
-        StoredCatalog catalog = partition.getCatalog();
-        if (!catalog.getFenceUrl().isEmpty() && catalog.getFencedBy().isEmpty()) {
-          groupsByUrl.computeIfAbsent(catalog.getFenceUrl(), _ -> new ArrayList<>()).add(group);
-        }
+      if (group.isLeader()) {
+        findWatchedUrl(group)
+            .ifPresent(url -> groupsByUrl.computeIfAbsent(url, _ -> new ArrayList<>()).add(group));
       }
     }
     locationsByUrl.keySet().retainAll(groupsByUrl.keySet());
@@ -55,6 +53,15 @@ public final class FenceWatcher {
         (url, watching) ->
             findFence(url)
                 .ifPresent(fence -> watching.forEach(group -> proposeFence(group, fence))));
+  }
+
+  private static Optional<String> findWatchedUrl(GroupRuntime group) {
+    if (group.getStateMachine() instanceof MetadataStateMachine metadata) {
+      return metadata.findWatchedFenceUrl();
+    }
+    StoredCatalog catalog = BackupService.getStateMachine(group).getCatalog();
+    return Optional.of(catalog.getFenceUrl())
+        .filter(url -> !url.isEmpty() && catalog.getFencedBy().isEmpty());
   }
 
   private Optional<PrimaryFence> findFence(String url) {
@@ -75,7 +82,7 @@ public final class FenceWatcher {
   /** The next check repeats a proposal that fails. */
   private static void proposeFence(GroupRuntime group, PrimaryFence fence) {
     LOG.warn(
-        "Fencing partition {}, because the standby {} is being promoted",
+        "Fencing group {}, because the standby {} is being promoted",
         group.getGroupId(),
         fence.getStandbyClusterId());
     var _ =

@@ -5,12 +5,16 @@ import static io.pinlog.systemtests.worker.AccountClient.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.protobuf.ByteString;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.client.StoreClient;
+import io.pinlog.client.internal.MetadataClient;
 import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.systemtests.worker.AccountClient;
 import java.io.File;
+import java.time.Duration;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -52,6 +56,15 @@ class StandbyLossTest extends StandbyTestBase {
         () ->
             listReplicas(primary).filter(replica -> !replica.getFencedBy().isEmpty()).count() == 2);
     assertRefused(primary, "The cluster is fenced");
+    MetadataClient metadata =
+        new MetadataClient(primary.getClient().withTimeout(Duration.ofSeconds(1)));
+    waitUntil(
+        () ->
+            await(
+                metadata
+                    .putEntry("test/" + UUID.randomUUID(), ByteString.EMPTY, 0)
+                    .handle(
+                        (_, error) -> String.valueOf(error).contains("The cluster is fenced"))));
     assertFailure(
         primary.runCommand("cluster", "init", "--standby-of", getBackupDirectory().toString()),
         "Another standby");

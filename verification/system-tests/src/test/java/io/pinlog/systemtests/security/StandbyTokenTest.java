@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.systemtests.ClusterExtension;
-import io.pinlog.systemtests.KnownIssue;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -82,7 +81,6 @@ class StandbyTokenTest {
   }
 
   @Test
-  @KnownIssue(symptom = "exit code of `token create` on a fenced primary")
   void fencedPrimaryAcknowledgesNoTokenThatThePromotedClusterLacks() {
     CliProcess.Result creation =
         PRIMARY.runCommand(PRIMARY.adminToken, "token", "create", "late", "--role", "admin");
