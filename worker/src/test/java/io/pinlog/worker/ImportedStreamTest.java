@@ -1,7 +1,9 @@
 package io.pinlog.worker;
 
 import static io.pinlog.worker.AccountReleases.FIXED;
+import static io.pinlog.worker.AccountReleases.ORIGINAL;
 import static io.pinlog.worker.AccountReleases.SECOND_VERSION;
+import static io.pinlog.worker.AccountReleases.WITH_PADDING;
 import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -47,6 +49,13 @@ class ImportedStreamTest extends WorkerTestBase {
   private static final String FIRST = "account/legacy:1";
   private static final String SECOND = "account/legacy:2";
   private static final String ABSENT = "account/legacy:absent";
+
+  private static final ByteString IMPORT_TIMERS =
+      AccountReleases.compileRelease(
+          AccountReleases.SOURCE.replace(
+              "return new State(state.balance() + 1000);",
+              "context.startTimer(\"review\", java.time.Duration.ofDays(30), new Deposit(1));"
+                  + " return new State(state.balance() + 1000);"));
 
   private long sequence;
 
@@ -196,6 +205,31 @@ class ImportedStreamTest extends WorkerTestBase {
     appendChange("2", "'n/a'");
     assertThat(checkMapping(2).getFailure().getMessage()).contains(SECOND + " at position 1");
     assertThat(partition.getHead(SECOND).hasParking()).isFalse();
+  }
+
+  @Test
+  void mappingCheckRefusesDecisionsThatDifferFromTheShadows() {
+    long generation = checkMapping(1).getGeneration();
+    partition.deployVersions(assignVersion(1, IMPORT_TIMERS).setShadowRelease(ORIGINAL));
+    waitUntil(() -> checkMapping(1).getGeneration() > generation);
+    assertThat(checkMapping(1).getFailure().getMessage())
+        .contains(FIRST + " at position 1", "shadow", "pinlog finalize");
+
+    partition.deployVersions(assignVersion(1, IMPORT_TIMERS));
+    waitUntil(() -> checkMapping(1).getGeneration() > generation + 1);
+    assertThat(checkMapping(1).hasFailure()).isFalse();
+  }
+
+  @Test
+  void mappingCheckAppliesTheStateLimit() {
+    long generation = checkMapping(1).getGeneration();
+    partition.deployVersions(assignVersion(1, WITH_PADDING));
+    waitUntil(() -> checkMapping(1).getGeneration() > generation);
+    assertThat(checkMapping(1).hasFailure()).isFalse();
+
+    appendChange("2", Long.toString(Runtime.getRuntime().maxMemory() / 48));
+
+    assertThat(checkMapping(1).getFailure().getMessage()).contains(SECOND, "--worker-heap");
   }
 
   @Test

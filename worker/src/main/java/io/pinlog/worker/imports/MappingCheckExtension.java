@@ -2,6 +2,7 @@ package io.pinlog.worker.imports;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestValidator;
@@ -10,6 +11,7 @@ import io.pinlog.api.v1.CheckMappingRequest;
 import io.pinlog.api.v1.CheckMappingResponse;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.Snapshot;
@@ -18,7 +20,6 @@ import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
 import io.pinlog.engine.Inputs;
-import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.deploy.job.StreamScan;
 import io.pinlog.worker.extension.WorkerContext;
@@ -26,15 +27,20 @@ import io.pinlog.worker.extension.WorkerExtension;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.ownership.OwnedApplication;
+import io.pinlog.worker.stream.StepEvaluator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Tells an importer whether streams would park after their cutover. It folds each history and
- * executes the {@code IMPORT_COMPLETED} step under the serving and the shadow release, and appends
- * nothing.
+ * evaluates the {@code IMPORT_COMPLETED} step like a live one, under the serving and the shadow
+ * release, and appends nothing.
  */
 public final class MappingCheckExtension implements WorkerExtension {
   /** A longer tail gets a snapshot, which bounds the next check: that may run inside a fence. */
@@ -42,7 +48,8 @@ public final class MappingCheckExtension implements WorkerExtension {
 
   private static final int MAX_TAIL_COST = 256 << 10;
 
-  private record FoldResult(StreamHead head, long foldedBytes, @Nullable Snapshot snapshot) {}
+  private record FoldResult(
+      StreamHead head, HydratedState state, long foldedBytes, @Nullable Snapshot snapshot) {}
 
   private final WorkerContext context;
   private final StoreClient store;
@@ -67,7 +74,12 @@ public final class MappingCheckExtension implements WorkerExtension {
     Deployment deployment = getDeployment(context, request.getSlot(), check.getStreamType());
     CheckMappingResponse.Builder response =
         CheckMappingResponse.newBuilder().setGeneration(deployment.getGeneration());
-    TypeCheck typeCheck = new TypeCheck(deployment, check, response);
+    // An inspection already runs as user code.
+    StepEvaluator evaluator =
+        new StepEvaluator(
+            (_, instance, input) -> instance.executeInput(input),
+            hasFourthLevel(request.getSlot()));
+    TypeCheck typeCheck = new TypeCheck(deployment, evaluator, check, response);
     check.getLogicVersionsList().forEach(typeCheck::reportAssignment);
     try {
       typeCheck.checkStreams(check.getStreamIdsList(), check.getLogicVersions(0));
@@ -84,6 +96,12 @@ public final class MappingCheckExtension implements WorkerExtension {
 
   @Override
   public void close() {}
+
+  private boolean hasFourthLevel(int slot) {
+    return context.getAssignment().getGroupsList().stream()
+        .filter(group -> Slots.containsSlot(group.getSlots(), slot))
+        .allMatch(group -> group.getFeatureLevel() >= FeatureLevels.FOURTH_LEVEL);
+  }
 
   static Deployment getDeployment(WorkerContext context, int slot, String streamType) {
     return context.getOwnedApplications().stream()
@@ -102,12 +120,17 @@ public final class MappingCheckExtension implements WorkerExtension {
   /** One request's check under one deployment. */
   private final class TypeCheck {
     private final Deployment deployment;
+    private final StepEvaluator evaluator;
     private final String streamType;
     private final boolean urgent;
     private final CheckMappingResponse.Builder response;
 
     TypeCheck(
-        Deployment deployment, CheckMappingRequest request, CheckMappingResponse.Builder response) {
+        Deployment deployment,
+        StepEvaluator evaluator,
+        CheckMappingRequest request,
+        CheckMappingResponse.Builder response) {
+      this.evaluator = evaluator;
       this.deployment = deployment;
       this.streamType = request.getStreamType();
       this.urgent = request.getUrgent();
@@ -134,11 +157,16 @@ public final class MappingCheckExtension implements WorkerExtension {
         throw ImportedStreamQuery.createUnservedError(streamIds.getFirst(), logicVersion);
       }
       List<FoldResult> results =
-          foldStreams(streamIds, logicVersion, assignment.getRelease(), urgent);
+          foldStreams(
+              streamIds,
+              logicVersion,
+              assignment.getRelease(),
+              urgent,
+              state -> completeImport(state, null));
       response.setFoldedBytes(
           response.getFoldedBytes() + results.stream().mapToLong(FoldResult::foldedBytes).sum());
       if (!assignment.getShadowRelease().isEmpty()) {
-        foldUnderShadow(streamIds, assignment);
+        foldUnderShadow(streamIds, assignment, results);
       }
       results.stream()
           .map(FoldResult::head)
@@ -150,25 +178,67 @@ public final class MappingCheckExtension implements WorkerExtension {
           .forEach((version, otherStreamIds) -> checkStreams(otherStreamIds, version));
     }
 
-    private void foldUnderShadow(List<String> streamIds, VersionAssignment assignment) {
+    private void foldUnderShadow(
+        List<String> streamIds, VersionAssignment assignment, List<FoldResult> servingResults) {
+      Map<String, HydratedState> servingStates = new HashMap<>();
+      servingResults.forEach(
+          result -> servingStates.put(result.state().getInstance().getStreamId(), result.state()));
       try {
-        foldStreams(streamIds, assignment.getLogicVersion(), assignment.getShadowRelease(), urgent);
+        foldStreams(
+            streamIds,
+            assignment.getLogicVersion(),
+            assignment.getShadowRelease(),
+            urgent,
+            shadow -> {
+              HydratedState serving =
+                  Objects.requireNonNull(servingStates.get(shadow.getInstance().getStreamId()));
+              // The importer checks a stream again if it has changed between the two folds.
+              if (serving.getInstance().getNextPosition()
+                  == shadow.getInstance().getNextPosition()) {
+                completeImport(serving, shadow);
+              }
+            });
       } catch (PinlogException e) {
         throw !HistoryReplayer.isReplayFailure(e)
             ? e
             : new PinlogException(
                 e.getCode(),
-                "The previous release, which is the shadow until the takeover is finalized, fails: "
+                "The previous release, which is the shadow until `pinlog finalize` ends the takeover, fails or decides differently: "
                     + e.getFailure().getMessage(),
                 e);
+      }
+    }
+
+    private void completeImport(HydratedState serving, @Nullable HydratedState shadow) {
+      if (serving.getInstance().needsImportCompleted()) {
+        Optional<Failure> failure =
+            evaluator.findFailure(
+                serving,
+                shadow,
+                Inputs.createImportCompleted(context.getEnvironment().getTimeMs()));
+        if (failure.isPresent()) {
+          throw new PinlogException(ErrorCode.LOGIC_FAILED, failure.get().getMessage());
+        }
       }
     }
   }
 
   private List<FoldResult> foldStreams(
-      List<String> streamIds, int logicVersion, ByteString release, boolean urgent) {
+      List<String> streamIds,
+      int logicVersion,
+      ByteString release,
+      boolean urgent,
+      Consumer<HydratedState> check) {
     List<FoldResult> results =
-        context.inspectStreams(streamIds, logicVersion, release, urgent, this::completeImport);
+        context.inspectStreams(
+            streamIds,
+            logicVersion,
+            release,
+            urgent,
+            (head, state) -> {
+              check.accept(state);
+              return createResult(head, state);
+            });
     for (FoldResult result : results) {
       Snapshot snapshot = result.snapshot();
       if (snapshot != null && snapshot.getSerializedSize() <= RequestValidator.MAX_SNAPSHOT_BYTES) {
@@ -178,19 +248,14 @@ public final class MappingCheckExtension implements WorkerExtension {
     return results;
   }
 
-  private FoldResult completeImport(StreamHead head, HydratedState state) {
-    WorkflowInstance instance = state.getInstance();
-    if (instance.needsImportCompleted()
-        && instance.executeInput(Inputs.createImportCompleted(context.getEnvironment().getTimeMs()))
-            instanceof StepResult.Refused refused) {
-      throw new PinlogException(ErrorCode.LOGIC_FAILED, refused.failure().getMessage());
-    }
+  private static FoldResult createResult(StreamHead head, HydratedState state) {
     boolean needsSnapshot =
         state.getTailRecordCount() > MAX_TAIL_RECORD_COUNT || state.getReplayCost() > MAX_TAIL_COST;
     return new FoldResult(
         head,
+        state,
         state.getSnapshotBytes() + state.getReplayCost(),
-        needsSnapshot ? tryCreateSnapshot(instance) : null);
+        needsSnapshot ? tryCreateSnapshot(state.getInstance()) : null);
   }
 
   /** A state without a snapshot is slower to rehydrate, but does not park its stream. */

@@ -50,7 +50,7 @@ public final class LogicWatchdog implements AutoCloseable {
   private static final int MAX_ADDED_CARRIERS = 128;
 
   /** A step has several copies of its state: the old one, the new one, and those of a snapshot. */
-  private static final long HEAP_SHARE_BYTES = Runtime.getRuntime().maxMemory() / 16;
+  public static final long HEAP_SHARE_BYTES = Runtime.getRuntime().maxMemory() / 16;
 
   /** After this many ticks without a call, the ticker sleeps until the next call. */
   private static final int IDLE_TICK_COUNT = 5;

@@ -4,14 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.EngineVersions;
-import io.pinlog.api.Failures;
 import io.pinlog.api.HeadSnapshots;
 import io.pinlog.api.PinlogException;
-import io.pinlog.api.v1.DecisionKind;
-import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.Pin;
-import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
@@ -57,6 +52,8 @@ final class StepExecution {
   private long byteCount;
   private long cost;
   private long executionMicros;
+  // The duration of the serving release's last step, accepted or not.
+  private long servingStepMicros;
   private ByteString headSnapshots = ByteString.EMPTY;
 
   private StepExecution(
@@ -222,83 +219,25 @@ final class StepExecution {
       }
       return new StepResult.Refused(e.getFailure());
     }
-    long initialCallNanos = session.runner.getCallNanos();
-    StepResult result = runStep(servingState.getRelease(), instance, requestSample(input));
-    long stepMicros = (session.runner.getCallNanos() - initialCallNanos) / 1000;
-    if (!session.hasFourthLevel() && needsFourthLevel(result)) {
-      // A worker of release 0.3.0 would not know the decision, or use another idempotency key.
-      return new StepResult.Refused(
-          Failures.createFailure(
-              ErrorCode.UNKNOWN_VERSION,
-              "Stream %s: expected feature level 4 for an effect with a business key, a reply, a child or a cancellation request; run `pinlog cluster finalize-upgrade`"
-                  .formatted(session.streamId)));
-    }
-    boolean isTooLarge = exceedsStateLimit(result, servingState);
-    if (isTooLarge) {
-      result = createStateLimitRefusal();
-    }
-    WorkflowInstance shadow = shadowInstance;
-    if (shadow != null) {
-      StepResult shadowResult = runStep(requireNonNull(shadowState).getRelease(), shadow, input);
-      // A takeover may shrink a state, so the size of the shadow's state alone refuses nothing.
-      if (isTooLarge && exceedsStateLimit(shadowResult, shadowState)) {
-        return result;
-      }
-      Failure refusal =
-          ShadowComparison.compareResults(input.getKind(), instance, result, shadow, shadowResult);
-      if (refusal != null) {
-        return new StepResult.Refused(refusal);
-      }
-      if (shadowResult instanceof StepResult.Accepted accepted) {
-        shadowInstance = accepted.instance();
-      }
-    }
-    if (result instanceof StepResult.Accepted accepted) {
+    StepEvaluator.Evaluation evaluation =
+        new StepEvaluator(this::runStep, session.hasFourthLevel())
+            .evaluateStep(
+                servingState, instance, requestSample(input), shadowState, shadowInstance, input);
+    if (evaluation.result() instanceof StepResult.Accepted accepted) {
       instance = accepted.instance();
+      shadowInstance = evaluation.shadowInstance();
       records.add(addRelease(accepted.record()));
       accepted.logMessages().forEach(logMessages::add);
       byteCount += accepted.record().getSerializedSize();
-      executionMicros += stepMicros;
+      executionMicros += servingStepMicros;
     }
-    return result;
+    return evaluation.result();
   }
 
   private StreamRecord requestSample(StreamRecord input) {
     return session.canStoreStateSamples()
         ? StateSamples.requestSample(input, instance.getNextPosition(), RuntimeIdentity.ID)
         : input;
-  }
-
-  private static boolean needsFourthLevel(StepResult result) {
-    return result instanceof StepResult.Accepted accepted
-        && (accepted.record().getKind() == RecordKind.CANCEL_REQUESTED
-            || accepted.record().getDecisionsList().stream()
-                .anyMatch(
-                    decision ->
-                        !decision.getBusinessKey().isEmpty()
-                            || decision.getKindValue() >= DecisionKind.SEND_REPLY_VALUE));
-  }
-
-  /** A state that is already too large may still have the steps that do not enlarge it. */
-  private boolean exceedsStateLimit(StepResult result, HydratedState previous) {
-    if (!(result instanceof StepResult.Accepted accepted)) {
-      return false;
-    }
-    WorkflowInstance next = accepted.instance();
-    long weight = CachedStream.estimateWeight(next, next.getMeasuredStateBytes());
-    return weight > getStateLimitBytes() && weight > CachedStream.estimateWeight(previous);
-  }
-
-  private StepResult createStateLimitRefusal() {
-    return new StepResult.Refused(
-        Failures.createFailure(
-            ErrorCode.LOGIC_FAILED,
-            "Stream %s at position %d: expected a state and pending tasks that need at most %d bytes, a 16th of --worker-heap, found more"
-                .formatted(session.streamId, instance.getNextPosition(), getStateLimitBytes())));
-  }
-
-  private long getStateLimitBytes() {
-    return session.services.watchdog().getHeapShareBytes();
   }
 
   /** Appends the steps atomically. Returns false if one of their request IDs is already stored. */
@@ -431,8 +370,13 @@ final class StepExecution {
   }
 
   private StepResult runStep(ByteString release, WorkflowInstance current, StreamRecord input) {
+    long initialCallNanos = session.runner.getCallNanos();
     try {
-      return session.runner.runStep(release, current, input);
+      StepResult result = session.runner.runStep(release, current, input);
+      if (release.equals(servingState.getRelease())) {
+        servingStepMicros = (session.runner.getCallNanos() - initialCallNanos) / 1000;
+      }
+      return result;
     } catch (PinlogException e) {
       if (e.isRetryable()) {
         throw e;
