@@ -407,9 +407,23 @@ public final class BackupRestorer {
     MetadataEntry.Builder write = entry.toBuilder().clearRevision();
     if (entry.getKey().startsWith(Protocol.IMPORT_PROGRESS_KEY_PREFIX)) {
       write.setValue(
-          abandonUnfinishedImport(ImportProgress.parseFrom(entry.getValue())).toByteString());
+          restoreImport(ImportProgress.parseFrom(entry.getValue()), requiresStandby)
+              .toByteString());
     }
     writeMetadata(List.of(write.build()), requiresStandby);
+  }
+
+  /** A promoted cluster replaces its primary, so it continues the checks of a completed import. */
+  static ImportProgress restoreImport(ImportProgress progress, boolean isPromotion) {
+    if (progress.getPhase() != ImportPhase.IMPORT_PHASE_COMPLETED || !progress.getSourceWatched()) {
+      return abandonUnfinishedImport(progress);
+    }
+    return isPromotion
+        ? progress
+        : abandonUnfinishedImport(progress).toBuilder()
+            .setSourceWarning(
+                "a restored cluster does not check the source until pinlog import resync has run")
+            .build();
   }
 
   static ImportProgress abandonUnfinishedImport(ImportProgress progress) {

@@ -57,6 +57,21 @@ class BackupRestorerTest {
     assertThat(BackupRestorer.abandonUnfinishedImport(completed).getSourceWatched()).isFalse();
   }
 
+  @Test
+  void completedImportIsWatchedAfterAPromotionAndHasAWarningAfterARestore() {
+    ImportProgress.Builder progress = ImportProgress.newBuilder().setSourceWatched(true);
+    assertThat(BackupRestorer.restoreImport(progress.build(), true).getSourceWatched()).isFalse();
+
+    ImportProgress completed = progress.setPhase(ImportPhase.IMPORT_PHASE_COMPLETED).build();
+    assertThat(BackupRestorer.restoreImport(completed, true)).isEqualTo(completed);
+    ImportProgress restored = BackupRestorer.restoreImport(completed, false);
+    assertThat(restored.getSourceWatched()).isFalse();
+    assertThat(restored.getSourceWarning()).contains("pinlog import resync");
+
+    ImportProgress detached = progress.clearSourceWatched().build();
+    assertThat(BackupRestorer.restoreImport(detached, false)).isEqualTo(detached);
+  }
+
   private static void checkBucket(boolean importing, int partitionSlotCount) {
     ImportFence.Builder fence =
         ImportFence.newBuilder()

@@ -35,6 +35,7 @@ import io.pinlog.importer.environment.SystemImportEnvironment;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.CheckReport;
 import io.pinlog.importer.source.Fence;
+import io.pinlog.importer.source.SourceOwner;
 import io.pinlog.importer.source.SourceSetup;
 import io.pinlog.importer.state.BucketClient;
 import io.pinlog.importer.state.BucketPlacement;
@@ -119,11 +120,15 @@ public final class ImportPlanner {
     ImportDefinition previous = registry.getDefinition(mapping.name());
     ImportNamespace previousNamespace = previous.getNamespace();
     ImportPhase phase = registry.getProgress(mapping.name()).getPhase();
-    if (phase == ImportPhase.IMPORT_PHASE_COMPLETED && closeLostFences(previousNamespace)) {
+    if (phase == ImportPhase.IMPORT_PHASE_COMPLETED && closeLostFences(previous)) {
       return;
     }
     requireResynchronizable(previous, phase);
-    SourceSetup setup = createSetup(createSetup().clusterId(), previousNamespace.getBucketCount());
+    SourceSetup setup =
+        createSetup(
+            createSetup().clusterId(),
+            previousNamespace.getBucketCount(),
+            previousNamespace.getGeneration());
     ImportNamespace namespace =
         createNamespace(setup).toBuilder()
             .setGeneration(previousNamespace.getGeneration() + 1)
@@ -162,10 +167,9 @@ public final class ImportPlanner {
                 .setGeneration(namespace.getGeneration())
                 .setCheckpoint(next.getSource().getStartOffset());
             ImporterEpochs.raiseOwnerEpoch(progress);
-            // After a promotion, one of these is the server itself.
-            if (next.getSource().getIdentity().equals(previous.getSource().getIdentity())) {
-              progress.addAllStandbys(ended.getStandbysList());
-            }
+            progress.addAllStandbys(
+                source.listStandbys(
+                    previous.getSource(), next.getSource(), ended.getStandbysList()));
             if (continuesCutover && ended.getPhase() == ImportPhase.IMPORT_PHASE_CUTTING_OVER) {
               progress
                   .setPhase(ended.getPhase())
@@ -175,14 +179,21 @@ public final class ImportPlanner {
               CutoverIds.discardMarkerOffset(progress);
             }
           });
+      source.recordGeneration(new SourceOwner(setup.clusterId(), namespace));
     }
   }
 
-  /** Returns whether the source had lost a fence or the cleanup of the completed import. */
-  private boolean closeLostFences(ImportNamespace namespace) {
+  /** Returns whether the completed import had lost a fence, its cleanup or the nodes' checks. */
+  private boolean closeLostFences(ImportDefinition definition) {
+    ImportNamespace namespace = definition.getNamespace();
+    requireSameStreams(ConfigurationParser.parseMapping(namespace.getConfiguration()));
     try (ChangeSource source = environment.createSource(mapping)) {
       Optional<LostFences> lostFences =
-          LostFences.findFences(new BucketClient(environment, executor, namespace), source);
+          LostFences.findFences(
+              new BucketClient(environment, executor, namespace),
+              source,
+              definition.getSource(),
+              /* installsSchema= */ true);
       if (lostFences.isPresent()) {
         lostFences.get().closeFences();
         // Stores source.url, which may name the promoted server, for the verification.
@@ -331,7 +342,7 @@ public final class ImportPlanner {
               && fence
                   .readOpenFences(
                       new BucketClient(environment, executor, stored.getNamespace())
-                          .readSourceOwner())
+                          .readCompletedOwner(fence))
                   .isPresent();
       if (!isIdentifiedByFence) {
         source.requireIntactSource(stored, progress);
@@ -382,10 +393,10 @@ public final class ImportPlanner {
             .map(slots -> Splits.isDivisible(slots) ? Splits.getUpperHalf(slots) : slots)
             .mapToInt(Imports::computeMinBucketCount)
             .reduce(BucketPlacement.MIN_BUCKET_COUNT, Math::max);
-    return createSetup(map.getClusterId(), bucketCount);
+    return createSetup(map.getClusterId(), bucketCount, /* generation= */ 0);
   }
 
-  private SourceSetup createSetup(String clusterId, int bucketCount) {
+  private SourceSetup createSetup(String clusterId, int bucketCount, int generation) {
     int chunkRowCount = configuration.copy().chunkRowCount();
     if (chunkRowCount == 0) {
       chunkRowCount =
@@ -394,7 +405,8 @@ public final class ImportPlanner {
               MIN_DEFAULT_CHUNK_ROW_COUNT,
               MIN_DEFAULT_CHUNK_ROW_COUNT * BucketPlacement.computeScaleFactor(bucketCount));
     }
-    return new SourceSetup(clusterId, bucketCount, chunkRowCount, configuration.exemptions());
+    return new SourceSetup(
+        clusterId, bucketCount, generation, chunkRowCount, configuration.exemptions());
   }
 
   private ImportNamespace createNamespace(SourceSetup setup) {

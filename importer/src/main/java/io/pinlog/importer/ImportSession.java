@@ -127,6 +127,7 @@ final class ImportSession implements CutoverContext, AutoCloseable {
   /** Returns when every bucket is completed. */
   void runUntilCompleted() {
     source.requireIntactSource(definition, initialProgress);
+    source.recordGeneration(buckets.readSourceOwner());
     source.resumeImport(definition, initialProgress, initialStates);
     verifier.loadState(initialStates);
     startPeriodicTask(this::checkSource, SOURCE_CHECK_INTERVAL);

@@ -178,7 +178,9 @@ public record ImportStatus(
         findCutoverId(progress).orElse(null),
         watched,
         progress.getLostFenceCount(),
-        watched && !progress.getSourceWarning().isEmpty() ? progress.getSourceWarning() : null,
+        phase != Phase.ABANDONED && !progress.getSourceWarning().isEmpty()
+            ? progress.getSourceWarning()
+            : null,
         progress.hasFailure() ? new FailureReport(progress.getFailure()) : null,
         progress.getActionsList().stream()
             .map(

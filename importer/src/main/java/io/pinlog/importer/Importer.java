@@ -141,7 +141,9 @@ public final class Importer {
     try (ChangeSource source = environment.createSource(configuration.mapping())) {
       Optional<LostFences> lostFences;
       try {
-        lostFences = LostFences.findFences(buckets, source);
+        lostFences =
+            LostFences.findFences(
+                buckets, source, definition.getSource(), /* installsSchema= */ false);
       } catch (PinlogException e) {
         if (e.getCode() == ErrorCode.CONFLICT) {
           throw e;
@@ -164,7 +166,7 @@ public final class Importer {
       while (!tablesRestored
           && !source.restoreTables(
               new BucketClient(environment, executor, definition.getNamespace())
-                  .readSourceOwner())) {
+                  .readCompletedOwner(source.getFence()))) {
         LOG.warn(
             "The import is complete. Waiting for the transactions that use the mapped tables to end, to restore their replica identity");
         environment.sleepFor(RETRY_DELAY);

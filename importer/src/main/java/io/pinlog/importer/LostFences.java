@@ -4,6 +4,8 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ImportProgress;
+import io.pinlog.api.v1.ImportProgressOrBuilder;
+import io.pinlog.api.v1.SourceDescription;
 import io.pinlog.importer.config.ImportConfiguration;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.Fence;
@@ -15,6 +17,7 @@ import io.pinlog.importer.verify.VerificationReport;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -31,42 +34,72 @@ final class LostFences {
   private final SourceOwner owner;
   private final ImportRegistry registry;
   private final String importName;
-  private final Set<Integer> openBuckets;
+  private final SourceDescription description;
 
   private LostFences(
       BucketClient buckets,
       ChangeSource source,
       Fence.Automatic fence,
       SourceOwner owner,
-      Set<Integer> openBuckets) {
+      SourceDescription description) {
     this.buckets = buckets;
     this.source = source;
     this.fence = fence;
     this.owner = owner;
     this.registry = new ImportRegistry(buckets.getExecutor());
     this.importName = buckets.getNamespace().getImportName();
-    this.openBuckets = openBuckets;
+    this.description = description;
   }
 
   /**
-   * Returns empty unless {@code source} has an open fence or the feed of the completed import, or
-   * had a fence that a node has closed since.
+   * Returns empty unless {@code source} has an open fence, an unfenced table or the feed of the
+   * completed import, had a fence that a node has closed since, or is unwatched after a restore.
+   *
+   * @param installsSchema whether a source without the import's schema counts. Its operator may
+   *     have dropped that on purpose
    */
-  static Optional<LostFences> findFences(BucketClient buckets, ChangeSource source) {
+  static Optional<LostFences> findFences(
+      BucketClient buckets,
+      ChangeSource source,
+      SourceDescription description,
+      boolean installsSchema) {
     if (!(source.getFence() instanceof Fence.Automatic fence)) {
       return Optional.empty();
     }
-    SourceOwner owner = buckets.readSourceOwner();
-    return fence
-        .readOpenFences(owner)
-        .map(attempts -> new LostFences(buckets, source, fence, owner, attempts.keySet()))
-        .filter(
-            lost ->
-                !lost.openBuckets.isEmpty() || lost.readLostCount() > 0 || source.hasFeed(owner));
+    SourceOwner owner = buckets.readCompletedOwner(fence);
+    LostFences lost = new LostFences(buckets, source, fence, owner, description);
+    Optional<Map<Integer, Long>> openFences = fence.readOpenFences(owner);
+    boolean needsRepair =
+        openFences.isEmpty()
+            ? installsSchema && lost.hasUnfencedTable()
+            : !openFences.get().isEmpty()
+                || lost.hasUnfencedTable()
+                || lost.readLostCount() > 0
+                || awaitsWatch(lost.registry.getProgress(lost.importName))
+                || source.hasFeed(owner);
+    return needsRepair ? Optional.of(lost) : Optional.empty();
+  }
+
+  /** A restore of the cluster ends the checks with a warning, and a detachment without one. */
+  private static boolean awaitsWatch(ImportProgressOrBuilder progress) {
+    return !progress.getSourceWatched() && !progress.getSourceWarning().isEmpty();
+  }
+
+  private boolean hasUnfencedTable() {
+    return !source.listUnfencedTables(description).isEmpty();
   }
 
   /** Blocks until every fence is closed, and repeats the cleanup that the source has also lost. */
   void closeFences() throws InterruptedException {
+    if (hasUnfencedTable()) {
+      source.requireOwner(owner);
+      registry.recordLostFences(importName, owner.bucketCount());
+      LOG.warn("The source has lost the fence's triggers. Installing them again");
+      // A restored event trigger would refuse the installation.
+      source.removeFeed(owner);
+      source.reinstallFence(owner, description);
+    }
+    Set<Integer> openBuckets = fence.readOpenFences(owner).orElse(Map.of()).keySet();
     if (!openBuckets.isEmpty()) {
       registry.recordLostFences(importName, openBuckets.size());
       LOG.warn(
@@ -84,6 +117,12 @@ final class LostFences {
         buckets.getEnvironment().sleepFor(RETRY_DELAY);
       }
     }
+    registry.updateProgress(
+        importName,
+        progress ->
+            progress
+                .setSourceWatched(progress.getSourceWatched() || awaitsWatch(progress))
+                .clearSourceWarning());
     source.removeFeed(owner);
     if (!source.restoreTables(owner)) {
       LOG.warn("The tables may still have REPLICA IDENTITY FULL; pinlog import start restores it");

@@ -1,5 +1,6 @@
 package io.pinlog.importer;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
@@ -10,10 +11,12 @@ import io.pinlog.api.v1.ClusterResponse;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.ImportCommand;
 import io.pinlog.api.v1.LedGroup;
+import io.pinlog.api.v1.MetadataEntry;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SlotRange;
+import io.pinlog.client.internal.MetadataClient;
 import io.pinlog.core.GroupStateMachine;
 import io.pinlog.core.history.keyvalue.InMemoryHistoryStore;
 import io.pinlog.core.metadata.MetadataStateMachine;
@@ -68,6 +71,17 @@ final class InMemoryCluster implements RequestExecutor, AutoCloseable {
   /** A group never returns to a lower level once it has applied a command. */
   void setFeatureLevel(int level) {
     CompletableFuture.runAsync(() -> map.setFeatureLevel(level), thread).join();
+  }
+
+  /** Takes a new cluster ID and records the previous one, as a restore or a promotion does. */
+  void becomeRestoredCluster() {
+    MetadataEntry origin =
+        MetadataEntry.newBuilder()
+            .setKey(Protocol.RESTORE_ORIGIN_KEY_PREFIX + getClusterId())
+            .setValue(ByteString.copyFromUtf8("backup"))
+            .build();
+    new MetadataClient(this).writeUnlessChanged(List.of(origin)).join();
+    CompletableFuture.runAsync(() -> map.setClusterId(UUID.randomUUID().toString()), thread).join();
   }
 
   String getClusterId() {

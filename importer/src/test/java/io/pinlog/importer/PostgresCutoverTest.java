@@ -201,7 +201,7 @@ final class PostgresCutoverTest extends PostgresTestBase {
         List.of(BucketState.newBuilder().setBucket(3).setAttempt(2).build());
     try (ChangeSource source = ChangeSources.createSource(readConfiguration().mapping())) {
       Fence.Automatic fence = (Fence.Automatic) source.getFence();
-      SourceOwner owner = new SourceOwner(cluster.getClusterId(), 256);
+      SourceOwner owner = new SourceOwner(cluster.getClusterId(), 256, /* generation= */ 0);
       fence.reopenBuckets(owner, firstAttempt);
       fence.closeBuckets(owner, firstAttempt);
       assertThat(queryLong("SELECT count(*) FROM pinlog_test.fence WHERE closed")).isZero();
@@ -220,7 +220,7 @@ final class PostgresCutoverTest extends PostgresTestBase {
             .toList();
     try (ChangeSource source = ChangeSources.createSource(readConfiguration().mapping())) {
       Fence.Automatic fence = (Fence.Automatic) source.getFence();
-      SourceOwner owner = new SourceOwner(cluster.getClusterId(), 256);
+      SourceOwner owner = new SourceOwner(cluster.getClusterId(), 256, /* generation= */ 0);
       fence.closeBuckets(owner, attempts);
       // Each transaction takes 50 ms, like a commit on a busy disk.
       executeSql(

@@ -352,8 +352,10 @@ final class PostgresDurabilityTest extends PostgresTestBase {
     assertThat(queryLong(CLOSED_FENCE_COUNT)).isEqualTo(4);
 
     executeSql("DROP SCHEMA pinlog_test CASCADE");
-    assertFails(ErrorCode.CONFLICT, "is completed", this::resynchronizeImport);
     startImporter().awaitExit();
+    assertThat(queryLong("SELECT count(to_regnamespace('pinlog_test'))")).isZero();
+    resynchronizeImport();
+    assertThat(queryLong(CLOSED_FENCE_COUNT)).isEqualTo(256);
   }
 
   @ParameterizedTest

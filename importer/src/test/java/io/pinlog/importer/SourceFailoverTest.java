@@ -4,12 +4,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.reflect.Reflection;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.client.Futures;
 import io.pinlog.importer.cutover.FenceWatchdog;
+import io.pinlog.importer.environment.ImportEnvironment;
+import io.pinlog.importer.environment.SystemImportEnvironment;
+import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.state.ImportRegistry;
 import io.pinlog.local.cluster.Processes;
 import io.pinlog.local.postgres.LocalPostgres;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -106,6 +113,168 @@ final class SourceFailoverTest extends PostgresTestBase {
 
       awaitWait("standby 'replica");
       assertThat(administrator.getStatus().liveBucketCount()).isZero();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resynchronizationAfterAFailoverForgetsOnlyThePromotedStandby(boolean hasSlot)
+      throws Exception {
+    try (LocalPostgres standby = startStandby(hasSlot)) {
+      startStreaming().stopImporter();
+      ImportRegistry registry = new ImportRegistry(cluster);
+      assertThat(registry.getProgress("test").getStandbysList()).hasSize(1);
+      registry.updateProgress("test", progress -> progress.addStandbys("second@10.0.0.2"));
+      awaitCondition(
+          "(SELECT flush_lsn >= pg_current_wal_flush_lsn() FROM pg_stat_replication WHERE application_name = 'replica')");
+      try (Connection promoted = standby.openConnection()) {
+        executeSql(promoted, "SELECT pg_promote()");
+      }
+      editConfiguration(server.getJdbcUrl("legacy"), standby.getJdbcUrl("legacy"));
+
+      resynchronizeImport();
+
+      assertThat(registry.getProgress("test").getStandbysList()).containsExactly("second@10.0.0.2");
+      RunningImporter importer = startImporter();
+      administrator.requestCutover(256);
+      awaitWait("standby 'second");
+      importer.stopImporter();
+    }
+  }
+
+  @Test
+  void resynchronizationRecordsTheConnectedStandbys() throws Exception {
+    startStreaming().stopImporter();
+    try (LocalPostgres _ = startStandby(/* hasSlot= */ true)) {
+      resynchronizeImport();
+    }
+    assertThat(new ImportRegistry(cluster).getProgress("test").getStandbysList())
+        .containsExactly("replica");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ALTER TABLE claims DISABLE TRIGGER ALL",
+        "DROP TRIGGER pinlog_test_fence ON claims; DROP TABLE items; CREATE TABLE items (id int PRIMARY KEY, claim_id bigint, note text); INSERT INTO items SELECT id, id, 'initial' FROM generate_series(1, 200) id",
+        "CREATE TABLE copy (LIKE claims INCLUDING ALL); INSERT INTO copy TABLE claims; ALTER TABLE claims RENAME TO previous; ALTER TABLE copy RENAME TO claims",
+        "DROP SCHEMA pinlog_test CASCADE"
+      })
+  void lostTriggerIsReportedAndInstalledAgain(String sql) throws Exception {
+    RunningImporter importer = startStreaming();
+    administrator.requestCutover(256);
+    importer.awaitExit();
+    executeSql(sql);
+
+    try (FenceWatchdog _ = startWatchdog()) {
+      ImportStatus status = administrator.awaitStatus(current -> current.sourceWarning() != null);
+      assertThat(status.sourceWarning()).contains("public.claims", "pinlog import resync");
+      assertThat(status.lostFenceCount()).isEqualTo(256);
+      assertThat(status.verified()).isFalse();
+    }
+    resynchronizeImport();
+
+    assertSqlState("PL001", () -> executeSql(formatUpdate(7, "unfenced")));
+    assertSqlState("PL001", () -> executeSql("DELETE FROM items WHERE id = 8"));
+    assertThat(administrator.getStatus().verified()).isTrue();
+    assertThat(queryLong("SELECT count(*) FROM pg_publication")).isZero();
+    assertThat(queryLong("SELECT count(*) FROM pg_class WHERE relreplident = 'f'")).isZero();
+    assertFails(ErrorCode.CONFLICT, "is completed", this::resynchronizeImport);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void descendantClusterClosesTheFencesOfACompletedImport(boolean isWatched) throws Exception {
+    RunningImporter importer = startStreaming();
+    createSnapshot();
+    administrator.requestCutover(256);
+    importer.awaitExit();
+    cluster.becomeRestoredCluster();
+    restoreSnapshot();
+
+    if (isWatched) {
+      try (FenceWatchdog _ = startWatchdog()) {
+        ImportStatus status =
+            administrator.awaitStatus(
+                current ->
+                    current.lostFenceCount() > 0
+                        || String.valueOf(current.sourceWarning()).contains("lacks"));
+        assertThat(status.lostFenceCount()).isEqualTo(256);
+        awaitCondition(CLOSED_FENCE_COUNT + " = 256");
+      }
+    } else {
+      new ImportRegistry(cluster)
+          .updateProgress(
+              "test", progress -> progress.clearSourceWatched().setSourceWarning("restored"));
+      assertThat(administrator.getStatus().sourceWarning()).isEqualTo("restored");
+    }
+    resynchronizeImport();
+
+    assertThat(queryLong("SELECT " + CLOSED_FENCE_COUNT)).isEqualTo(256);
+    assertThat(administrator.getStatus().sourceWatched()).isTrue();
+    assertThat(administrator.getStatus().verified()).isTrue();
+  }
+
+  /** Pauses the command before each of its statements that remove or install something. */
+  @ParameterizedTest
+  @CsvSource({"abandon, removeFeed", "abandon, removeFence", "resync, removeFeed"})
+  void pausedCommandLeavesTheNextGenerationUnchanged(String command, String method)
+      throws Exception {
+    startStreaming().stopImporter();
+    CompletableFuture<Boolean> paused = new CompletableFuture<>();
+    CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+    ImportEnvironment environment =
+        createPausingEnvironment(
+            method,
+            () -> {
+              paused.complete(true);
+              resumed.join();
+            });
+    ImportPlanner planner = new ImportPlanner(environment, cluster, readConfiguration());
+    CompletableFuture<Void> stale =
+        CompletableFuture.runAsync(
+            command.equals("abandon")
+                ? new ImportAdministrator(environment, cluster, "test")::abandonImport
+                : planner::resynchronizeImport,
+            Thread::startVirtualThread);
+    paused.get();
+    resynchronizeImport();
+    RunningImporter importer = startStreaming();
+    administrator.cutOverBuckets(4, _ -> {});
+
+    resumed.complete(true);
+
+    assertFails(ErrorCode.CONFLICT, "expected generation 0", () -> Futures.await(stale));
+    int claim = findClaim(bucket -> bucket < 4);
+    assertSqlState("PL001", () -> executeSql(formatUpdate(claim, "unfenced")));
+    assertThat(administrator.cutOverImport(_ -> {}).verified()).isTrue();
+    importer.awaitExit();
+  }
+
+  private static ImportEnvironment createPausingEnvironment(String sourceMethod, Runnable pause) {
+    return Reflection.newProxy(
+        ImportEnvironment.class,
+        (_, factory, factoryArguments) -> {
+          Object result = invokeMethod(factory, SystemImportEnvironment.INSTANCE, factoryArguments);
+          return result instanceof ChangeSource source
+              ? Reflection.newProxy(
+                  ChangeSource.class,
+                  (_, method, arguments) -> {
+                    if (method.getName().equals(sourceMethod)) {
+                      pause.run();
+                    }
+                    return invokeMethod(method, source, arguments);
+                  })
+              : result;
+        });
+  }
+
+  private static Object invokeMethod(Method method, Object target, Object[] arguments)
+      throws Throwable {
+    try {
+      return method.invoke(target, arguments);
+    } catch (InvocationTargetException e) {
+      throw e.getCause();
     }
   }
 
@@ -278,7 +447,8 @@ final class SourceFailoverTest extends PostgresTestBase {
       administrator.rollBackCutover();
       administrator.requestCutover(256);
       importer.awaitExit();
-      executeSql("DROP SCHEMA pinlog_test CASCADE");
+      // No table takes writes, so only a false report of the rollback could count a lost fence.
+      executeSql("DROP SCHEMA pinlog_test CASCADE; DROP TABLE claims, items");
       ImportStatus status =
           administrator.awaitStatus(
               current -> String.valueOf(current.sourceWarning()).contains("lacks"));

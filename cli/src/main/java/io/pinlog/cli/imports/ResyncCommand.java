@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "resync",
     description =
-        "Start an import over after a gap or an abandonment. The next importer retracts the rows of every bucket that is not live, and copies them again. For a completed import, close the fences that a failover of its source has lost.")
+        "Start an import over after a gap or an abandonment. The next importer retracts the rows of every bucket that is not live, and copies them again. For a completed import, close the fences and install the triggers that its source has lost.")
 final class ResyncCommand extends ClientCommand {
   @Parameters(paramLabel = "CONFIG", description = "The import's YAML configuration file.")
   private Path configurationFile = Path.of("");

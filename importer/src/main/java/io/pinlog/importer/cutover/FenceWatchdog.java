@@ -194,7 +194,7 @@ public final class FenceWatchdog implements AutoCloseable {
         new AttemptResolver(
                 new BucketClient(SystemImportEnvironment.INSTANCE, executor, namespace),
                 source.getFence(),
-                new SourceOwner(clusterId.get(), namespace.getBucketCount()))
+                new SourceOwner(clusterId.get(), namespace))
             .resolveAttempts(expired);
       }
       lastWarning = "";

@@ -161,7 +161,7 @@ public final class SourceProber implements AutoCloseable {
             .setConfigurationChecksum(computeConfigurationChecksum(namespace));
     try (ChangeSource source = ChangeSources.createSource(namespace)) {
       ((Fence.Automatic) source.getFence())
-          .reopenBuckets(new SourceOwner(clusterId.get(), namespace.getBucketCount()), List.of());
+          .reopenBuckets(new SourceOwner(clusterId.get(), namespace), List.of());
       return new ProbeResult(probe.build(), System.nanoTime() + SUCCESS_VALIDITY.toNanos());
     } catch (PinlogException e) {
       probe.setError(e.getFailure().getMessage()).setTimeMs(System.currentTimeMillis());

@@ -4,9 +4,11 @@ import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.ImportPhase;
 import io.pinlog.api.v1.ImportProgress;
+import io.pinlog.api.v1.SourceDescription;
 import io.pinlog.importer.connector.ChangeSources;
 import io.pinlog.importer.environment.SystemImportEnvironment;
 import io.pinlog.importer.source.ChangeSource;
@@ -47,26 +49,64 @@ final class SourceWatcher {
       return !Imports.hasEnded(progress);
     }
     // Unlike a partition's copy, this one has the URL of the last import start or resync.
-    ImportNamespace namespace = registry.getDefinition(importName).getNamespace();
+    ImportDefinition definition = registry.getDefinition(importName);
+    ImportNamespace namespace = definition.getNamespace();
     String warning;
     try (ChangeSource source = ChangeSources.createSource(namespace)) {
-      warning =
-          closeLostFences(
-              new BucketClient(SystemImportEnvironment.INSTANCE, executor, namespace),
-              (Fence.Automatic) source.getFence());
+      BucketClient buckets =
+          new BucketClient(SystemImportEnvironment.INSTANCE, executor, namespace);
+      Fence.Automatic fence = (Fence.Automatic) source.getFence();
+      SourceOwner owner =
+          progress.getPhase() == ImportPhase.IMPORT_PHASE_COMPLETED
+              ? buckets.readCompletedOwner(fence)
+              : buckets.readSourceOwner();
+      String fenceWarning = closeLostFences(buckets, fence, owner);
+      warning = checkTriggers(buckets, source, definition.getSource()).orElse(fenceWarning);
     } catch (PinlogException e) {
       warning = e.getFailure().getMessage();
     }
     if (!warning.equals(progress.getSourceWarning())) {
       String current = warning;
-      registry.updateProgress(importName, builder -> builder.setSourceWarning(current));
+      registry.updateProgress(
+          importName,
+          builder -> {
+            if (builder.getSourceWatched()) {
+              builder.setSourceWarning(current);
+            }
+          });
     }
     return true;
   }
 
+  /**
+   * Counts every live bucket as lost if a table lacks its trigger, and returns the warning. The
+   * installation locks the tables, so it is left to the operator.
+   */
+  private Optional<String> checkTriggers(
+      BucketClient buckets, ChangeSource source, SourceDescription description) {
+    if (source.listUnfencedTables(description).isEmpty()) {
+      return Optional.empty();
+    }
+    int liveCount =
+        (int)
+            buckets.listBuckets().stream()
+                .filter(state -> Imports.isLive(state.getPhase()))
+                .count();
+    // The triggers precede every live bucket, so only a read that follows the buckets' is a loss.
+    List<String> tables = source.listUnfencedTables(description);
+    if (liveCount == 0 || tables.isEmpty()) {
+      return Optional.empty();
+    }
+    if (registry.getProgress(importName).getLostFenceCount() < liveCount) {
+      registry.recordLostFences(importName, liveCount);
+    }
+    return Optional.of(
+        "table %s lacks the fence's trigger, so it accepts legacy writes; pinlog import resync installs it again"
+            .formatted(tables.getFirst()));
+  }
+
   /** Returns why some fence may be open, or an empty text. */
-  private String closeLostFences(BucketClient buckets, Fence.Automatic fence) {
-    SourceOwner owner = buckets.readSourceOwner();
+  private String closeLostFences(BucketClient buckets, Fence.Automatic fence, SourceOwner owner) {
     Optional<Map<Integer, Long>> openFences = fence.readOpenFences(owner);
     if (openFences.isEmpty()) {
       return "the source lacks the import's schema, so it accepts legacy writes";

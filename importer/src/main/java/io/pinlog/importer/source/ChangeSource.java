@@ -75,9 +75,34 @@ public interface ChangeSource extends AutoCloseable {
 
   /**
    * Throws {@code CONFLICT} if the source's feed and fence belong to another import than that of
-   * {@code owner}. So does every method with this parameter, without changing the source.
+   * {@code owner}, or to a later generation. So does every method with this parameter that changes
+   * the source, in the transaction of its change.
    */
   default void requireOwner(SourceOwner owner) {}
+
+  /**
+   * Makes the source refuse the commands of earlier generations. Follows the registration of the
+   * generation, so that a resynchronization that fails before it can still be abandoned.
+   */
+  default void recordGeneration(SourceOwner owner) {}
+
+  /**
+   * Returns the standbys that a cutover of the generation {@code next} must await.
+   *
+   * @param knownStandbys those of the generation {@code previous}
+   */
+  default List<String> listStandbys(
+      SourceDescription previous, SourceDescription next, List<String> knownStandbys) {
+    return List.of();
+  }
+
+  /** Names the existing tables and partitions whose writes do not pass through the fence. */
+  default List<String> listUnfencedTables(SourceDescription description) {
+    return List.of();
+  }
+
+  /** Installs what a completed import's fence lacks, without a feed. Closes no bucket. */
+  default void reinstallFence(SourceOwner owner, SourceDescription description) {}
 
   /** Returns whether the source has objects of {@code owner} that {@link #removeFeed} removes. */
   default boolean hasFeed(SourceOwner owner) {

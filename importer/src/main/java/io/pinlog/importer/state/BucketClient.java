@@ -3,6 +3,7 @@ package io.pinlog.importer.state;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Imports;
+import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.Empty;
@@ -16,8 +17,10 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
+import io.pinlog.client.internal.MetadataClient;
 import io.pinlog.client.internal.Partitions;
 import io.pinlog.importer.environment.ImportEnvironment;
+import io.pinlog.importer.source.Fence;
 import io.pinlog.importer.source.SourceOwner;
 import java.util.HashMap;
 import java.util.List;
@@ -73,8 +76,23 @@ public final class BucketClient {
   /** Blocks. A restored cluster has its own ID, and so does not own the original's source. */
   public SourceOwner readSourceOwner() {
     return new SourceOwner(
-        Futures.await(new ClusterClient(executor).getClusterMap()).getClusterId(),
-        namespace.getBucketCount());
+        Futures.await(new ClusterClient(executor).getClusterMap()).getClusterId(), namespace);
+  }
+
+  /**
+   * Like {@link #readSourceOwner}, for a completed import. Its fences never reopen, so a restored
+   * or promoted cluster may close them in the name of the origin that {@code fence} belongs to.
+   */
+  public SourceOwner readCompletedOwner(Fence fence) {
+    String prefix = Protocol.RESTORE_ORIGIN_KEY_PREFIX;
+    return Futures.await(new MetadataClient(executor).listEntries(prefix)).stream()
+        .map(entry -> new SourceOwner(entry.getKey().substring(prefix.length()), namespace))
+        .filter(
+            origin ->
+                fence instanceof Fence.Automatic automatic
+                    && automatic.readOpenFences(origin).isPresent())
+        .findFirst()
+        .orElseGet(this::readSourceOwner);
   }
 
   public CompletableFuture<ImportResponse> sendCommand(int bucket, ImportCommand.Builder command) {

@@ -137,6 +137,17 @@ final class Catalog {
         sqlName);
   }
 
+  /** Finds the table by its name, because a restore or a migration tool may have replaced it. */
+  static List<String> listUnfencedTables(
+      Database.Session session, String sqlName, String objectName) {
+    return session.queryTexts(
+        "SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_class c WHERE relkind = 'r' AND oid IN "
+            + TABLE_TREE_SQL
+            + " AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = ? AND tgenabled = 'A') ORDER BY oid",
+        sqlName,
+        objectName + "_fence");
+  }
+
   /** Omits generated columns, which the feed does not carry. */
   static List<SourceColumn> listColumns(Database.Session session, String sqlName) {
     return session.queryRows(

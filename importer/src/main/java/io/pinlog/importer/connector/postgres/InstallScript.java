@@ -8,6 +8,7 @@ import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.SourceTable;
 import io.pinlog.importer.source.StreamKeys;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.StringJoiner;
 
@@ -18,41 +19,82 @@ final class InstallScript {
   private InstallScript() {}
 
   /**
+   * The import that a script acts for.
+   *
+   * @param comment the schema's comment, which identifies the import
+   */
+  record Owner(String comment, int bucketCount, int generation) {}
+
+  /**
    * Returns the installation script, which is one transaction.
    *
    * @param name the name of the import's schema, publication and slot, which needs no quoting
-   * @param owner the schema's comment, which identifies the import
    */
   static String generateSql(
       Database.Session session,
       Preconditions preconditions,
       String name,
-      String owner,
-      String streamPrefix,
-      int bucketCount) {
+      Owner owner,
+      String streamPrefix) {
+    StringJoiner sql = startFenceSql(session, preconditions.getTables(), name, owner, streamPrefix);
+    // From version 18, a table is not updatable unless its whole replica identity is published.
+    sql.add(
+        "CREATE PUBLICATION %s FOR TABLE %s%s;"
+            .formatted(
+                name,
+                formatNames(preconditions.getTables()),
+                session.queryLong("SHOW server_version_num") >= 180000
+                    ? " WITH (publish_generated_columns = stored)"
+                    : ""));
+    sql.add(renderIdentityTemplate("set-identity.sql", name, owner)).add(generateTrackingSql(name));
+    if (preconditions.isSuperuser()) {
+      String conflictsSql =
+          SqlTemplates.renderPublicationConflicts(
+              name, "(SELECT tgrelid FROM pg_trigger WHERE tgname = '" + name + "_fence')");
+      sql.add(
+          renderTemplate(
+              "ddl-guard.sql", Map.of("name", name, "publication_conflicts", conflictsSql)));
+    }
+    return sql.toString();
+  }
+
+  /** Like {@link #generateSql}, without what only the feed needs. Skips the dropped tables. */
+  static String generateFenceSql(
+      Database.Session session,
+      List<SourceTable> tables,
+      String name,
+      Owner owner,
+      String streamPrefix) {
+    return startFenceSql(session, tables, name, owner, streamPrefix)
+        .add(generateTrackingSql(name))
+        .toString();
+  }
+
+  private static StringJoiner startFenceSql(
+      Database.Session session,
+      List<SourceTable> tables,
+      String name,
+      Owner owner,
+      String streamPrefix) {
+    List<SourceTable> existingTables =
+        tables.stream()
+            .filter(table -> !Catalog.listTableTree(session, table.getSqlName()).isEmpty())
+            .toList();
     Map<String, String> values = new HashMap<>();
     values.put("name", name);
-    values.put("owner", Database.quoteLiteral(owner));
+    values.put("owner", Database.quoteLiteral(owner.comment()));
     values.put("lock_class", formatLockClass(name));
-    values.put("bucket_count", Integer.toString(bucketCount));
+    values.put("bucket_count", Integer.toString(owner.bucketCount()));
     values.put(
         "max_id_length",
         Integer.toString(StreamIds.getType(streamPrefix).length() + 1 + Protocol.MAX_KEY_LENGTH));
-    values.put(
-        "tables",
-        preconditions.getTables().stream().map(SourceTable::getSqlName).collect(joining(", ")));
-    // From version 18, a table is not updatable unless its whole replica identity is published.
-    values.put(
-        "publication_options",
-        session.queryLong("SHOW server_version_num") >= 180000
-            ? " WITH (publish_generated_columns = stored)"
-            : "");
+    values.put("tables", formatNames(existingTables));
     StringJoiner sql =
         new StringJoiner("\n", generateBeginSql(name, owner), "COMMIT;\n")
             .add(renderTemplate("fence.sql", values));
-    for (SourceTable table : preconditions.getTables()) {
+    for (SourceTable table : existingTables) {
       values.put("table", table.getSqlName());
-      values.put("table_index", Integer.toString(preconditions.getTables().indexOf(table)));
+      values.put("table_index", Integer.toString(tables.indexOf(table)));
       values.put("old_stream_id", formatStreamId(streamPrefix, table, "OLD"));
       values.put("new_stream_id", formatStreamId(streamPrefix, table, "NEW"));
       // A literal, because a column name or the prefix could end a dollar-quoted string.
@@ -63,15 +105,27 @@ final class InstallScript {
         sql.add(renderTemplate("relation.sql", values));
       }
     }
-    sql.add(renderIdentityTemplate("set-identity.sql", name, owner)).add(generateTrackingSql(name));
-    if (preconditions.isSuperuser()) {
-      values.put(
-          "publication_conflicts",
-          SqlTemplates.renderPublicationConflicts(
-              name, "(SELECT tgrelid FROM pg_trigger WHERE tgname = '" + name + "_fence')"));
-      sql.add(renderTemplate("ddl-guard.sql", values));
-    }
-    return sql.toString();
+    return sql;
+  }
+
+  private static String formatNames(List<SourceTable> tables) {
+    return tables.stream().map(SourceTable::getSqlName).collect(joining(", "));
+  }
+
+  /**
+   * Returns a transaction that records the owner's generation. The schema's comment cannot hold it,
+   * because earlier releases compare that, and a new table would stop the subscribers of a
+   * publication FOR ALL TABLES.
+   */
+  static String generateGenerationSql(String name, Owner owner) {
+    return generateBeginSql(name, owner)
+        + "DO $$ BEGIN IF to_regclass('%1$s.fence') IS NOT NULL AND %2$s < %3$d THEN COMMENT ON TABLE %1$s.fence IS 'Generation %3$d'; END IF; END $$; COMMIT"
+            .formatted(name, formatRecordedGeneration(name), owner.generation());
+  }
+
+  private static String formatRecordedGeneration(String name) {
+    return "coalesce(substring(obj_description(to_regclass('%s.fence'), 'pg_class') FROM '^Generation ([0-9]+)')::integer, 0)"
+        .formatted(name);
   }
 
   /** Returns the part of the installation that an import of release 0.1.0 lacks. */
@@ -86,23 +140,30 @@ final class InstallScript {
   }
 
   /** Returns a statement that restores the replica identities. It commits after each table. */
-  static String generateRestoreSql(String name, String owner) {
+  static String generateRestoreSql(String name, Owner owner) {
     return renderIdentityTemplate("restore-identity.sql", name, owner);
   }
 
-  /** Returns the start of a transaction that fails if the objects belong to another owner. */
-  static String generateBeginSql(String name, String owner) {
+  /**
+   * Returns the start of a transaction that fails if the objects belong to another owner, or to a
+   * later generation.
+   */
+  static String generateBeginSql(String name, Owner owner) {
     return "BEGIN;\nDO $$ BEGIN\n" + renderOwnerCheck(name, owner) + "END $$;\n";
   }
 
-  private static String renderOwnerCheck(String name, String owner) {
+  private static String renderOwnerCheck(String name, Owner owner) {
     return renderTemplate(
         "owner-check.sql",
         Map.of(
             "name",
             name,
             "owner",
-            Database.quoteLiteral(owner),
+            Database.quoteLiteral(owner.comment()),
+            "generation",
+            Integer.toString(owner.generation()),
+            "recorded_generation",
+            formatRecordedGeneration(name),
             "lock_class",
             formatLockClass(name)));
   }
@@ -111,7 +172,7 @@ final class InstallScript {
     return Integer.toString(name.hashCode() & Integer.MAX_VALUE);
   }
 
-  private static String renderIdentityTemplate(String resourceName, String name, String owner) {
+  private static String renderIdentityTemplate(String resourceName, String name, Owner owner) {
     return renderTemplate(
         resourceName,
         Map.of(

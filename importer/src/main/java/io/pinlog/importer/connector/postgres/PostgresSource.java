@@ -24,6 +24,8 @@ import io.pinlog.importer.source.SourceSetup;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.TreeSet;
 import org.postgresql.replication.LogSequenceNumber;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -201,6 +203,47 @@ public final class PostgresSource implements ChangeSource {
   }
 
   @Override
+  public void recordGeneration(SourceOwner owner) {
+    if (owner.generation() > 0) {
+      session.executeScript(
+          InstallScript.generateGenerationSql(objectName, createScriptOwner(owner)));
+    }
+  }
+
+  @Override
+  public List<String> listStandbys(
+      SourceDescription previous, SourceDescription next, List<String> knownStandbys) {
+    Set<String> standbys = new TreeSet<>();
+    if (ReplicationSlot.isSameSystem(previous.getIdentity(), next.getIdentity())) {
+      standbys.addAll(knownStandbys);
+      if (!previous.getIdentity().equals(next.getIdentity())) {
+        Standbys.findOwnName(session, knownStandbys).ifPresent(standbys::remove);
+      }
+    }
+    standbys.addAll(new Standbys(session).listConnectedStandbys());
+    return List.copyOf(standbys);
+  }
+
+  @Override
+  public List<String> listUnfencedTables(SourceDescription description) {
+    return description.getTablesList().stream()
+        .flatMap(
+            table -> Catalog.listUnfencedTables(session, table.getSqlName(), objectName).stream())
+        .toList();
+  }
+
+  @Override
+  public void reinstallFence(SourceOwner owner, SourceDescription description) {
+    executeLockingScript(
+        InstallScript.generateFenceSql(
+            session,
+            description.getTablesList(),
+            objectName,
+            createScriptOwner(owner),
+            mapping.streamPrefix()));
+  }
+
+  @Override
   public boolean hasFeed(SourceOwner owner) {
     return fence.readOpenFences(owner).isPresent() && (hasPublication() || slot.isPresent());
   }
@@ -229,7 +272,7 @@ public final class PostgresSource implements ChangeSource {
   @Override
   public boolean restoreTables(SourceOwner owner) {
     try {
-      session.executeScript(InstallScript.generateRestoreSql(objectName, describeOwner(owner)));
+      session.executeScript(InstallScript.generateRestoreSql(objectName, createScriptOwner(owner)));
       return true;
     } catch (PinlogException e) {
       if (Database.isLockContention(e)) {
@@ -241,7 +284,7 @@ public final class PostgresSource implements ChangeSource {
 
   @Override
   public void removeFence(SourceOwner owner) {
-    executeLockingScript(InstallScript.generateRestoreSql(objectName, describeOwner(owner)));
+    executeLockingScript(InstallScript.generateRestoreSql(objectName, createScriptOwner(owner)));
     executeLockingScript(
         wrapInOwnerCheck(
             owner,
@@ -254,7 +297,9 @@ public final class PostgresSource implements ChangeSource {
   }
 
   private String wrapInOwnerCheck(SourceOwner owner, String statements) {
-    return InstallScript.generateBeginSql(objectName, describeOwner(owner)) + statements + "COMMIT";
+    return InstallScript.generateBeginSql(objectName, createScriptOwner(owner))
+        + statements
+        + "COMMIT";
   }
 
   private void installTrackingIfAbsent() {
@@ -291,9 +336,8 @@ public final class PostgresSource implements ChangeSource {
         session,
         preconditions,
         objectName,
-        describeOwner(setup.getOwner()),
-        mapping.streamPrefix(),
-        setup.bucketCount());
+        createScriptOwner(setup.getOwner()),
+        mapping.streamPrefix());
   }
 
   /** Throws if the objects belong to another import, whose slot this one must not consume. */
@@ -314,6 +358,10 @@ public final class PostgresSource implements ChangeSource {
   private boolean hasPublication() {
     return session.queryLong("SELECT count(*) FROM pg_publication WHERE pubname = ?", objectName)
         > 0;
+  }
+
+  private InstallScript.Owner createScriptOwner(SourceOwner owner) {
+    return new InstallScript.Owner(describeOwner(owner), owner.bucketCount(), owner.generation());
   }
 
   private String describeOwner(SourceOwner owner) {

@@ -81,6 +81,11 @@ final class ReplicationSlot {
         .getFirst();
   }
 
+  /** A promotion changes a server's timeline, but not its system identifier. */
+  static boolean isSameSystem(String firstIdentity, String secondIdentity) {
+    return firstIdentity.regionMatches(0, secondIdentity, 0, secondIdentity.indexOf(',') + 1);
+  }
+
   void requireSameServer(ImportDefinition definition, String identity) {
     if (!identity.equals(definition.getSource().getIdentity())) {
       throw createGapError(

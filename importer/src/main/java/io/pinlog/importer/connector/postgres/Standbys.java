@@ -38,6 +38,20 @@ final class Standbys {
       WHERE slot_type = 'physical' AND (restart_lsn IS NOT NULL OR wal_status = 'lost')
       """;
 
+  /**
+   * The slot, application name and address with which this server followed its former primary. A
+   * promotion keeps the settings. Only a role with pg_read_all_settings sees primary_conninfo.
+   */
+  private static final String OWN_NAMES_SQL =
+      """
+      SELECT current_setting('primary_slot_name'),
+        (SELECT coalesce(substring(setting FROM '\\mapplication_name *= *''([^'']*)'''),
+            substring(setting FROM '\\mapplication_name *= *([^ &]+)'),
+            nullif(current_setting('cluster_name'), ''), 'walreceiver')
+          FROM pg_settings WHERE name = 'primary_conninfo' AND setting <> ''),
+        host(inet_server_addr())
+      """;
+
   /** These programs stream WAL, but cannot be promoted. */
   private static final Set<String> BACKUP_PROGRAMS =
       Set.of("pg_basebackup", "pg_receivewal", "barman_receive_wal");
@@ -102,6 +116,29 @@ final class Standbys {
             sender ->
                 sender.hasPermanentSlot() ? requireNonNull(sender.slot()) : sender.formatIdentity())
         .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /**
+   * Returns the entry of {@code knownStandbys} that stands for the promoted server itself. Returns
+   * empty if that is ambiguous, because the wrong entry would let a cutover pass another standby.
+   */
+  static Optional<String> findOwnName(Database.Session session, List<String> knownStandbys) {
+    return session
+        .queryRows(
+            OWN_NAMES_SQL,
+            row -> {
+              String name = row.getString(2);
+              List<String> sameNames =
+                  knownStandbys.stream()
+                      .filter(known -> name != null && (known + "@").startsWith(name + "@"))
+                      .toList();
+              return Stream.concat(
+                      Stream.of(row.getString(1), name + "@" + row.getString(3)),
+                      sameNames.size() == 1 ? sameNames.stream() : Stream.empty())
+                  .filter(knownStandbys::contains)
+                  .findFirst();
+            })
+        .getFirst();
   }
 
   /**

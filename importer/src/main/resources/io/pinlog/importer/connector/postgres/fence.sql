@@ -7,7 +7,6 @@ LOCK TABLE ${tables} IN ACCESS EXCLUSIVE MODE;
 -- A resynchronization runs this script again, and must keep the closed fences.
 CREATE SCHEMA IF NOT EXISTS ${name};
 COMMENT ON SCHEMA ${name} IS ${owner};
-CREATE PUBLICATION ${name} FOR TABLE ${tables}${publication_options};
 
 -- Writers can lock rows of fence, so attempt numbers, which every abort updates, are kept apart.
 CREATE TABLE IF NOT EXISTS ${name}.fence (bucket integer PRIMARY KEY, closed boolean NOT NULL);

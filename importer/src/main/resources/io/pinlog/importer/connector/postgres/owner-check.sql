@@ -6,3 +6,7 @@ THEN
   RAISE EXCEPTION 'Schema ${name} belongs to another import, so the source is left unchanged: expected the comment "%", found "%"',
     ${owner}, obj_description('${name}'::regnamespace, 'pg_namespace') USING ERRCODE = 'PL003';
 END IF;
+IF ${recorded_generation} > ${generation} THEN
+  RAISE EXCEPTION 'The import was resynchronized during this command, so the source is left unchanged: expected generation ${generation}, found %',
+    ${recorded_generation} USING ERRCODE = 'PL003';
+END IF;

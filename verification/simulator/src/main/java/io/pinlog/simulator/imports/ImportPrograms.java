@@ -178,7 +178,9 @@ final class ImportPrograms {
     ImportRegistry registry = new ImportRegistry(process);
     if (registry.findDefinition(IMPORT_NAME).isEmpty()) {
       ChangeSource source = process.createSource(MAPPING);
-      SourceSetup setup = new SourceSetup("", ImportSimulation.BUCKET_COUNT, 1, Exemptions.NONE);
+      SourceSetup setup =
+          new SourceSetup(
+              "", ImportSimulation.BUCKET_COUNT, /* generation= */ 0, 1, Exemptions.NONE);
       source.removeFeed(setup.getOwner());
       registry.createImport(
           ImportDefinition.newBuilder()
