@@ -223,6 +223,7 @@ public final class Release implements AutoCloseable {
   @Override
   public void close() {
     effects.values().forEach(EffectDefinition::closeHandler);
+    effects.values().forEach(EffectDefinition::deregisterDrivers);
   }
 
   /** Returns the abbreviated ID. */

@@ -333,20 +333,26 @@ public final class WorkflowDefinition {
     }
   }
 
+  /** Returns whether some schema version of an event with that name starts a workflow. */
+  public boolean startsOn(String eventName) {
+    return listStartSignalNames().contains(eventName);
+  }
+
+  private List<String> listStartSignalNames() {
+    return eventCodecs.stream()
+        .filter(
+            codec -> startClasses.stream().anyMatch(type -> type.isAssignableFrom(codec.type())))
+        .map(PayloadCodec::name)
+        .toList();
+  }
+
   void checkStartSignal(Payload payload, List<Object> events) {
     if (events.isEmpty()
         || startClasses.stream().noneMatch(type -> type.isInstance(events.get(0)))) {
-      List<String> names =
-          eventCodecs.stream()
-              .filter(
-                  codec ->
-                      startClasses.stream().anyMatch(type -> type.isAssignableFrom(codec.type())))
-              .map(PayloadCodec::name)
-              .toList();
       throw new PinlogException(
           ErrorCode.NOT_FOUND,
           "the workflow does not exist; expected a start signal in %s, found %s"
-              .formatted(names, payload.getType()));
+              .formatted(listStartSignalNames(), payload.getType()));
     }
   }
 

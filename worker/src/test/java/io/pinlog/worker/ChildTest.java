@@ -12,9 +12,12 @@ import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.RetryTaskRequest;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.api.v1.Task;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -288,9 +291,42 @@ class ChildTest extends FamilyTestBase {
     restartWorker();
     assertThat(await(requestCancellation(STREAM, "first", "call refund"))).isEqualTo(accepted);
     await(requestCancellation(STREAM, "second", "note again"));
+    runActions(STREAM, "call later");
+    waitUntil(() -> listTasks(STREAM).getLast().hasAttempts());
 
+    // The refund keeps its backoff, and then its retries.
+    Task refund = listTasks(STREAM).getFirst();
+    assertThat(refund.getAttempts().getFailedCount()).isOne();
+    await(
+        worker.client.retryTask(
+            RetryTaskRequest.newBuilder()
+                .setStreamId(STREAM)
+                .setTaskId(refund.getTaskId())
+                .build()));
     waitUntil(() -> listTasks(STREAM).getFirst().getAttempts().getFailedCount() == 2);
     assertThat(getLog(STREAM)).hasSize(2);
+  }
+
+  @Test
+  void startThatOnlyALaterVersionAcceptsWaitsForThatVersion() {
+    ByteString narrow =
+        AccountReleases.compileRelease(
+            SOURCE.replace("startsOn = Run.class", "startsOn = Noted.class"));
+    var type =
+        StreamTypeDeployment.newBuilder()
+            .addVersions(assignVersion(1, narrow))
+            .addVersions(assignVersion(2, WITHOUT_HANDLERS));
+    partition.deployVersions(assignVersion(1, narrow), assignVersion(2, WITHOUT_HANDLERS));
+    restartWorker();
+    runActions(STREAM, "note parent");
+    partition.deployType(type.clone().setStartVersion(1), narrow);
+    restartWorker();
+
+    runActions(STREAM, "start %s TERMINATE note_running".formatted(CHILD));
+    waitUntil(() -> listTasks(STREAM).stream().anyMatch(Task::hasAttempts));
+    partition.deployType(type.clone().setStartVersion(2), WITHOUT_HANDLERS);
+
+    waitForLog(CHILD, "running");
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.pinlog.engine.task;
 
 import io.pinlog.api.Backoff;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.Traces;
@@ -11,8 +12,8 @@ import io.pinlog.api.v1.HandlerResponse;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Task;
 import io.pinlog.engine.json.Codecs;
-import io.pinlog.engine.json.JsonException;
 import io.pinlog.engine.json.PayloadCodec;
+import io.pinlog.engine.loading.JdbcDrivers;
 import io.pinlog.engine.loading.UserCode;
 import io.pinlog.engine.schema.Converter;
 import io.pinlog.engine.schema.PayloadReader;
@@ -51,6 +52,7 @@ public final class EffectDefinition {
   private final ReentrantLock lock = new ReentrantLock();
 
   private @Nullable EffectHandler<Object, Object> handler;
+  private volatile boolean hasOpened;
 
   public EffectDefinition(Codecs codecs, Class<?> type, Effect policy) {
     this.codecs = codecs;
@@ -206,10 +208,20 @@ public final class EffectDefinition {
       Function<String, Optional<String>> secrets,
       UnaryOperator<String> redactor) {
     HandlerResponse.Builder response = HandlerResponse.newBuilder();
+    Object result;
     try {
-      Optional.ofNullable(callHandler(task, attempt, secrets)).ifPresent(response::setEvent);
+      result = callHandler(task, attempt, secrets);
     } catch (Throwable e) {
-      response.setThrown(describeError(e, redactor));
+      return response.setThrown(describeError(e, redactor)).build();
+    }
+    try {
+      if (result != null) {
+        response.setEvent(encodeResult(result));
+      }
+    } catch (Throwable e) {
+      // The handler has succeeded, so neither a retry nor the failure event may follow.
+      response.setEvent(
+          UnfinishedOutcomes.createInvalidResult(describeError(e, redactor).getMessage()));
     }
     return response.build();
   }
@@ -224,19 +236,24 @@ public final class EffectDefinition {
         .build();
   }
 
-  private @Nullable Payload callHandler(
+  private @Nullable Object callHandler(
       Task task, int attempt, Function<String, Optional<String>> secrets) throws Exception {
     Object request = readRequest(task);
-    Object result;
     try (ClassLoaderScope unused = new ClassLoaderScope(constructor)) {
-      result = openHandler(secrets::apply).runEffect(request, new Attempt(task, attempt, secrets));
+      return openHandler(secrets::apply).runEffect(request, new Attempt(task, attempt, secrets));
     }
-    try {
-      return result == null ? null : codecs.encodeEvent(result);
-    } catch (JsonException e) {
-      throw new NonRetryableException(
-          "Effect " + getName() + " returned an invalid result: " + e.getMessage(), e);
+  }
+
+  /** A larger event could be neither applied nor kept. */
+  private Payload encodeResult(Object result) {
+    Payload event = codecs.encodeEvent(result);
+    if (event.getData().size() > Protocol.MAX_EVENT_BYTES) {
+      throw new PinlogException(
+          ErrorCode.LOGIC_FAILED,
+          "expected at most %d bytes in %s, found %d"
+              .formatted(Protocol.MAX_EVENT_BYTES, event.getType(), event.getData().size()));
     }
+    return event;
   }
 
   /** Uses a handler that is not open, because opening it may be what failed. */
@@ -244,7 +261,7 @@ public final class EffectDefinition {
     return UserCode.callLogic(
             () ->
                 Optional.ofNullable(createHandler().createFailureEvent(readRequest(task), message))
-                    .map(codecs::encodeEvent))
+                    .map(this::encodeResult))
         .orElse(null);
   }
 
@@ -269,6 +286,8 @@ public final class EffectDefinition {
     lock.lockInterruptibly();
     try {
       if (handler == null) {
+        JdbcDrivers.setRegistered(getHandlerClass().getClassLoader(), true);
+        hasOpened = true;
         EffectHandler<Object, Object> created = createHandler();
         created.open(secrets);
         handler = created;
@@ -291,6 +310,13 @@ public final class EffectDefinition {
     } finally {
       handler = null;
       lock.unlock();
+    }
+  }
+
+  /** Call it once all handlers of the release are closed, because they share its drivers. */
+  public void deregisterDrivers() {
+    if (hasOpened) {
+      JdbcDrivers.setRegistered(getHandlerClass().getClassLoader(), false);
     }
   }
 

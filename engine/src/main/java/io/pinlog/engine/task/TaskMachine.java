@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * pending --the attempt fails, and may be repeated-------------> pending, after a backoff
  * pending --it succeeds, is finally refused, or was the last---> finished, by its outcome record
  * pending --the stream cannot apply an effect's event----------> kept
+ * pending --the handler's result is invalid--------------------> kept, with a result that parks
+ * pending --it was the last, and has no failure event----------> failed, until a handler creates one
  * kept    --the stream applies that event; no handler runs-----> finished
  * kept    --an operator discards the result--------------------> pending
  * </pre>
@@ -40,6 +42,7 @@ public final class TaskMachine {
   private final Task task;
   private final int attempt;
   private final TaskHost host;
+  private boolean hasHandlerRun;
 
   private TaskMachine(Task task, int attempt, TaskHost host) {
     this.task = task;
@@ -89,12 +92,15 @@ public final class TaskMachine {
     try {
       handler = host.findHandler();
       HandlerResponse response;
-      if (handler.isRemote() || Leases.isRemote(task)) {
+      if (UnfinishedOutcomes.isFinalFailure(earlier)) {
+        response = createFinalFailure(earlier.getLastFailure().getMessage());
+      } else if (handler.isRemote() || Leases.isRemote(task)) {
         response = advanceRemoteEffect(handler);
       } else if (attempt > 1 && host.isCancellationRequested()) {
         response = createFinalFailure(describeEndOfRetries(earlier));
       } else {
         response = handler.runEffect(attempt).orElse(null);
+        hasHandlerRun = true;
       }
       if (response == null) {
         return new AttemptResult.Skipped();
@@ -105,7 +111,7 @@ public final class TaskMachine {
       } else if (error.getNonRetryable()
           || attempt >= handler.getDefinition().getMaxAttempts()
           || isCancellationRequestedNow()) {
-        event = handler.createFailureEvent(error.getMessage());
+        event = createFailureEvent(handler, error.getMessage());
       } else {
         return failAttempt(
             Failures.createFailure(ErrorCode.LOGIC_FAILED, error.getDescription()),
@@ -128,9 +134,29 @@ public final class TaskMachine {
         });
   }
 
+  /** If the event fails, the attempt still counts, and no other follows. */
+  private Optional<Payload> createFailureEvent(TaskHost.Handler handler, String message)
+      throws InterruptedException {
+    try {
+      return handler.createFailureEvent(message);
+    } catch (PinlogException e) {
+      if (hasHandlerRun) {
+        host.storeAttempts(
+            UnfinishedOutcomes.createFinalFailure(attempt, message, host.getTimeMs()));
+      }
+      throw e;
+    }
+  }
+
   /** The request may have arrived during the attempt. */
   private boolean isCancellationRequestedNow() {
-    return host.isCancellationRequested() || (host.prepareTask() && host.isCancellationRequested());
+    try {
+      return host.isCancellationRequested()
+          || (host.prepareTask() && host.isCancellationRequested());
+    } catch (PinlogException e) {
+      // The attempt must still be stored. The next one checks again before its handler runs.
+      return false;
+    }
   }
 
   /** Returns the final failure, if there is one. The attempts themselves run elsewhere. */
@@ -193,6 +219,15 @@ public final class TaskMachine {
   private AttemptResult finishEffect(
       Optional<Payload> event, Function<Failure, TaskAttempts> keptResultFactory)
       throws InterruptedException {
+    if (event.filter(UnfinishedOutcomes::isInvalidResult).isPresent()) {
+      TaskAttempts kept =
+          keptResultFactory.apply(
+              Failures.createFailure(ErrorCode.LOGIC_FAILED, "The handler's result is invalid"));
+      host.storeAttempts(kept);
+      host.parkStream(
+          UnfinishedOutcomes.describeInvalidResult(task, kept.getFailedCount(), event.get()));
+      return new AttemptResult.Skipped();
+    }
     host.appendResult(
         timeMs -> TaskRecords.createEffectFinished(task, event.orElse(null), timeMs),
         keptResultFactory);

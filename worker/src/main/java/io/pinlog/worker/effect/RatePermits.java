@@ -7,6 +7,7 @@ import io.pinlog.api.v1.EffectName;
 import io.pinlog.api.v1.EffectRateLimit;
 import io.pinlog.api.v1.EffectRequest;
 import io.pinlog.client.Futures;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.ReentrantLock;
 
@@ -20,6 +21,10 @@ public final class RatePermits {
   private final AtomicInteger waiterCount = new AtomicInteger();
   private final ReentrantLock lock = new ReentrantLock(/* fair= */ true);
   private final AtomicInteger permitCount = new AtomicInteger();
+  private volatile CompletableFuture<Boolean> returnedPermit = new CompletableFuture<>();
+
+  /** Guarded by the lock. It stays outstanding if a returned permit ends the wait. */
+  private CompletableFuture<Boolean> request = CompletableFuture.completedFuture(true);
 
   public RatePermits(RequestExecutor executor, EffectName effect) {
     this.executor = executor;
@@ -33,7 +38,7 @@ public final class RatePermits {
       lock.lockInterruptibly();
       try {
         while (permitCount.getAndUpdate(count -> Math.max(0, count - 1)) == 0) {
-          permitCount.set(requestPermits(limit));
+          awaitPermits(limit);
         }
       } finally {
         lock.unlock();
@@ -46,14 +51,41 @@ public final class RatePermits {
     }
   }
 
-  private int requestPermits(EffectRateLimit limit) {
-    var request =
+  /** Passes the permit of an attempt that has not run on to the next waiter, if there is one. */
+  public void returnPermit() {
+    addPermits(1);
+    returnedPermit.complete(true);
+  }
+
+  private void awaitPermits(EffectRateLimit limit) {
+    returnedPermit = new CompletableFuture<>();
+    if (permitCount.get() > 0) {
+      return;
+    }
+    if (request.isDone()) {
+      request = requestPermits(limit);
+    }
+    Futures.await(CompletableFuture.anyOf(request, returnedPermit));
+  }
+
+  /** Permits do not accumulate, because they would start their attempts together. */
+  private void addPermits(int count) {
+    if (waiterCount.get() > 0) {
+      permitCount.accumulateAndGet(count, Math::max);
+    }
+  }
+
+  private CompletableFuture<Boolean> requestPermits(EffectRateLimit limit) {
+    var permits =
         AwaitPermitsRequest.newBuilder().setMaxCount(lock.getQueueLength() + 1).setRateLimit(limit);
-    return Futures.await(
-            executor.execute(
-                EffectRequests.createRequest(
-                    EffectRequest.newBuilder().setEffect(effect).setAwaitPermits(request))))
-        .getEffect()
-        .getPermitCount();
+    return executor
+        .execute(
+            EffectRequests.createRequest(
+                EffectRequest.newBuilder().setEffect(effect).setAwaitPermits(permits)))
+        .thenApply(
+            response -> {
+              addPermits(response.getEffect().getPermitCount());
+              return true;
+            });
   }
 }

@@ -20,9 +20,13 @@ public record EffectInputFactory(
     implements LongFunction<StreamRecord> {
   private static final String OUTDATED_REASON = "OUTDATED_RESULT";
 
-  /** Marks the refusal of a result whose attempt a migration or a rollout has overtaken. */
+  /**
+   * Marks the refusal of a result whose attempt a migration or a rollout has overtaken, if the
+   * serving release cannot read it. A shadow only delays it.
+   */
   static Failure markOvertaken(Failure failure) {
     return failure.getCode() == ErrorCode.UNKNOWN_VERSION
+            && !failure.getReason().equals(ShadowComparison.SHADOW_REFUSAL_REASON)
         ? failure.toBuilder().setReason(OUTDATED_REASON).build()
         : failure;
   }

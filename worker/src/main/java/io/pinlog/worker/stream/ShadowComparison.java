@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides whether the serving release and its shadow agree on a step. */
 final class ShadowComparison {
+  /** The reason of a refusal that only the previous release has caused. */
+  static final String SHADOW_REFUSAL_REASON = "SHADOW_REFUSAL";
+
   private ShadowComparison() {}
 
   /**
@@ -49,9 +52,12 @@ final class ShadowComparison {
 
   static Failure createUnreadableFailure(Failure cause) {
     return Failures.createFailure(
-        ErrorCode.UNKNOWN_VERSION,
-        "The previous release must also execute every step until `pinlog finalize` ends the takeover, but it reported: "
-            + cause.getMessage());
+            ErrorCode.UNKNOWN_VERSION,
+            "The previous release must also execute every step until `pinlog finalize` ends the takeover, but it reported: "
+                + cause.getMessage())
+        .toBuilder()
+        .setReason(SHADOW_REFUSAL_REASON)
+        .build();
   }
 
   private static boolean haveSameOutcome(StepResult first, StepResult second) {

@@ -388,7 +388,9 @@ final class StepBatch {
       }
       throw new ParkingRequiredException(failure, false);
     }
-    return result;
+    return result instanceof StepResult.Refused(Failure refusal)
+        ? new StepResult.Refused(StartRefusals.resolveRefusal(session, input, refusal))
+        : result;
   }
 
   private boolean commitSteps(StepExecution execution, List<Acceptance> acceptances) {

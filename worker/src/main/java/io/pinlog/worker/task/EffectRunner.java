@@ -11,6 +11,7 @@ import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.EffectName;
+import io.pinlog.api.v1.EffectRateLimit;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.HandlerRequest;
 import io.pinlog.api.v1.HandlerResponse;
@@ -182,8 +183,13 @@ public final class EffectRunner {
       HandlerResponse response;
       try (Invocation invocation = new Invocation(release, task, queue)) {
         invocation.acquirePermit(permits.get(definition));
-        if (definition.getMaxAttemptsPerSecond() > 0 && deployment.hasBindingTable()) {
-          invocation.acquireRatePermit(deployment, EffectRequests.getName(task));
+        EffectName effect = EffectRequests.getName(task);
+        EffectRateLimit limit = policies.getPolicy(deployment, effect).rateLimit();
+        if (limit.getAttemptsPerSecond() > 0) {
+          if (invocation.hasWaited && !isRunnable.getAsBoolean()) {
+            return Optional.empty();
+          }
+          invocation.acquireRatePermit(effect, limit);
         }
         invocation.selectProcess();
         if (invocation.hasWaited && !isRunnable.getAsBoolean()) {
@@ -254,6 +260,7 @@ public final class EffectRunner {
     private final List<HandlerPermits> heldPermits = new ArrayList<>(2);
     private String processName;
     private HandlerExecutor.@Nullable Call call;
+    private @Nullable RatePermits heldRatePermit;
     private boolean hasWaited;
 
     Invocation(ByteString release, Task task, TaskQueue queue) {
@@ -268,13 +275,14 @@ public final class EffectRunner {
       heldPermits.add(source);
     }
 
-    void acquireRatePermit(Deployment deployment, EffectName effect) throws InterruptedException {
+    void acquireRatePermit(EffectName effect, EffectRateLimit limit) throws InterruptedException {
       hasWaited = true;
       // The start of the process would release the attempts that it has delayed together.
       executors.getExecutor(processName).loadRelease(release);
-      ratePermits
-          .computeIfAbsent(effect, _ -> new RatePermits(cluster, effect))
-          .acquirePermit(policies.getPolicy(deployment, effect).rateLimit());
+      RatePermits source =
+          ratePermits.computeIfAbsent(effect, _ -> new RatePermits(cluster, effect));
+      source.acquirePermit(limit);
+      heldRatePermit = source;
     }
 
     void selectProcess() throws InterruptedException {
@@ -332,6 +340,9 @@ public final class EffectRunner {
     @Override
     public void close() {
       if (call == null) {
+        if (heldRatePermit != null) {
+          heldRatePermit.returnPermit();
+        }
         heldPermits.forEach(HandlerPermits::releasePermit);
       } else {
         var _ =

@@ -26,6 +26,7 @@ import io.pinlog.engine.task.TaskRecords;
 import io.pinlog.worker.deploy.job.Waits;
 import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.StreamService;
+import io.pinlog.worker.stream.TaskContext;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
@@ -75,8 +76,8 @@ public final class TaskRepair {
   }
 
   /**
-   * Once {@code request} is accepted, ends the backoff of the effects that precede it, so that they
-   * end now. If this fails, they end after their backoff.
+   * Once {@code request} is accepted, ends the backoff of the effects that precede the first such
+   * request, so that they end now. If this fails, they end after their backoff.
    */
   public CompletableFuture<SignalResponse> interruptBackoffs(
       OwnedPartition partition, String streamId, CompletableFuture<SignalResponse> request) {
@@ -98,13 +99,26 @@ public final class TaskRepair {
                   for (Task task : page.getTasksList()) {
                     if (TaskKind.getKind(task) == TaskKind.EFFECT
                         && task.getPosition() < endPosition) {
-                      scannerFinder.apply(partition).ifPresent(scanner -> scanner.retryTask(task));
+                      retryIfCancelled(partition, task);
                     }
                   }
                   if (TaskKind.findById(page.getNextTaskId()) == TaskKind.EFFECT) {
                     retryEffects(partition, streamId, endPosition, page.getNextTaskId());
                   }
                 });
+  }
+
+  /** An effect that follows the first request is a compensation, and keeps its backoff. */
+  private void retryIfCancelled(OwnedPartition partition, Task task) {
+    var _ =
+        streams
+            .prepareTask(partition, task)
+            .thenAccept(
+                context ->
+                    context
+                        .filter(TaskContext::isCancellationRequested)
+                        .flatMap(_ -> scannerFinder.apply(partition))
+                        .ifPresent(scanner -> scanner.retryTask(task)));
   }
 
   private CompletableFuture<GetWorkflowResponse> runAndQuery(

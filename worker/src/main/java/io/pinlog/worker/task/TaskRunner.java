@@ -29,6 +29,7 @@ import io.pinlog.client.WorkflowClient;
 import io.pinlog.engine.task.AttemptResult;
 import io.pinlog.engine.task.TaskHost;
 import io.pinlog.engine.task.TaskMachine;
+import io.pinlog.engine.task.UnfinishedOutcomes;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.ownership.OwnedPartition;
@@ -71,7 +72,10 @@ final class TaskRunner {
           .executor(Runnable::run)
           .build();
 
-  /** By stream and task ID. A task that was queued before its result was stored lacks it. */
+  /**
+   * By stream and task ID. A task that was queued before its result or its final failure was stored
+   * lacks it.
+   */
   private final Cache<String, TaskAttempts> keptResults =
       Caffeine.newBuilder()
           .maximumWeight(MAX_FAILURE_BYTES)
@@ -221,6 +225,9 @@ final class TaskRunner {
 
     @Override
     public void storeAttempts(TaskAttempts attempts) throws InterruptedException {
+      if (Tasks.hasKeptResult(attempts) || UnfinishedOutcomes.isFinalFailure(attempts)) {
+        keptResults.put(getResultKey(), attempts);
+      }
       try {
         retryWrite(() -> store.recordAttempts(createRequest(attempts)));
       } catch (PinlogException e) {
@@ -338,6 +345,7 @@ final class TaskRunner {
                 getDeployment().getGeneration(),
                 keptResultFactory.andThen(this::createRequest),
                 inputFactory));
+        keptResults.invalidate(getResultKey());
       } catch (PinlogException e) {
         if (EffectInputFactory.isOutdatedResult(e.getFailure())) {
           // Keeping it would park the stream. The handler that is bound now repeats the attempt.
@@ -347,9 +355,7 @@ final class TaskRunner {
         // The store ignores the attempts if a parking has stored them.
         if (e.getCode() == ErrorCode.STREAM_PARKED
             || (!partition.isRevoked() && e.getCode() != ErrorCode.STREAM_DELETED)) {
-          TaskAttempts kept = keptResultFactory.apply(e.getFailure());
-          keptResults.put(getResultKey(), kept);
-          storeAttempts(kept);
+          storeAttempts(keptResultFactory.apply(e.getFailure()));
         }
         throw e;
       }

@@ -1,0 +1,25 @@
+# A finished effect was reported as failed, or ran again
+
+Found by a model tester.
+
+## How it showed
+
+A handler paid and returned a result with a null field, and the workflow got the failure event. A result above 4 MiB ran 29 times in 15 s, always as attempt 1. A failing `createFailureEvent` repeated the last attempt at each deploy. The takeover that fixed a throwing step repeated a running attempt.
+
+## Cause
+
+Each path failed between the handler's end and the write that stores it. An encoding error became a `NonRetryableException`, an oversized result could not be kept, and the parking stored no attempt. A shadow's exception has the code `UNKNOWN_VERSION`, which was taken for an outdated schema.
+
+## Fix
+
+`TaskMachine` stores the end of every attempt. An invalid result is kept as a payload that no schema reads, and parks the stream. A final failure without an event is stored with its message. Neither needs a feature level. A shadow's refusal has a reason of its own, and keeps the result.
+
+Retrying an invalid result under the handler's policy was rejected: it repeats finished work, and the last attempt would still end as a failure.
+
+## Cost
+
+A worker of 0.4.0 parks on an invalid result with a less helpful message, and ignores a stored final failure.
+
+## Test
+
+`AttemptOutcomeTest` runs seven faults against three rollouts
