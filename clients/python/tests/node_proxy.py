@@ -9,9 +9,9 @@ from contextlib import suppress
 class Proxy:
     """Forwards TCP connections to the node, until the test cuts them."""
 
-    def __init__(self) -> None:
-        self.listener = socket.create_server(("127.0.0.1", 0))
-        self.address = f"127.0.0.1:{self.listener.getsockname()[1]}"
+    def __init__(self, host: str = "127.0.0.1") -> None:
+        self.listener = socket.create_server((host, 0))
+        self.address = f"{host}:{self.listener.getsockname()[1]}"
         self.sockets: list[socket.socket] = []
         self.is_paused = False
         """While set, connections stay open and carry nothing, like those of a paused node."""

@@ -15,7 +15,16 @@ from unittest.mock import patch
 
 from node_proxy import Proxy
 
-from pinlog import Batch, Client, Effect, EffectContext, Event, run_consumer, run_effects
+from pinlog import (
+    Batch,
+    Client,
+    Effect,
+    EffectContext,
+    Event,
+    PinlogError,
+    run_consumer,
+    run_effects,
+)
 
 TIMEOUT_SECONDS = 60
 
@@ -162,6 +171,17 @@ class FaultTest(unittest.TestCase):
         with patch("time.sleep") as sleep:
             client.get_workflow(self.stream_id)
         sleep.assert_not_called()
+
+    def test_invalid_certificate_fails_a_request_only_at_every_address(self) -> None:
+        # The node's certificate does not name this host.
+        invalid_address = self.enterContext(closing(Proxy("127.0.0.2"))).address
+        with self.assertRaises(PinlogError) as refusal:
+            Client(invalid_address).read_changes(["pyjob"])
+        self.assertFalse(refusal.exception.retryable)
+
+        for _ in range(8):
+            with Client(f"{invalid_address},{self.proxy.address}") as client:
+                self.assertTrue(client.read_changes(["pyjob"], start="latest")["cursor"])
 
     def test_decimal_is_sent_as_an_exact_number(self) -> None:
         amount = 2**62 + 1

@@ -127,6 +127,7 @@ export class Transport {
     const deadline = performance.now() + waitMs + this.#timeoutMs;
     let responseTimeoutMs = call.holdsLease ? FIRST_LEASE_TIMEOUT_MS : RESPONSE_TIMEOUT_MS;
     let mayHaveExecuted = false;
+    const unverifiedIndexes = new Set<number>();
     for (let backoffMs = 20; ; backoffMs = Math.min(2 * backoffMs, MAX_BACKOFF_MS)) {
       const nodeIndex = this.#nodeIndex;
       const node = this.#nodes[nodeIndex] as URL;
@@ -145,7 +146,10 @@ export class Transport {
       } catch (cause) {
         call.signal?.throwIfAborted();
         responseTimeoutMs = Math.min(2 * responseTimeoutMs, RESPONSE_TIMEOUT_MS);
-        const retryable = !/CERT|SIGNATURE/.test((cause as { code?: string }).code ?? "");
+        if (/CERT|SIGNATURE/.test((cause as { code?: string }).code ?? "")) {
+          unverifiedIndexes.add(nodeIndex);
+        }
+        const retryable = unverifiedIndexes.size < this.#nodes.length;
         const message = `Node ${node.host}: ${cause}`;
         error = new PinlogError({ code: "UNAVAILABLE", message, retryable }, cause);
       }

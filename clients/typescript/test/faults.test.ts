@@ -16,17 +16,17 @@ interface NodeProxy {
   isPaused: boolean;
 }
 
-async function startProxy(context: TestContext): Promise<NodeProxy> {
+async function startProxy(context: TestContext, host = "127.0.0.1"): Promise<NodeProxy> {
   const proxy: NodeProxy = { address: "", sockets: [], isPaused: false };
   const copyBytes = (source: Socket, target: Socket) =>
     source.on("error", () => {}).on("data", (data) => proxy.isPaused || target.write(data));
   const server = createServer((socket) => {
     const upstream = connect(Number(NODE.port), NODE.hostname);
     proxy.sockets.push(copyBytes(socket, upstream), copyBytes(upstream, socket));
-  }).listen(0, "127.0.0.1");
+  }).listen(0, host);
   context.after(() => [server.close(), ...proxy.sockets.map((socket) => socket.destroy())]);
   await once(server, "listening");
-  proxy.address = `127.0.0.1:${(server.address() as AddressInfo).port}`;
+  proxy.address = `${host}:${(server.address() as AddressInfo).port}`;
   return proxy;
 }
 
@@ -158,4 +158,15 @@ test("an unfinished handler acknowledges nothing", async (context) => {
   );
   assert.notEqual(await client.pollBatch("generator", { waitMs: TIMEOUT_MS }), undefined);
   await client.deleteConsumerGroup("generator");
+});
+
+test("an invalid certificate fails a request only at every address", async (context) => {
+  // The node's certificate does not name this host.
+  const { address } = await startProxy(context, "127.0.0.2");
+  await assert.rejects(openClient(context, address).readChanges(["tsfault"]), { retryable: false });
+
+  for (let index = 0; index < 8; index++) {
+    const client = openClient(context, `${address},${NODE.host}`);
+    assert.ok((await client.readChanges(["tsfault"], { from: "latest" })).cursor);
+  }
 });

@@ -175,6 +175,7 @@ class Transport:
         deadline = time.monotonic() + wait_seconds + self._timeout_seconds
         backoff_seconds = 0.02
         may_have_executed = False
+        unverified_indexes: set[int] = set()
         while True:
             node_index = self._node_index
             remaining_seconds = max(0.1, deadline - time.monotonic())
@@ -188,11 +189,13 @@ class Transport:
                 # The node's other connections have probably failed too.
                 self._pools[node_index].close_connections()
                 timeout_seconds = min(2 * timeout_seconds, _RESPONSE_TIMEOUT_SECONDS)
+                if isinstance(cause, ssl.SSLCertVerificationError):
+                    unverified_indexes.add(node_index)
                 error = PinlogError(
                     {
                         "code": "UNAVAILABLE",
                         "message": f"Node {self._addresses[node_index]}: {cause!r}",
-                        "retryable": not isinstance(cause, ssl.SSLCertVerificationError),
+                        "retryable": len(unverified_indexes) < len(self._addresses),
                     }
                 )
                 error.__cause__ = cause
