@@ -199,20 +199,24 @@ class RehydrationTest extends WorkerTestBase {
     assertThat(worker.readRecordCount).hasValue(0);
   }
 
-  @Test
-  void slowStepsOfALargeStateBringItsSnapshotForward() {
-    String source =
-        AccountReleases.SOURCE
-            .replace(
-                "State(long balance) {}",
-                "State(long balance, String padding) {"
-                    + " State(long balance) { this(balance, \"x\".repeat(1_000_000)); } }")
-            .replace(
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void slowStepsOfALargeStateBringItsSnapshotForward(boolean isShadow) {
+    String fastSource =
+        AccountReleases.SOURCE.replace(
+            "State(long balance) {}",
+            "State(long balance, String padding) {"
+                + " State(long balance) { this(balance, \"x\".repeat(1_000_000)); } }");
+    ByteString release =
+        AccountReleases.compileRelease(
+            fastSource.replace(
                 "context.emitEvent(new Deposit(deposit.amount()));",
                 "long value = 1; for (long round = 0; round < 10_000_000; round++) value = value * 31 % 1000003;"
-                    + " context.emitEvent(new Deposit(value));");
-    ByteString release = AccountReleases.compileRelease(source);
-    partition.deployVersions(assignVersion(1, release));
+                    + " context.emitEvent(new Deposit(value > 0 ? deposit.amount() : 0));"));
+    partition.deployVersions(
+        isShadow
+            ? assignVersion(1, AccountReleases.compileRelease(fastSource)).setShadowRelease(release)
+            : assignVersion(1, release));
 
     // The first snapshot is due after 20 records. By their bytes, the second needs 2,600 more.
     for (int count = 0;

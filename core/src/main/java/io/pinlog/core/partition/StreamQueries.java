@@ -70,9 +70,11 @@ final class StreamQueries {
       }
       Refusals.checkStream(slots, stream);
       StreamQueries queries = new StreamQueries(view, stream);
-      HistoryPage page =
-          queries.readHistory(
-              queries.findSnapshot(start.getRelease()), start.getFromPosition(), List.of());
+      Snapshot snapshot = queries.findSnapshot(start.getRelease());
+      if (snapshot != null && snapshot.getPosition() < start.getFromPosition()) {
+        snapshot = null;
+      }
+      HistoryPage page = queries.readHistory(snapshot, start.getFromPosition(), List.of());
       remainingBytes -= page.getSerializedSize();
       if (!isFirst && remainingBytes < 0) {
         break;

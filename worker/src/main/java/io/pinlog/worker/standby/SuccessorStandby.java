@@ -16,6 +16,7 @@ import io.pinlog.api.v1.SubscriptionCursor;
 import io.pinlog.worker.logic.FirstPage;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
+import io.pinlog.worker.logic.KeptStates;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Comparator;
@@ -132,10 +133,8 @@ final class SuccessorStandby {
       keepState(
           followed.groupId(),
           streamId,
-          service
-              .createReplayer(followed.groupId())
-              .resumeRehydration(states.getFirst().copyState(), head)
-              .replayToHead());
+          KeptStates.advanceState(
+              service.createReplayer(followed.groupId()), states.getFirst(), head));
     } else if (service.environment.getNanoTime() - followed.changeNanos()
         < StandbyStates.RETENTION.toNanos()) {
       followedStreams.put(streamId, followed);

@@ -38,6 +38,7 @@ final class StepExecution {
   private record StateUpdate(
       HydratedState state,
       WorkflowInstance instance,
+      long cost,
       @Nullable Snapshot snapshot,
       boolean isInHead) {}
 
@@ -50,10 +51,12 @@ final class StepExecution {
   private WorkflowInstance instance;
   private @Nullable WorkflowInstance shadowInstance;
   private long byteCount;
-  private long cost;
-  private long executionMicros;
-  // The duration of the serving release's last step, accepted or not.
+  private long recordCost;
+  private long servingMicros;
+  private long shadowMicros;
+  // The duration of each release's last step, accepted or not.
   private long servingStepMicros;
+  private long shadowStepMicros;
   private ByteString headSnapshots = ByteString.EMPTY;
 
   private StepExecution(
@@ -229,7 +232,8 @@ final class StepExecution {
       records.add(addRelease(accepted.record()));
       accepted.logMessages().forEach(logMessages::add);
       byteCount += accepted.record().getSerializedSize();
-      executionMicros += servingStepMicros;
+      servingMicros += servingStepMicros;
+      shadowMicros += shadowStepMicros;
     }
     return evaluation.result();
   }
@@ -248,13 +252,10 @@ final class StepExecution {
 
   /** Sends the append. It first makes every call of user code that {@link #finishCommit} needs. */
   void startCommit(List<StoreLink.Answer> answers) {
-    // A replayed record may copy the whole state, so a second of steps counts as its size.
-    cost =
-        HydratedState.computeCost(records)
-            + executionMicros * instance.getMeasuredStateBytes() / 1_000_000;
-    addUpdate(servingState, instance);
+    recordCost = HydratedState.computeCost(records);
+    addUpdate(servingState, instance, servingMicros);
     if (shadowState != null) {
-      addUpdate(shadowState, requireNonNull(shadowInstance));
+      addUpdate(shadowState, requireNonNull(shadowInstance), shadowMicros);
     }
     Standby standby = session.findStandby();
     if (standby != null && session.hasRecords()) {
@@ -302,23 +303,24 @@ final class StepExecution {
   private List<HydratedState> advanceStates() {
     List<HydratedState> states = new ArrayList<>(updates.size());
     for (StateUpdate update : updates) {
-      update.state().advanceTo(update.instance(), cost);
+      update.state().advanceTo(update.instance(), update.cost());
       states.add(update.state());
     }
     return states;
   }
 
-  private void addUpdate(HydratedState state, WorkflowInstance next) {
-
+  private void addUpdate(HydratedState state, WorkflowInstance next, long executionMicros) {
+    // A replayed record may copy the whole state, so a second of steps counts as its size.
+    long cost = recordCost + executionMicros * next.getMeasuredStateBytes() / 1_000_000;
     SnapshotWriter snapshots = session.services.snapshots();
     Snapshot small = SnapshotWriter.createIfSmall(state, next, session.runner);
     if (small != null) {
       headSnapshots = headSnapshots.concat(HeadSnapshots.encodeEntry(small));
-      updates.add(new StateUpdate(state, next, small, true));
+      updates.add(new StateUpdate(state, next, cost, small, true));
     } else {
       updates.add(
           new StateUpdate(
-              state, next, snapshots.createIfDue(state, next, cost, session.runner), false));
+              state, next, cost, snapshots.createIfDue(state, next, cost, session.runner), false));
     }
   }
 
@@ -345,6 +347,7 @@ final class StepExecution {
     }
     HydratedState state = session.findCachedState(release);
     if (state == null) {
+      long cost = updates.getFirst().cost();
       if (updates.getFirst().isInHead()
           ? SnapshotWriter.endsInterval(instance.getNextPosition(), records.size(), cost)
           : SnapshotWriter.isDue(servingState, cost)) {
@@ -358,12 +361,13 @@ final class StepExecution {
   /** A failure drops the state. It recurs, and is reported, if the release takes over. */
   private void addStandbyUpdate(HydratedState state) {
     try {
-      addUpdate(
-          state,
+      long initialCallNanos = session.runner.getCallNanos();
+      WorkflowInstance next =
           session.runner.runLogicPerItem(
               new CallKey(CallKind.REPLAY, state.getRelease()),
               records,
-              page -> state.getInstance().replayRecords(page, _ -> null).measureState()));
+              page -> state.getInstance().replayRecords(page, _ -> null).measureState());
+      addUpdate(state, next, (session.runner.getCallNanos() - initialCallNanos) / 1000);
     } catch (PinlogException e) {
       session.stream.removeState(state.getRelease());
     }
@@ -373,8 +377,11 @@ final class StepExecution {
     long initialCallNanos = session.runner.getCallNanos();
     try {
       StepResult result = session.runner.runStep(release, current, input);
+      long stepMicros = (session.runner.getCallNanos() - initialCallNanos) / 1000;
       if (release.equals(servingState.getRelease())) {
-        servingStepMicros = (session.runner.getCallNanos() - initialCallNanos) / 1000;
+        servingStepMicros = stepMicros;
+      } else {
+        shadowStepMicros = stepMicros;
       }
       return result;
     } catch (PinlogException e) {

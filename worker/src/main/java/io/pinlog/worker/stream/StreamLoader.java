@@ -11,6 +11,7 @@ import io.pinlog.client.Futures;
 import io.pinlog.worker.logic.FirstPage;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
+import io.pinlog.worker.logic.KeptStates;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -132,7 +133,7 @@ final class StreamLoader {
         HydratedState state = standbyState.copyState();
         try {
           if (hasLargeStandbyState()) {
-            services.replayer().resumeRehydration(state, head).replayToHead();
+            state = KeptStates.advanceState(services.replayer(), standbyState, head);
           }
         } catch (PinlogException e) {
           // Only a replay from the stored snapshot may park the stream.
