@@ -25,6 +25,11 @@ public final class SchemaCheck {
   public interface Environment {
     ReleaseManifest getManifest(ByteString release);
 
+    /** Returns the content hash of each nested library, by file name. It may load the JAR. */
+    default Map<String, ByteString> getLibraryHashes(ByteString release) {
+      return Map.of();
+    }
+
     /** Called only for a version that has an incompatibility. */
     VersionCount getStreamCounts(String streamType, int logicVersion);
 

@@ -27,12 +27,12 @@ public final class ReleaseArchive {
       Collections.synchronizedMap(new WeakHashMap<>());
 
   private final List<CompressedJar> jars = new ArrayList<>();
+  private final Map<String, CompressedJar> libraries = new TreeMap<>();
   private final Set<String> componentCandidates = new TreeSet<>();
   private long allocatedBytes;
   private long offHeapBytes;
 
   private ReleaseArchive(byte[] bytes) {
-    Map<String, CompressedJar> libraries = new TreeMap<>();
     CompressedJar.SizeCounter totalSize = new CompressedJar.SizeCounter();
     CompressedJar main =
         new CompressedJar(
@@ -85,6 +85,14 @@ public final class ReleaseArchive {
     return Hashes.computeSha256(
         ByteString.copyFrom(jars.stream().skip(1).map(CompressedJar::getContentHash).toList())
             .toByteArray());
+  }
+
+  /** Returns the content hash of each nested library, by its name under {@code lib/}. */
+  public Map<String, ByteString> computeLibraryHashes() {
+    Map<String, ByteString> hashes = new TreeMap<>();
+    libraries.forEach(
+        (name, library) -> hashes.put(name.substring("lib/".length()), library.getContentHash()));
+    return hashes;
   }
 
   /** Returns the memory that the files use, without the libraries that were already loaded. */

@@ -46,6 +46,11 @@ final class CheckEnvironment implements SchemaCheck.Environment {
   }
 
   @Override
+  public Map<String, ByteString> getLibraryHashes(ByteString release) {
+    return catalog.getLibraryHashes(release);
+  }
+
+  @Override
   public VersionCount getStreamCounts(String streamType, int logicVersion) {
     if (counts == null) {
       counts = Futures.await(VersionCounts.fetchCounts(executor));

@@ -4,6 +4,8 @@ import static io.pinlog.client.Futures.await;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
@@ -27,6 +29,7 @@ import java.util.function.Function;
  */
 final class ManifestCatalog {
   private static final long MAX_CACHED_BYTES = 32 << 20;
+  private static final int MAX_CACHED_RELEASE_COUNT = 8_192;
 
   private final ApplicationRepository repository;
   private final Function<ByteString, Release> releases;
@@ -36,6 +39,12 @@ final class ManifestCatalog {
           .maximumWeight(MAX_CACHED_BYTES)
           .<ByteString, ReleaseManifest>weigher((release, manifest) -> manifest.getSerializedSize())
           .build();
+
+  /** Most releases of an application have equal libraries, and share one map. */
+  private final Interner<Map<String, ByteString>> libraryInterner = Interners.newWeakInterner();
+
+  private final Cache<ByteString, Map<String, ByteString>> libraryHashes =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_CACHED_RELEASE_COUNT).build();
 
   ManifestCatalog(ApplicationRepository repository, Function<ByteString, Release> releases) {
     this.repository = repository;
@@ -49,6 +58,24 @@ final class ManifestCatalog {
       cache.put(release, manifest);
     }
     return manifest;
+  }
+
+  /** Returns none for a JAR that this build cannot load, which must not block a rollout. */
+  Map<String, ByteString> getLibraryHashes(ByteString release) {
+    Map<String, ByteString> hashes = libraryHashes.getIfPresent(release);
+    if (hashes == null) {
+      try {
+        hashes =
+            libraryInterner.intern(releases.apply(release).getArchive().computeLibraryHashes());
+      } catch (PinlogException e) {
+        if (e.isRetryable()) {
+          throw e;
+        }
+        return Map.of();
+      }
+      libraryHashes.put(release, hashes);
+    }
+    return hashes;
   }
 
   /** Reads concurrently the deployment's manifests that are not cached, and stores missing ones. */

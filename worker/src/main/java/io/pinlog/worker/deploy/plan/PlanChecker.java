@@ -82,7 +82,7 @@ public final class PlanChecker {
       Function<ByteString, ReleaseManifest> analyzer) {
     this.state = state;
     this.request = request;
-    code = new ReleaseCode(environment::getManifest, analyzer);
+    code = new ReleaseCode(environment::getManifest, analyzer, environment::getLibraryHashes);
     bindings = new BindingPlanner(state, request, generations, code);
     current = bindings.getCurrentDeployment();
     // Counting streams needs every partition, for which a rollback must not wait.
@@ -120,6 +120,9 @@ public final class PlanChecker {
   }
 
   private CheckedPlan completePlan(Plan plan) {
+    if (request.hasPatch()) {
+      PatchCoverage.checkCoverage(state.getDeployment(), request.getPatch(), code);
+    }
     Deployment next = planDeployment(plan.deployment());
     SchemaRegistry registry = SchemaRegistry.loadRegistry(state, environment::getManifest);
     if (request.hasDeploy()) {

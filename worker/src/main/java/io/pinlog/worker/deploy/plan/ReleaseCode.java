@@ -31,13 +31,23 @@ import java.util.function.Function;
 final class ReleaseCode {
   private final Function<ByteString, ReleaseManifest> manifests;
   private final Function<ByteString, ReleaseManifest> analyzer;
+  private final Function<ByteString, Map<String, ByteString>> libraries;
   private final Map<ByteString, Map<BindingKey, ByteString>> declarations = new HashMap<>();
   private final Map<ByteString, ReleaseManifest> analyzedManifests = new HashMap<>();
+
+  /** For releases without libraries. */
+  ReleaseCode(
+      Function<ByteString, ReleaseManifest> manifests,
+      Function<ByteString, ReleaseManifest> analyzer) {
+    this(manifests, analyzer, _ -> Map.of());
+  }
 
   /** {@code analyzer} loads a JAR, for fingerprints that a new signal type does not change. */
   ReleaseCode(
       Function<ByteString, ReleaseManifest> manifests,
-      Function<ByteString, ReleaseManifest> analyzer) {
+      Function<ByteString, ReleaseManifest> analyzer,
+      Function<ByteString, Map<String, ByteString>> libraries) {
+    this.libraries = libraries;
     this.manifests = manifests;
     this.analyzer = analyzer;
   }
@@ -106,6 +116,11 @@ final class ReleaseCode {
   /** Is empty for a converter, whose own fingerprint covers the library code that it calls. */
   ByteString getLibraryFingerprint(ByteString release, BindingKey key) {
     return isConverter(key) ? ByteString.EMPTY : getManifest(release).getLibraryFingerprint();
+  }
+
+  /** Returns the content hash of each nested library, by file name. It may load the JAR. */
+  Map<String, ByteString> getLibraryHashes(ByteString release) {
+    return libraries.apply(release);
   }
 
   /** Returns the release's highest logic version of {@code streamType}, or 0. */
