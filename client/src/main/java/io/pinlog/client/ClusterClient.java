@@ -1,5 +1,6 @@
 package io.pinlog.client;
 
+import io.pinlog.api.Edits;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Splits;
@@ -198,7 +199,9 @@ public final class ClusterClient {
   }
 
   private CompletableFuture<ClusterMap> updateMap(ClusterMapUpdate.Builder update) {
-    return execute(ClusterRequest.newBuilder().setUpdateMap(update))
+    return Edits.executeEdit(
+            revision ->
+                execute(ClusterRequest.newBuilder().setUpdateMap(update.setEditRevision(revision))))
         .thenApply(ClusterResponse::getClusterMap);
   }
 

@@ -45,8 +45,7 @@ public final class ConsumerGroupClient {
         ConsumerGroupCommand.newBuilder().setGroup(group).setCreate(Empty.getDefaultInstance());
     // The first partition decides between concurrent creations.
     command.setId(
-        await(GroupCalls.executeCommand(executor, Slots.createRange(0, 1), command.build()))
-            .getId());
+        await(GroupCalls.executeEdit(executor, Slots.createRange(0, 1), command.build())).getId());
     executeEverywhere(command.build());
     return getGroup(group.getName());
   }
@@ -73,7 +72,7 @@ public final class ConsumerGroupClient {
               .setDelete(Empty.getDefaultInstance())
               .build();
       // A later creation then gets a new ID, and replaces what an interruption leaves.
-      await(GroupCalls.executeCommand(executor, Slots.createRange(0, 1), command));
+      await(GroupCalls.executeEdit(executor, Slots.createRange(0, 1), command));
       executeEverywhere(command);
     }
   }
@@ -94,7 +93,7 @@ public final class ConsumerGroupClient {
     await(
         Partitions.callEach(
             listPartitions(),
-            partition -> GroupCalls.executeCommand(executor, partition.getSlots(), command)));
+            partition -> GroupCalls.executeEdit(executor, partition.getSlots(), command)));
   }
 
   /** Returns one status for each name and ID, in that order. */

@@ -1,6 +1,7 @@
 package io.pinlog.client;
 
 import com.google.common.primitives.Ints;
+import io.pinlog.api.Edits;
 import io.pinlog.api.EffectRequests;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
@@ -77,7 +78,12 @@ public final class EffectClient {
   }
 
   public CompletableFuture<HeartbeatEffectResponse> sendHeartbeat(HeartbeatEffectRequest request) {
-    return executeRequest(startRequest().setHeartbeat(request.toBuilder().clearEffect()))
+    return Edits.executeEdit(
+            revision ->
+                executeRequest(
+                    startRequest()
+                        .setHeartbeat(request.toBuilder().clearEffect())
+                        .setEditRevision(revision)))
         .thenApply(EffectResponse::getHeartbeat);
   }
 

@@ -1,6 +1,7 @@
 package io.pinlog.client;
 
 import com.google.common.collect.Lists;
+import io.pinlog.api.Edits;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.AcquireLeaseCommand;
 import io.pinlog.api.v1.ConsumerGroup;
@@ -26,12 +27,27 @@ record GroupCalls(RequestExecutor executor, ConsumerGroup group, long id) {
   /** The changes that follow the checkpoint of {@code probe}. */
   record Page(GroupProbe probe, ReadChangesResponse response) {}
 
-  static CompletableFuture<ConsumerGroupResult> executeCommand(
+  private static CompletableFuture<ConsumerGroupResult> executeCommand(
       RequestExecutor executor, SlotRange slots, ConsumerGroupCommand command) {
     return executeRequest(
         executor,
         slots,
         Request.newBuilder().setStoreCommand(StoreCommand.newBuilder().setConsumerGroup(command)));
+  }
+
+  /** {@code command} creates, changes or deletes the group. */
+  static CompletableFuture<ConsumerGroupResult> executeEdit(
+      RequestExecutor executor, SlotRange slots, ConsumerGroupCommand command) {
+    return Edits.executeEdit(
+        revision ->
+            executeRequest(
+                executor,
+                slots,
+                Request.newBuilder()
+                    .setStoreCommand(
+                        StoreCommand.newBuilder()
+                            .setConsumerGroup(command)
+                            .setEditRevision(revision))));
   }
 
   static CompletableFuture<ConsumerGroupResult> executeQuery(

@@ -1,6 +1,7 @@
 package io.pinlog.client;
 
 import com.google.common.collect.Iterables;
+import io.pinlog.api.Edits;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Schedules;
@@ -137,7 +138,13 @@ public final class ScheduleClient {
     int slot = Schedules.validateRequest(edit.build());
     requireFeatureLevel();
     return Futures.await(
-            executor.execute(Request.newBuilder().setSlot(slot).setSchedule(edit).build()))
+            Edits.executeEdit(
+                revision ->
+                    executor.execute(
+                        Request.newBuilder()
+                            .setSlot(slot)
+                            .setSchedule(edit.setEditRevision(revision))
+                            .build())))
         .getSchedule();
   }
 

@@ -2,6 +2,7 @@ package io.pinlog.client;
 
 import static io.pinlog.client.Futures.await;
 
+import io.pinlog.api.Edits;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.SearchExpressions;
@@ -105,12 +106,17 @@ public final class SearchClient {
 
   /** The first partition goes first, so that of two concurrent creations, one has no effect. */
   private void executeCommand(SearchCommand.Builder command) {
-    Request request =
-        Request.newBuilder().setStoreCommand(StoreCommand.newBuilder().setSearch(command)).build();
+    StoreCommand edit = StoreCommand.newBuilder().setSearch(command).build();
     Function<GroupInfo, CompletableFuture<Boolean>> call =
         partition ->
-            Partitions.requireSlots(executor, partition.getSlots())
-                .execute(request.toBuilder().setGroupId(partition.getGroupId()).build())
+            Edits.executeEdit(
+                    revision ->
+                        executor.execute(
+                            Request.newBuilder()
+                                .setGroupId(partition.getGroupId())
+                                .setPartitionSlots(partition.getSlots())
+                                .setStoreCommand(edit.toBuilder().setEditRevision(revision))
+                                .build()))
                 .thenApply(response -> true);
     List<GroupInfo> partitions = listPartitions();
     await(Partitions.callEach(partitions.subList(0, 1), call));

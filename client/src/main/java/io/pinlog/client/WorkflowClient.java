@@ -1,6 +1,7 @@
 package io.pinlog.client;
 
 import com.google.common.primitives.Ints;
+import io.pinlog.api.Edits;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Replies;
 import io.pinlog.api.RequestExecutor;
@@ -235,7 +236,7 @@ public final class WorkflowClient {
   /** Queries a state that the response omits. The repair has succeeded even if that fails. */
   private CompletableFuture<GetWorkflowResponse> executeRepair(
       String streamId, WorkflowRequest.Builder request) {
-    return execute(streamId, request)
+    return Edits.executeEdit(revision -> execute(streamId, request.setEditRevision(revision)))
         .thenApply(WorkflowResponse::getWorkflow)
         .thenCompose(
             workflow ->

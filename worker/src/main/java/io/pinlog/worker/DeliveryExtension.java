@@ -220,8 +220,11 @@ final class DeliveryExtension implements WorkerExtension {
                       .setRequestId(requestId)
                       .build()));
     } catch (PinlogException e) {
-      // A parked sender gets the refusal from its first attempt after it resumes.
-      if (e.getCode() != ErrorCode.STREAM_PARKED) {
+      // The refusal is committed, so no error may say that nothing was stored. The sender gets it
+      // from its first attempt after it resumes, or after there is disk space.
+      if (e.getCode() == ErrorCode.OVERLOADED) {
+        throw new PinlogException(ErrorCode.UNAVAILABLE, e.getFailure().getMessage(), e);
+      } else if (e.getCode() != ErrorCode.STREAM_PARKED && e.getCode() != ErrorCode.DISK_FULL) {
         throw e;
       }
     }

@@ -185,6 +185,7 @@ public final class WorkerRuntime implements AutoCloseable {
             streams,
             new DeliveryReceiver(streams, store),
             new ImportedStreamQuery(context),
+            new RepairFence(linkedStore),
             new TaskRepair(
                 streams,
                 effects,

@@ -34,6 +34,7 @@ final class WorkflowRequestHandler {
   private final DeliveryReceiver deliveries;
   private final ImportedStreamQuery importedStreams;
   private final TaskRepair tasks;
+  private final RepairFence repairFence;
   private final OutcomeCommitter outcomes;
 
   WorkflowRequestHandler(
@@ -41,10 +42,12 @@ final class WorkflowRequestHandler {
       StreamService streams,
       DeliveryReceiver deliveries,
       ImportedStreamQuery importedStreams,
+      RepairFence repairFence,
       TaskRepair tasks,
       OutcomeCommitter outcomes) {
     this.outcomes = outcomes;
     this.tasks = tasks;
+    this.repairFence = repairFence;
     this.partitions = partitions;
     this.streams = streams;
     this.deliveries = deliveries;
@@ -196,16 +199,19 @@ final class WorkflowRequestHandler {
                           .setWorkflow(WorkflowResponse.newBuilder().setReset(reset))
                           .build());
       case RETRY_TASK ->
-          tasks
-              .retryTask(partition, workflow.getRetryTask())
+          repairFence
+              .checkRetry(workflow)
+              .thenCompose(_ -> tasks.retryTask(partition, workflow.getRetryTask()))
               .thenApply(WorkflowRequestHandler::wrapRepair);
       case CANCEL_TASK ->
           tasks
               .cancelTask(partition, workflow.getCancelTask())
               .thenApply(WorkflowRequestHandler::wrapRepair);
       case UNPARK ->
-          streams
-              .unparkWorkflow(partition, workflow.getUnpark().getStreamId())
+          repairFence
+              .checkUnpark(workflow)
+              .thenCompose(
+                  _ -> streams.unparkWorkflow(partition, workflow.getUnpark().getStreamId()))
               .thenApply(WorkflowRequestHandler::wrapRepair);
       case OPERATION_NOT_SET -> throw new IllegalStateException("A valid request has an operation");
     };

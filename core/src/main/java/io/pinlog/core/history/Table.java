@@ -98,6 +98,8 @@ public enum Table {
   REFUSAL_QUOTAS(85, Split.SHARED, Backup.DROPPED, Deletion.NONE),
   /** A backup has the metadata group's revocations. */
   REVOKED_TOKENS(86, Split.SHARED, Backup.DROPPED, Deletion.NONE),
+  /** The hash of an index's, a group's or a schedule's name, to the number of its edits. */
+  EDIT_REVISIONS(90, Split.SHARED, Backup.DROPPED, Deletion.NONE),
   /** The remote effects that wait for a poll, by handler and then by arrival. */
   EFFECT_QUEUES(100, Split.SLOT_AFTER_STRING_AND_LONG, Backup.DERIVED, Deletion.CUSTOM),
   /** See {@link BackupMarkerTable}. */

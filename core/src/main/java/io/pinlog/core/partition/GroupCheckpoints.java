@@ -5,6 +5,7 @@ import static io.pinlog.core.partition.Refusals.createRefusal;
 import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.ConsumerGroups;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.AcquireLeaseCommand;
@@ -14,6 +15,7 @@ import io.pinlog.api.v1.ConsumerGroupCommand;
 import io.pinlog.api.v1.ConsumerGroupResult;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StoredConsumerGroup;
 import io.pinlog.api.v1.StoredConsumerGroupOrBuilder;
 import io.pinlog.api.v1.SubscriptionCursor;
@@ -37,16 +39,22 @@ final class GroupCheckpoints {
 
   private GroupCheckpoints() {}
 
-  static ConsumerGroupResult applyCommand(CommandContext context, ConsumerGroupCommand command) {
+  static ConsumerGroupResult applyCommand(CommandContext context, StoreCommand edit) {
+    ConsumerGroupCommand command = edit.getConsumerGroup();
     ConsumerGroupResult.Builder result = ConsumerGroupResult.newBuilder();
     switch (command.getOperationCase()) {
-      case CREATE -> result.setId(createGroup(context, command));
-      case DELETE -> deleteGroup(context.transaction, command);
+      case CREATE -> result.setId(createGroup(context, edit));
+      case DELETE -> deleteGroup(context, edit);
       case ACQUIRE -> result.setAttemptCount(acquireLease(context, command));
       case ACKNOWLEDGE -> acknowledgeLease(context, command);
       case EXTEND -> {
         StoredConsumerGroup.Builder stored = getLeasedGroup(context, command, command.getExtend());
-        stored.getLeaseBuilder().setExpiryTimeMs(computeExpiryTimeMs(stored, command));
+        long expiryTimeMs = computeExpiryTimeMs(stored, command);
+        if (context.featureLevel >= FeatureLevels.FIFTH_LEVEL) {
+          // A delayed extension may follow a reduction of the ack timeout.
+          expiryTimeMs = Math.max(expiryTimeMs, stored.getLease().getExpiryTimeMs());
+        }
+        stored.getLeaseBuilder().setExpiryTimeMs(expiryTimeMs);
         putGroup(context.transaction, stored);
       }
       case RELEASE -> {
@@ -129,7 +137,8 @@ final class GroupCheckpoints {
         .toList();
   }
 
-  private static long createGroup(CommandContext context, ConsumerGroupCommand command) {
+  private static long createGroup(CommandContext context, StoreCommand edit) {
+    ConsumerGroupCommand command = edit.getConsumerGroup();
     ConsumerGroup group = ConsumerGroups.normalizeGroup(command.getGroup());
     StoredConsumerGroup existing = findGroup(context.transaction, group.getName());
     if (existing != null) {
@@ -141,6 +150,8 @@ final class GroupCheckpoints {
       } else if (command.getId() <= existing.getId()) {
         if (stored.getFromLatest() != group.getFromLatest()) {
           throw createConflict(group, "another start");
+        } else if (!stored.equals(group)) {
+          EditRevisions.advanceRevision(context, edit, Table.CONSUMER_GROUPS, group.getNameBytes());
         }
         putGroup(context.transaction, existing.toBuilder().setGroup(group));
         return existing.getId();
@@ -151,6 +162,7 @@ final class GroupCheckpoints {
           "Expected at most %d consumer groups, found more",
           ConsumerGroups.MAX_GROUP_COUNT);
     }
+    EditRevisions.advanceRevision(context, edit, Table.CONSUMER_GROUPS, group.getNameBytes());
     StoredConsumerGroup.Builder created =
         StoredConsumerGroup.newBuilder()
             .setGroup(group)
@@ -169,12 +181,15 @@ final class GroupCheckpoints {
     return created.getId();
   }
 
-  private static void deleteGroup(HistoryTransaction transaction, ConsumerGroupCommand command) {
+  private static void deleteGroup(CommandContext context, StoreCommand edit) {
+    HistoryTransaction transaction = context.transaction;
+    ConsumerGroupCommand command = edit.getConsumerGroup();
     ConsumerGroup group = command.getGroup();
     StoredConsumerGroup stored = findGroup(transaction, group.getName());
     if (stored != null
         && stored.getId() <= command.getId()
         && stored.getGroup().getStreamTypesList().equals(group.getStreamTypesList())) {
+      EditRevisions.advanceRevision(context, edit, Table.CONSUMER_GROUPS, group.getNameBytes());
       transaction.deleteValue(Table.CONSUMER_GROUPS, group.getNameBytes());
     }
   }

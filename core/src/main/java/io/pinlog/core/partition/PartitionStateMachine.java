@@ -410,10 +410,10 @@ public final class PartitionStateMachine extends HistoryStateMachine {
               resolveStream(slots, request, command.getRecordAttempts().getStreamId()),
               command.getRecordAttempts());
       case RETENTION -> RetentionCommands.applyCommand(context, command.getRetention(), response);
-      case SEARCH -> SearchIndexes.applyCommand(context, command.getSearch());
+      case SEARCH -> SearchIndexes.applyCommand(context, command);
       case CONSUMER_GROUP -> {
         ConsumerGroupCommand update = command.getConsumerGroup();
-        response.setConsumerGroup(GroupCheckpoints.applyCommand(context, update));
+        response.setConsumerGroup(GroupCheckpoints.applyCommand(context, command));
         if (!update.hasExtend() && update.getAcquire().getLeaseId() == 0) {
           watches.notifyKey(CommitWatches.createGroupKey(update.getGroup().getName()));
         }
@@ -423,8 +423,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
         StreamKey stream = resolveStream(slots, request, update.getTask().getStreamId());
         response.setUpdateEffect(EffectQueues.updateEffect(context, stream, update));
       }
-      case WRITE_SCHEDULE ->
-          response.setSchedules(ScheduleTable.writeSchedule(context, command.getWriteSchedule()));
+      case WRITE_SCHEDULE -> response.setSchedules(ScheduleTable.writeSchedule(context, command));
       case WRITE_ROWS -> KeyedRows.writeRows(context, command.getWriteRows());
       case WRITE_VALUES -> Values.writeValues(context, command.getWriteValues());
       case OPERATION_NOT_SET ->

@@ -10,6 +10,7 @@ import io.pinlog.api.v1.SchedulePage;
 import io.pinlog.api.v1.ScheduleQuery;
 import io.pinlog.api.v1.ScheduleRun;
 import io.pinlog.api.v1.SlotRange;
+import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StoredSchedule;
 import io.pinlog.api.v1.WriteScheduleCommand;
 import io.pinlog.core.history.HistoryReader;
@@ -25,7 +26,8 @@ import java.util.List;
 final class ScheduleTable {
   private ScheduleTable() {}
 
-  static SchedulePage writeSchedule(CommandContext context, WriteScheduleCommand command) {
+  static SchedulePage writeSchedule(CommandContext context, StoreCommand edit) {
+    WriteScheduleCommand command = edit.getWriteSchedule();
     ScheduleName name = command.getName();
     StoredSchedule next = command.getSchedule();
     // A new owner reads the schedules once, so a former one must not change them.
@@ -35,6 +37,9 @@ final class ScheduleTable {
     StoredSchedule stored =
         context.transaction.getMessage(Table.SCHEDULES, key, StoredSchedule.parser());
     long revision = stored == null ? 0 : stored.getRevision();
+    if (revision == next.getRevision() && command.getIsEdit()) {
+      EditRevisions.advanceRevision(context, edit, Table.SCHEDULES, key);
+    }
     if (revision == next.getRevision() && next.hasStatus()) {
       context.transaction.putValue(
           Table.SCHEDULES,

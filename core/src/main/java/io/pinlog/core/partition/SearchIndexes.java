@@ -10,6 +10,7 @@ import io.pinlog.api.v1.IndexRow;
 import io.pinlog.api.v1.IndexStatusList;
 import io.pinlog.api.v1.SearchCommand;
 import io.pinlog.api.v1.SearchIndex;
+import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StoredIndex;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryTransaction;
@@ -33,10 +34,11 @@ final class SearchIndexes {
 
   private SearchIndexes() {}
 
-  static void applyCommand(CommandContext context, SearchCommand command) {
+  static void applyCommand(CommandContext context, StoreCommand edit) {
+    SearchCommand command = edit.getSearch();
     switch (command.getOperationCase()) {
-      case CREATE -> createIndex(context, command.getCreate());
-      case DELETE -> deleteIndex(context, command.getDelete());
+      case CREATE -> createIndex(context, edit, command.getCreate());
+      case DELETE -> deleteIndex(context, edit, command.getDelete());
       case WRITE -> writeBatch(context, command.getWrite());
       case OPERATION_NOT_SET ->
           throw createRefusal(ErrorCode.INVALID_ARGUMENT, "Expected a search command, found none");
@@ -85,7 +87,7 @@ final class SearchIndexes {
     return statuses.build();
   }
 
-  private static void createIndex(CommandContext context, SearchIndex index) {
+  private static void createIndex(CommandContext context, StoreCommand edit, SearchIndex index) {
     HistoryTransaction transaction = context.transaction;
     StoredIndex existing =
         transaction.getMessage(Table.SEARCH_INDEXES, createKey(index), StoredIndex.parser());
@@ -109,6 +111,7 @@ final class SearchIndexes {
       throw createRefusal(
           ErrorCode.LIMIT_EXCEEDED, "Expected at most %d indexes, found more", MAX_INDEX_COUNT);
     }
+    EditRevisions.advanceRevision(context, edit, Table.SEARCH_INDEXES, createKey(index));
     // Commands of one log entry share its index.
     NavigableSet<Long> ids = listIds(transaction);
     long id = Math.max(context.logIndex, ids.isEmpty() ? 0 : ids.last() + 1);
@@ -119,11 +122,12 @@ final class SearchIndexes {
     notifyWorker(context);
   }
 
-  private static void deleteIndex(CommandContext context, SearchIndex index) {
+  private static void deleteIndex(CommandContext context, StoreCommand edit, SearchIndex index) {
     HistoryTransaction transaction = context.transaction;
     StoredIndex stored =
         transaction.getMessage(Table.SEARCH_INDEXES, createKey(index), StoredIndex.parser());
     if (stored != null) {
+      EditRevisions.advanceRevision(context, edit, Table.SEARCH_INDEXES, createKey(index));
       transaction.deleteValue(Table.SEARCH_INDEXES, createKey(index));
       // The next revision fences a batch in flight.
       putProgress(

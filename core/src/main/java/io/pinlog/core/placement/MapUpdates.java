@@ -3,6 +3,8 @@ package io.pinlog.core.placement;
 import static io.pinlog.api.ClusterMaps.describeNode;
 
 import io.pinlog.api.ClusterMaps;
+import io.pinlog.api.Edits;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.MapDeltas;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ClusterMap;
@@ -51,8 +53,29 @@ public final class MapUpdates {
       case CHANGE_NOT_SET -> {}
     }
     PartitionSplits.removeFormerInitialNodes(next);
-    ClusterMap updated = next.build();
-    return updated.equals(unchanged) ? map : MapDeltas.stampChanges(map, updated);
+    if (next.build().equals(unchanged)) {
+      return map;
+    } else if (isEdit(update) && FeatureLevels.getActiveLevel(map) >= FeatureLevels.FIFTH_LEVEL) {
+      Edits.checkRevision(
+          update.hasEditRevision(), update.getEditRevision(), map.getEditRevision());
+      next.setEditRevision(map.getEditRevision() + 1);
+    }
+    return MapDeltas.stampChanges(map, next.build());
+  }
+
+  /** Returns whether a later update can undo {@code update}, which does not name its state. */
+  private static boolean isEdit(ClusterMapUpdate update) {
+    return switch (update.getChangeCase()) {
+      case DRAIN_NODE, CHANGE_SETTINGS, PERMIT_STOP -> true;
+      case JOIN_NODE,
+          REMOVE_NODE,
+          COMPLETE_MOVE,
+          ASSIGN_GROUP,
+          SPLIT,
+          RAISE_FEATURE_LEVEL,
+          CHANGE_NOT_SET ->
+          false;
+    };
   }
 
   /**

@@ -142,11 +142,10 @@ public final class Leases {
             : "it has ended");
   }
 
+  /** Never shortens the lease, because {@code request} may be older than a longer extension. */
   public static Task extendLease(Task task, HeartbeatEffectRequest request, long timeMs) {
-    Task.Builder next =
-        task.toBuilder()
-            .setDueTimeMs(
-                computeExpiryMs(task.getRemote().getLease(), request.getExtendMs(), timeMs));
+    long expiryMs = computeExpiryMs(task.getRemote().getLease(), request.getExtendMs(), timeMs);
+    Task.Builder next = task.toBuilder().setDueTimeMs(Math.max(task.getDueTimeMs(), expiryMs));
     if (!request.getProgress().isEmpty()) {
       next.getRemoteBuilder().setProgress(request.getProgress());
     }

@@ -2,6 +2,7 @@ package io.pinlog.server.dispatch;
 
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import io.pinlog.api.Edits;
 import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
@@ -94,7 +95,9 @@ final class RefusalFence {
 
   private synchronized void endAttempt(HashCode key, Response response) {
     pendingKeys.remove(key);
-    if (response.hasFailure() && !Failures.isRetryable(response.getFailure().getCode())) {
+    if (response.hasFailure()
+        && !Failures.isRetryable(response.getFailure().getCode())
+        && !Edits.isOutdated(response.getFailure())) {
       refusalNanosByKey.putLast(key, monotonicClockNanos.getAsLong());
       if (refusalNanosByKey.size() > MAX_REFUSAL_COUNT) {
         lastEvictedNanos = refusalNanosByKey.pollFirstEntry().getValue();

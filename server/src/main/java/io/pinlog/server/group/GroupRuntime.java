@@ -10,17 +10,19 @@ import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.RequestBatch;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.CommitWatches;
 import io.pinlog.core.GroupStateMachine;
+import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.partition.PartitionStateMachine;
 import io.pinlog.core.partition.PassivePartitions;
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.Replica;
 import io.pinlog.core.replica.ReplicaException;
 import io.pinlog.core.replica.ReplicaStatus;
-import io.pinlog.server.disk.FullDiskPolicy;
+import io.pinlog.server.disk.FullDiskAdmission;
 import io.pinlog.server.membership.Membership;
 import io.pinlog.server.threads.NodeLoop;
 import io.pinlog.server.threads.NodeThreads;
@@ -167,7 +169,8 @@ public final class GroupRuntime implements LocalGroup {
     Response diskFull = diskFullResponse;
     return diskFull == null
         ? replicateCommands(commands)
-        : replicateExcept(commands, FullDiskPolicy::addsData, diskFull);
+        : new FullDiskAdmission(this::replicateCommands, this::executeQueries, diskFull)
+            .executeCommands(commands);
   }
 
   private CompletableFuture<List<Response>> replicateExcept(
@@ -204,10 +207,14 @@ public final class GroupRuntime implements LocalGroup {
 
   @Override
   public CompletableFuture<List<Response>> executeAppends(ByteString appends, int count) {
-    Response refusal = isLeader() ? diskFullResponse : createNotLeaderResponse();
-    return refusal == null
+    if (!isLeader()) {
+      return CompletableFuture.completedFuture(
+          Collections.nCopies(count, createNotLeaderResponse()));
+    }
+    return diskFullResponse == null
         ? batcher.submitAppends(appends, count)
-        : CompletableFuture.completedFuture(Collections.nCopies(count, refusal));
+        : executeCommands(
+            StoredMessages.parseMessage(RequestBatch.parser(), appends).getRequestsList());
   }
 
   @Override

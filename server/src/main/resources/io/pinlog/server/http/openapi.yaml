@@ -1347,7 +1347,7 @@ components:
       type: object
       required: [position]
       properties:
-        position: {type: [integer, "null"], format: int64, description: Null while the workflow is parked.}
+        position: {type: [integer, "null"], format: int64, description: Null while the workflow is parked or the disks are full.}
     EffectFailure:
       type: object
       required: [leaseToken, message]

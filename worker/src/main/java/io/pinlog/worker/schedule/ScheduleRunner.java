@@ -19,7 +19,6 @@ import io.pinlog.api.v1.ScheduleStatus;
 import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StoredSchedule;
-import io.pinlog.api.v1.WriteScheduleCommand;
 import io.pinlog.client.Futures;
 import io.pinlog.engine.schedule.ScheduleEdits;
 import io.pinlog.engine.schedule.ScheduleMachine;
@@ -118,7 +117,12 @@ public final class ScheduleRunner {
       } else if (request.hasPut()) {
         next = checkDefinition(stored, next);
       }
-      page = writeSchedule(name, next);
+      StoreCommand.Builder edit = StoreCommand.newBuilder();
+      edit.getWriteScheduleBuilder().setIsEdit(true);
+      if (request.hasEditRevision()) {
+        edit.setEditRevision(request.getEditRevision());
+      }
+      page = writeSchedule(name, next, edit);
       if (getSchedule(page).getStatus().equals(next.getStatus())) {
         addWakeup(Schedules.formatName(name), ScheduleMachine.getFirstStepTime(next));
         return next.getStatus();
@@ -226,15 +230,18 @@ public final class ScheduleRunner {
   }
 
   private SchedulePage writeSchedule(ScheduleName name, StoredSchedule next) {
-    var command =
-        WriteScheduleCommand.newBuilder()
-            .setName(name)
-            .setSchedule(next)
-            .setOwner(partition.getOwner());
+    return writeSchedule(name, next, StoreCommand.newBuilder());
+  }
+
+  private SchedulePage writeSchedule(
+      ScheduleName name, StoredSchedule next, StoreCommand.Builder command) {
+    command
+        .getWriteScheduleBuilder()
+        .setName(name)
+        .setSchedule(next)
+        .setOwner(partition.getOwner());
     try {
-      return executeRequest(
-          Request.newBuilder()
-              .setStoreCommand(StoreCommand.newBuilder().setWriteSchedule(command)));
+      return executeRequest(Request.newBuilder().setStoreCommand(command));
     } catch (PinlogException e) {
       // The command may still commit.
       addWakeup(Schedules.formatName(name), environment.getTimeMs() + RETRY_DELAY.toMillis());

@@ -1,5 +1,6 @@
 package io.pinlog.worker.task;
 
+import io.pinlog.api.Edits;
 import io.pinlog.api.EffectRequests;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Tasks;
@@ -85,7 +86,7 @@ public final class LeaseService {
       }
       case GET_STATUS -> response.setStatus(getRemoteMatcher(effect).getStatus());
       case LEASE -> response.addAllLeases(leaseEffects(effect, request.getLease()));
-      case HEARTBEAT -> response.setHeartbeat(extendLease(effect, request.getHeartbeat()));
+      case HEARTBEAT -> response.setHeartbeat(extendLease(effect, request));
       case COMPLETE -> response.setComplete(completeEffect(effect, request.getComplete()));
       case FAIL -> response.setFail(failEffect(effect, request.getFail()));
       case RETURN_LEASE -> {
@@ -214,14 +215,19 @@ public final class LeaseService {
     }
   }
 
-  private HeartbeatEffectResponse extendLease(EffectName effect, HeartbeatEffectRequest request)
+  private HeartbeatEffectResponse extendLease(EffectName effect, EffectRequest edit)
       throws InterruptedException {
+    HeartbeatEffectRequest request = edit.getHeartbeat();
     LeaseToken token = EffectRequests.parseToken(effect, request.getLeaseToken());
     Task task =
         findTask(effect, token).orElseThrow(() -> EffectRequests.createEndedException(token));
     while (true) {
       Leases.checkLease(task, token);
       Task next = Leases.extendLease(task, request, getTimeMs(task));
+      if (!next.getRemote().getProgress().equals(task.getRemote().getProgress())) {
+        Edits.checkRevision(
+            edit.hasEditRevision(), edit.getEditRevision(), task.getRemote().getRevision());
+      }
       task =
           tasks
               .replaceTask(task, next)
@@ -256,7 +262,7 @@ public final class LeaseService {
         .build();
   }
 
-  /** Success means that the history has this result, or that a parked stream's task keeps it. */
+  /** Success means that the history has this result, or that its task keeps it. */
   private CompleteEffectResponse completeEffect(EffectName effect, CompleteEffectRequest request)
       throws InterruptedException {
     LeaseToken token = EffectRequests.parseToken(effect, request.getLeaseToken());
@@ -277,7 +283,10 @@ public final class LeaseService {
     return CompleteEffectResponse.newBuilder().setPosition(outcome.getPosition()).build();
   }
 
-  /** Returns whether the task has finished. Otherwise its stream is parked, or is about to be. */
+  /**
+   * Returns whether the task has finished. Otherwise its stream is parked, is about to be, or waits
+   * for disk space. The result is stored already, so no error may say that nothing was.
+   */
   private boolean applyResult(Task task, CompleteEffectRequest request) {
     Payload event = request.hasResult() ? request.getResult() : null;
     try {
@@ -286,8 +295,10 @@ public final class LeaseService {
               partition, task, timeMs -> TaskRecords.createEffectFinished(task, event, timeMs)));
       return true;
     } catch (PinlogException e) {
-      if (e.isRetryable() || e.getCode() == ErrorCode.STREAM_DELETED) {
+      if (e.getCode() == ErrorCode.STREAM_DELETED) {
         throw e;
+      } else if (e.isRetryable() && e.getCode() != ErrorCode.DISK_FULL) {
+        throw new PinlogException(ErrorCode.UNAVAILABLE, e.getFailure().getMessage(), e);
       }
       return false;
     }

@@ -7,6 +7,7 @@ import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.EffectName;
 import io.pinlog.api.v1.EffectQueuePage;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ReadEffectQueueRequest;
 import io.pinlog.api.v1.Task;
 import io.pinlog.api.v1.UpdateEffectCommand;
@@ -104,14 +105,18 @@ final class RemoteTasks {
   }
 
   private Task executeUpdate(UpdateEffectCommand command) throws InterruptedException {
+    boolean mayHaveExecuted = false;
     while (true) {
       try {
         return Futures.await(localStore.updateEffect(command));
       } catch (PinlogException e) {
         partition.checkNotRevoked();
-        if (!e.isRetryable()) {
+        if (e.getCode() == ErrorCode.DISK_FULL && mayHaveExecuted) {
+          throw new PinlogException(ErrorCode.UNAVAILABLE, e.getFailure().getMessage(), e);
+        } else if (!e.isRetryable() || e.getCode() == ErrorCode.DISK_FULL) {
           throw e;
         }
+        mayHaveExecuted |= e.getCode() == ErrorCode.UNAVAILABLE;
         partition.getEnvironment().sleepFor(RETRY_DELAY);
       }
     }

@@ -1,6 +1,7 @@
 package io.pinlog.client.internal.routing;
 
 import com.google.common.primitives.Ints;
+import io.pinlog.api.Edits;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
@@ -111,19 +112,24 @@ public final class Call implements SendWindow.Item {
 
   /**
    * A lack of resources says nothing about earlier attempts. After a refusal that is not final, a
-   * workflow can accept a delayed attempt in a later state.
+   * workflow or the cluster can accept a delayed attempt in a later state.
    */
   private synchronized boolean isInconclusive(Failure refusal) {
     ErrorCode code = refusal.getCode();
     return (outcomeUnknown && (code == ErrorCode.DISK_FULL || code == ErrorCode.OVERLOADED))
-        || (abandonedAttemptCount > 0 && changesWorkflow() && !refusal.getFinal());
+        || (abandonedAttemptCount > 0
+            && canSucceedLater()
+            && !refusal.getFinal()
+            && !Edits.isOutdated(refusal));
   }
 
-  private boolean changesWorkflow() {
+  private boolean canSucceedLater() {
     return (request.hasWorkflow() && !request.getWorkflow().hasGet())
         || request.getDelivery().hasFail()
         || request.getRetention().hasDeleteWorkflow()
-        || request.getRetention().hasDeleteStream();
+        || request.getRetention().hasDeleteStream()
+        || request.getToken().hasRevoke()
+        || request.getCluster().getUpdateMap().hasRemoveNode();
   }
 
   /** Fails with {@code OVERLOADED} only if no attempt can have executed. */

@@ -1,0 +1,71 @@
+package io.pinlog.worker;
+
+import static io.pinlog.client.Futures.await;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.BindingKind;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.Task;
+import io.pinlog.client.EffectClient;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Deploys a release with the remote effect {@code remote}, and leases one attempt. */
+abstract class RemoteEffectTestBase extends WorkerTestBase {
+  private static final ByteString REMOTE_HANDLER =
+      AccountReleases.compileRelease(
+          AccountReleases.SOURCE.replace(
+              "public static final class HourlyHandler extends Handler {}",
+              """
+              public static final class HourlyHandler extends Handler {}
+              @Effect(type = "account", name = "remote", timeoutMs = 86_400_000, heartbeatTimeoutMs = 600_000)
+              public static final class RemoteHandler implements RemoteEffectHandler<Call, Deposit> {
+                public Deposit createFailureEvent(Call call, String message) { return new Deposit(1); }
+              }
+              """));
+
+  /** Returns the lease's token. */
+  String leaseEffect(EffectClient effects) {
+    var deployment =
+        Deployment.newBuilder()
+            .setApplication("account")
+            .setGeneration(1_000)
+            .setCurrentRelease(REMOTE_HANDLER);
+    deployment
+        .addStreamTypesBuilder()
+        .setStreamType("account")
+        .setStartVersion(1)
+        .addVersions(TestPartition.assignVersion(1, REMOTE_HANDLER));
+    deployment
+        .getBindingTableBuilder()
+        .addBindingsBuilder()
+        .setMinVersion(1)
+        .setMaxVersion(1)
+        .setRelease(REMOTE_HANDLER)
+        .getKeyBuilder()
+        .setKind(BindingKind.BINDING_HANDLER)
+        .setStreamType("account")
+        .setName("remote")
+        .setEvent("Call")
+        .setSchemaVersion(1);
+    await(partition.store.installDeployment(TestPartition.GROUP_ID, deployment.build()));
+    restartWorker();
+    worker.network = this::routeRequest;
+    worker.sendDeposit(STREAM, 0);
+    worker.sendSignal(STREAM, "Call", "{'effect':'remote','mode':'','logFile':''}");
+    return await(effects.pollEffects("test", 1, Duration.ofMinutes(1))).getFirst().getLeaseToken();
+  }
+
+  CompletableFuture<Response> routeRequest(Request request) {
+    return request.hasStoreCommand() || request.hasStoreQuery()
+        ? partition.execute(request)
+        : worker.host.handleRequest(request).thenCompose(TestPartition::convertResponse);
+  }
+
+  List<Task> listTasks() {
+    return await(partition.store.listTasks(STREAM, "", 10)).getTasksList();
+  }
+}
