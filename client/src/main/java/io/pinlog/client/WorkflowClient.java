@@ -72,7 +72,7 @@ public final class WorkflowClient {
 
   /**
    * The response has the signal's reply, or {@code REPLY_PENDING} if there is none after {@code
-   * wait_ms}. Once the signal is applied, a failure of the wait also gives that status.
+   * wait_ms}. Once the signal is applied, a retryable failure of the wait also gives that status.
    */
   public CompletableFuture<SignalResponse> sendSignal(SignalRequest signal) {
     CompletableFuture<WorkflowResponse> step =
@@ -89,7 +89,12 @@ public final class WorkflowClient {
     }
     return awaitReply(
             signal.getStreamId(), step.getPosition(), Duration.ofMillis(signal.getWaitMs()))
-        .handle((reply, error) -> error == null ? Replies.addReply(step, reply) : step);
+        .thenApply(reply -> Replies.addReply(step, reply))
+        .exceptionallyCompose(
+            error ->
+                PinlogException.from(error).isRetryable()
+                    ? CompletableFuture.completedFuture(step)
+                    : CompletableFuture.failedFuture(error));
   }
 
   /** Returns the reply to the signal at {@code position}, or its status after {@code wait}. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Splitter;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Digests;
+import io.pinlog.api.Schedules;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.AcquireBucketRequest;
 import io.pinlog.api.v1.AppendFeedRequest;
@@ -24,6 +25,7 @@ import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.RetentionCommand;
+import io.pinlog.api.v1.ScheduleName;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StreamInspection;
@@ -42,6 +44,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.zip.GZIPInputStream;
 import javax.crypto.Cipher;
 import javax.crypto.spec.GCMParameterSpec;
@@ -119,6 +122,91 @@ class ErasureTest extends WorkerTestBase {
         sent -> editInspections(sent, stream -> stream.setBucketSlot(0).getTombstoneBuilder());
     retention.handleRequest(request.build());
     assertThat(readQuarantinedKey()).isEmpty();
+  }
+
+  @Test
+  void purgeErasesTheRejectionsOfDeletedRunsFromTheirSchedule() {
+    ScheduleName name = Schedules.createName("account", "s");
+    Request.Builder write = Request.newBuilder().setGroupId(TestPartition.GROUP_ID);
+    var status =
+        write
+            .getStoreCommandBuilder()
+            .getWriteScheduleBuilder()
+            .setName(name)
+            .setOwner(worker.runtime.getContext().getOwner())
+            .getScheduleBuilder()
+            .setApplication("account")
+            .getStatusBuilder()
+            .setPaused(true)
+            .setRefusedCount(2);
+    status.getScheduleBuilder().setStreamType("account").setName("s");
+    for (String streamId : List.of(STREAM, OTHER_STREAM)) {
+      worker.sendDeposit(streamId, 1);
+      worker.sendSignal(streamId, "Close", "{}");
+      status.addRecentRunsBuilder().setStreamId(streamId).getFailureBuilder().setReason("state");
+    }
+    await(partition.execute(write.build()));
+    startJobs(Slots.ALL);
+    deleteWorkflow(STREAM);
+
+    Request.Builder request =
+        Request.newBuilder().setGroupId(TestPartition.GROUP_ID).setPartitionSlots(Slots.ALL);
+    request.getRetentionBuilder().getPreparePurgeBuilder();
+    retention.handleRequest(request.build());
+
+    request.getStoreQueryBuilder().getScheduleBuilder().setGet(name);
+    assertThat(
+            await(partition.execute(request.build()))
+                .getStore()
+                .getSchedules()
+                .getSchedules(0)
+                .getStatus()
+                .getRecentRunsList())
+        .extracting(run -> run.getFailure().getReason())
+        .containsExactly("", "state");
+  }
+
+  @Test
+  void archivedResultReportsNoDamageDuringItsDeletion(
+      @TempDir(deletionStrategy = TempDirDeletionStrategy.IgnoreFailures.class) Path directory) {
+    new Archive(directory.toUri().toString(), CLUSTER_ID, Map.of()).createMarker();
+    worker.sendDeposit(STREAM, 1);
+    worker.sendSignal(STREAM, "Close", "{}");
+    Response.Builder clusterMap = Response.newBuilder();
+    clusterMap.getClusterBuilder().getClusterMapBuilder().setClusterId(CLUSTER_ID);
+    Request.Builder query = Request.newBuilder().setSlot(Slots.computeSlot(STREAM));
+    query.getRetentionBuilder().getQueryArchiveBuilder().setStreamId(STREAM);
+    CompletableFuture<Request> heldCommand = new CompletableFuture<>();
+    CompletableFuture<Boolean> released = new CompletableFuture<>();
+    worker.network =
+        request -> {
+          if (request.hasCluster()) {
+            return CompletableFuture.completedFuture(clusterMap.build());
+          }
+          // This command follows the deletion of the objects.
+          var deletion = request.getStoreCommand().getRetention().getDeleteStreams();
+          return deletion.getArchiveNumber() > 0
+                  && !deletion.hasConfigurationIndex()
+                  && heldCommand.complete(request)
+              ? released.thenCompose(_ -> partition.execute(request))
+              : partition.execute(request);
+        };
+    setPolicy(1000, directory.toUri().toString());
+    startJobs(Slots.ALL);
+    waitUntil(() -> await(partition.store.loadHead(STREAM).handle((_, error) -> error != null)));
+    Supplier<CompletableFuture<?>> reader =
+        () ->
+            CompletableFuture.supplyAsync(
+                () -> retention.handleRequest(query.build()), Thread::startVirtualThread);
+
+    CompletableFuture<?> deletion =
+        CompletableFuture.runAsync(() -> deleteWorkflow(STREAM), Thread::startVirtualThread);
+    await(CompletableFuture.anyOf(heldCommand, deletion));
+
+    assertFailure(reader.get(), ErrorCode.UNAVAILABLE);
+    released.complete(true);
+    await(deletion);
+    assertFailure(reader.get(), ErrorCode.STREAM_DELETED);
   }
 
   @Test

@@ -8,12 +8,14 @@ import io.pinlog.api.v1.AwaitResponse;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.ReplyStatus;
+import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.client.WorkflowClient;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -101,6 +103,31 @@ class ReplyTest extends FamilyTestBase {
     assertThat(await(reply).getReply().getData().toStringUtf8()).contains("migrated");
     assertThat(await(result).getHead().getStatus()).isEqualTo(StreamStatus.STREAM_COMPLETED);
     assertThat(await(result).getState().toStringUtf8()).contains("end");
+  }
+
+  @Test
+  void onlyARetryableFailureOfTheWaitLeavesTheReplyPending() {
+    await(sendSignal("r", Duration.ZERO, "defer"));
+    SignalRequest retry =
+        SignalRequest.newBuilder()
+            .setStreamId(STREAM)
+            .setRequestId("r")
+            .setPayload(partition.readRecords(STREAM).getFirst().getPayload())
+            .setWaitMs(1)
+            .build();
+    Function<ErrorCode, CompletableFuture<SignalResponse>> sender =
+        code ->
+            new WorkflowClient(
+                    request ->
+                        request.hasAwait()
+                            ? TestWorker.createFailure(code)
+                            : partition.execute(request))
+                .sendSignal(retry);
+
+    assertThat(await(sender.apply(ErrorCode.UNAVAILABLE)).getReplyStatus())
+        .isEqualTo(ReplyStatus.REPLY_PENDING);
+    assertFailure(sender.apply(ErrorCode.STREAM_DELETED), ErrorCode.STREAM_DELETED);
+    assertFailure(sender.apply(ErrorCode.UNAUTHENTICATED), ErrorCode.UNAUTHENTICATED);
   }
 
   @Test

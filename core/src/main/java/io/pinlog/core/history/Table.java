@@ -100,6 +100,8 @@ public enum Table {
   REVOKED_TOKENS(86, Split.SHARED, Backup.DROPPED, Deletion.NONE),
   /** The hash of an index's, a group's or a schedule's name, to the number of its edits. */
   EDIT_REVISIONS(90, Split.SHARED, Backup.DROPPED, Deletion.NONE),
+  /** The refused deletions of expired streams, under hashes that name no stream. */
+  EXPIRED_OUTCOMES(98, Split.SLOT_FIRST, Backup.COPIED, Deletion.NONE, RequestOutcome.parser()),
   /** The remote effects that wait for a poll, by handler and then by arrival. */
   EFFECT_QUEUES(100, Split.SLOT_AFTER_STRING_AND_LONG, Backup.DERIVED, Deletion.CUSTOM),
   /** See {@link BackupMarkerTable}. */

@@ -341,7 +341,21 @@ public final class PartitionStateMachine extends HistoryStateMachine {
           UPDATE_EFFECT,
           WRITE_SCHEDULE ->
           FeatureLevels.FOURTH_LEVEL;
-      default -> 0;
+      case APPEND,
+          HANDOFF,
+          INSTALL_DEPLOYMENT,
+          DECLARE_STREAM_TYPE,
+          SET_PARKING,
+          PUT_SNAPSHOTS,
+          WRITE_VALUES,
+          WRITE_ROWS,
+          DELETE_SNAPSHOTS,
+          REFUSE_DELIVERY,
+          RECORD_ATTEMPTS,
+          RETENTION,
+          WITHDRAW_REFUSAL,
+          OPERATION_NOT_SET ->
+          0;
     };
   }
 
@@ -403,7 +417,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
       }
       case SWEEP_OUTCOMES ->
           response.setSweepCursor(
-              RequestOutcomes.sweepOutcomes(context.transaction, command.getSweepOutcomes()));
+              RequestOutcomes.sweepOutcomes(context, command.getSweepOutcomes()));
       case RECORD_ATTEMPTS ->
           PendingTasks.recordAttempts(
               context.transaction,

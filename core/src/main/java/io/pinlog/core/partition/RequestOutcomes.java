@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Ascii;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.Outcomes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ApplicationOwnership;
@@ -18,6 +19,7 @@ import io.pinlog.api.v1.SweepOutcomesRequest;
 import io.pinlog.api.v1.Tombstone;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryTransaction;
+import io.pinlog.core.history.KeyBuilder;
 import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.StreamKey;
@@ -37,13 +39,20 @@ final class RequestOutcomes {
   static final int PAGE_ENTRY_COUNT = 2048;
 
   private static final int MAX_TEXT_LENGTH = 1000;
+  private static final ByteString DELETION_ID_PREFIX =
+      ByteString.copyFromUtf8(Outcomes.DELETION_ID_PREFIX);
 
   private RequestOutcomes() {}
 
   static @Nullable RequestOutcome findOutcome(
       HistoryReader reader, StreamKey stream, ByteString requestId) {
-    return reader.getMessage(
-        Table.REQUEST_OUTCOMES, createKey(stream, requestId), RequestOutcome.parser());
+    ByteString key = createKey(stream, requestId);
+    RequestOutcome outcome =
+        reader.getMessage(Table.REQUEST_OUTCOMES, key, RequestOutcome.parser());
+    return outcome == null && requestId.startsWith(DELETION_ID_PREFIX)
+        ? reader.getMessage(
+            Table.EXPIRED_OUTCOMES, createHashedKey(stream, key), RequestOutcome.parser())
+        : outcome;
   }
 
   /** Throws the final failure of {@code requestId}, if it has an outcome. */
@@ -121,36 +130,64 @@ final class RequestOutcomes {
   }
 
   /** Deletes one page. The stream's tombstone hides the rest, until a sweep removes it. */
-  static void deleteOutcomes(
-      HistoryTransaction transaction, StreamKey stream, Tombstone tombstone) {
-    readPage(transaction, stream.toBytes(), Keys.getPrefixEnd(stream.toBytes())).stream()
-        .filter(entry -> isErasedBy(tombstone, stream, entry.getKey()))
-        .forEach(entry -> transaction.deleteValue(Table.REQUEST_OUTCOMES, entry.getKey()));
+  static void deleteOutcomes(CommandContext context, StreamKey stream, Tombstone tombstone) {
+    readPage(context.transaction, stream.toBytes(), Keys.getPrefixEnd(stream.toBytes()))
+        .forEach(entry -> eraseOutcome(context, stream, tombstone, entry));
   }
 
-  /** An expired stream can still be deleted from its archive, so it keeps its refused deletions. */
-  private static boolean isErasedBy(
-      @Nullable Tombstone tombstone, StreamKey stream, ByteString key) {
-    return tombstone != null
-        && !(tombstone.getExpired() && key.startsWith(createDeletionPrefix(stream)));
+  /**
+   * An expired stream can still be deleted from its archive, so it keeps its refused deletions.
+   * From feature level 5 it keeps them without its ID.
+   */
+  private static void eraseOutcome(
+      CommandContext context,
+      StreamKey stream,
+      Tombstone tombstone,
+      Map.Entry<ByteString, ByteString> entry) {
+    if (tombstone.getExpired() && entry.getKey().startsWith(createDeletionPrefix(stream))) {
+      if (context.featureLevel < FeatureLevels.FIFTH_LEVEL) {
+        return;
+      }
+      RequestOutcome.Builder outcome =
+          StoredMessages.parseMessage(RequestOutcome.parser(), entry.getValue()).toBuilder();
+      if (outcome.hasRefusal()) {
+        outcome
+            .getRefusalBuilder()
+            .setMessage("The deletion was refused before the stream expired");
+      }
+      context.transaction.putValue(
+          Table.EXPIRED_OUTCOMES,
+          createHashedKey(stream, entry.getKey()),
+          outcome.build().toByteString());
+    }
+    context.transaction.deleteValue(Table.REQUEST_OUTCOMES, entry.getKey());
+  }
+
+  private static ByteString createHashedKey(StreamKey stream, ByteString key) {
+    return new KeyBuilder()
+        .addSlot(stream.getSlot())
+        .addBytes(Hashes.computeSha256(key.toByteArray()))
+        .build();
   }
 
   private static ByteString createDeletionPrefix(StreamKey stream) {
-    return createKey(stream, ByteString.copyFromUtf8(Outcomes.DELETION_ID_PREFIX));
+    return createKey(stream, DELETION_ID_PREFIX);
   }
 
   /** Returns the cursor of the next page, which is empty after the last. */
-  static ByteString sweepOutcomes(HistoryTransaction transaction, SweepOutcomesRequest request) {
+  static ByteString sweepOutcomes(CommandContext context, SweepOutcomesRequest request) {
+    HistoryTransaction transaction = context.transaction;
     long minTimeMs = request.getTimeMs() - Outcomes.REFUSAL_RETENTION.toMillis();
     List<Map.Entry<ByteString, ByteString>> page = readPage(transaction, request.getCursor(), null);
     for (Map.Entry<ByteString, ByteString> entry : page) {
       RequestOutcome outcome =
           StoredMessages.parseMessage(RequestOutcome.parser(), entry.getValue());
       StreamKey stream = StreamKey.fromPrefix(entry.getKey());
-      if ((outcome.hasRefusal() && outcome.getTimeMs() < minTimeMs)
-          || isErasedBy(
-              StreamDeletion.findTombstone(transaction, stream), stream, entry.getKey())) {
+      Tombstone tombstone = StreamDeletion.findTombstone(transaction, stream);
+      if (outcome.hasRefusal() && outcome.getTimeMs() < minTimeMs) {
         transaction.deleteValue(Table.REQUEST_OUTCOMES, entry.getKey());
+      } else if (tombstone != null) {
+        eraseOutcome(context, stream, tombstone, entry);
       }
     }
     return page.size() < PAGE_ENTRY_COUNT

@@ -137,7 +137,7 @@ final class StreamDeletion {
     }
     DeliveryOutcomes.deleteFirstLevelRefusals(transaction, stream);
     HandoffKeys.deleteHandoffs(transaction, stream);
-    RequestOutcomes.deleteOutcomes(transaction, stream, tombstone);
+    RequestOutcomes.deleteOutcomes(context, stream, tombstone);
     SearchRows.deleteRows(transaction, stream);
     STREAM_TABLES.forEach(table -> transaction.deletePrefix(table, stream.toBytes()));
     transaction.deleteStream(

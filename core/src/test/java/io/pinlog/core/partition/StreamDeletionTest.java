@@ -196,6 +196,26 @@ class StreamDeletionTest extends PartitionFixture {
   }
 
   @Test
+  void expiryLeavesNoStreamIdInARefusedDeletion() {
+    closeWorkflow(CLAIM, 5_000);
+    Request.Builder refusal =
+        RequestOutcomesTest.createRefusal(CLAIM, Outcomes.DELETION_ID_PREFIX + "a", "reason", 6_000)
+            .toBuilder();
+    refusal
+        .getStoreCommandBuilder()
+        .getStoreOutcomeBuilder()
+        .getOutcomeBuilder()
+        .getRefusalBuilder()
+        .setMessage("Stream " + CLAIM + " is open");
+    applySuccessfully(refusal.build());
+    var expiry = DeleteStreamsCommand.newBuilder().setConfigurationIndex(setPolicy(1, 1_000));
+
+    applySuccessfully(createDeletion(expiry.setTimeMs(6_000), CLAIM));
+
+    assertThat(listTablesThatName(CLAIM)).containsExactly(Table.DELETION_NOTICES);
+  }
+
+  @Test
   void closedWorkflowsOfTheFirstLevelAreIndexedLater() {
     closeWorkflow(CLAIM, 5_000);
     revertToSecondLevel(

@@ -20,7 +20,7 @@ import java.util.HashSet;
 import java.util.Set;
 
 /** Removes the copies of deleted data that are stored apart from their streams. Blocks. */
-record PurgePreparation(RequestExecutor executor) {
+record PurgePreparation(RequestExecutor executor, String owner) {
   PurgeReport prepareMetadata() {
     new ReportRedactor(executor).redactReports();
     return PurgeReport.getDefaultInstance();
@@ -37,6 +37,7 @@ record PurgePreparation(RequestExecutor executor) {
     }
     PurgeReport.Builder report = PurgeReport.newBuilder();
     new RetentionStore(executor, slots).convertHandoffs();
+    new ScheduleRedactor(executor, owner, slots).redactSchedules();
     for (String name : RemovedProjections.listNamesWithRows(executor, groupId, slots)) {
       report.addPendingWork(
           "Partition %d is deleting the rows of the removed projection %s"

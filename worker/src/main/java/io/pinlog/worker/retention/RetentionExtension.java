@@ -16,6 +16,7 @@ import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.PurgeReport;
 import io.pinlog.api.v1.ReadStreamRequest;
+import io.pinlog.api.v1.ReadStreamResponse;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.RetentionCommand;
@@ -23,6 +24,7 @@ import io.pinlog.api.v1.RetentionRequest;
 import io.pinlog.api.v1.RetentionResponse;
 import io.pinlog.api.v1.RetentionState;
 import io.pinlog.api.v1.RetentionStatusList;
+import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamInspection;
 import io.pinlog.api.v1.Tombstone;
 import io.pinlog.api.v1.TypeRetention;
@@ -40,6 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Semaphore;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,6 +65,8 @@ public final class RetentionExtension implements WorkerExtension {
 
   /** The streams that this worker's policies are copying to an archive. */
   private final Multiset<String> uploadingStreamIds = ConcurrentHashMultiset.create();
+
+  private final Multiset<String> erasingStreamIds = ConcurrentHashMultiset.create();
 
   /** The keys have no configuration index. */
   private final Map<LedGroup, RetentionJob> jobs = new LinkedHashMap<>();
@@ -109,11 +114,14 @@ public final class RetentionExtension implements WorkerExtension {
               deleteStream(job, request.getDeleteStream(), /* expectsWorkflow= */ false));
       case READ_ARCHIVE ->
           response.setRecords(
-              openHistory(request.getReadArchive()).readPage(request.getReadArchive()));
+              this.<ReadStreamResponse>readHistory(
+                  request.getReadArchive(), history -> history.readPage(request.getReadArchive())));
       case REPLAY_ARCHIVE ->
           response
               .getRecordsBuilder()
-              .setHead(openHistory(request.getReplayArchive()).replayHistory(context));
+              .setHead(
+                  this.<StreamHead>readHistory(
+                      request.getReplayArchive(), history -> history.replayHistory(context)));
       case QUERY_ARCHIVE -> response.setWorkflow(queryArchive(request.getQueryArchive()));
       case GET_STATUS ->
           response.setStatuses(listStatuses(job, store, request.getGetStatus().getStreamType()));
@@ -173,7 +181,7 @@ public final class RetentionExtension implements WorkerExtension {
   }
 
   private PurgeReport preparePurge(Request request) {
-    PurgePreparation preparation = new PurgePreparation(context.getExecutor());
+    PurgePreparation preparation = new PurgePreparation(context.getExecutor(), context.getOwner());
     if (request.getGroupId() == Protocol.METADATA_GROUP_ID) {
       return preparation.prepareMetadata();
     }
@@ -190,6 +198,7 @@ public final class RetentionExtension implements WorkerExtension {
       throw new PinlogException(
           ErrorCode.OVERLOADED, "Deletions are paused until a backup has finished");
     }
+    erasingStreamIds.add(request.getStreamId());
     try {
       var eraser = new StreamEraser(context, job.getGroup(), request, this::listOriginIds);
       Supplier<DeleteStreamResponse> attempt =
@@ -200,6 +209,7 @@ public final class RetentionExtension implements WorkerExtension {
           : new OutcomeCommitter(context.getExecutor())
               .executeAndWait(context.getEnvironment(), identity, attempt);
     } finally {
+      erasingStreamIds.remove(request.getStreamId());
       job.wakeUp();
     }
   }
@@ -238,13 +248,13 @@ public final class RetentionExtension implements WorkerExtension {
               .formatted(MAX_ARCHIVE_QUERY_COUNT));
     }
     try {
-      return openHistory(request).queryWorkflow(context);
+      return readHistory(request, history -> history.queryWorkflow(context));
     } finally {
       archiveQueryPermits.release();
     }
   }
 
-  private ArchivedHistory openHistory(ReadStreamRequest request) {
+  private <T> T readHistory(ReadStreamRequest request, Function<ArchivedHistory, T> reader) {
     String streamId = request.getStreamId();
     if (request.getUpcast() || request.getFromPosition() < 0 || request.getMaxRecordCount() < 0) {
       throw new PinlogException(
@@ -253,17 +263,30 @@ public final class RetentionExtension implements WorkerExtension {
     }
     RetentionStore store =
         RetentionStore.forSlot(context.getExecutor(), Slots.computeSlot(streamId));
+    Tombstone tombstone = readArchivedTombstone(store, streamId);
+    Archive archive = openArchive(store.readState().getArchives(tombstone.getArchiveNumber() - 1));
+    try {
+      return reader.apply(new ArchivedHistory(archive, streamId, tombstone));
+    } catch (PinlogException e) {
+      // A deletion removes the objects before it replaces the tombstone, which is not damage.
+      if (erasingStreamIds.contains(streamId)) {
+        throw new PinlogException(
+            ErrorCode.UNAVAILABLE, "Stream " + streamId + " is being deleted", e);
+      }
+      readArchivedTombstone(store, streamId);
+      throw e;
+    }
+  }
+
+  /** Throws {@code STREAM_DELETED} if the stream is deleted, and no archive has it. */
+  private static Tombstone readArchivedTombstone(RetentionStore store, String streamId) {
     StreamInspection stream = store.inspectStream(streamId);
-    Tombstone tombstone = stream.getTombstone();
     if (!stream.hasTombstone()) {
       throw new PinlogException(ErrorCode.NOT_FOUND, "Stream " + streamId + " is not archived");
-    } else if (tombstone.getArchiveNumber() == 0) {
-      throw RetentionPolicies.createDeletedError(streamId, tombstone);
+    } else if (stream.getTombstone().getArchiveNumber() == 0) {
+      throw RetentionPolicies.createDeletedError(streamId, stream.getTombstone());
     }
-    return new ArchivedHistory(
-        openArchive(store.readState().getArchives(tombstone.getArchiveNumber() - 1)),
-        streamId,
-        tombstone);
+    return stream.getTombstone();
   }
 
   private static RetentionStatusList listStatuses(
