@@ -4,12 +4,15 @@
 
 **Invariant.** Each resource has a [share](../isolation.md) for an application, and [tasks](../task-fairness.md) are admitted in turn.
 
-**Tests.** `LogicIsolationTest`, `TaskFairnessTest`, `RequestBudgetsTest` and `ProjectorPermitsTest`.
+**Tests.** `LogicIsolationTest`, `TaskFairnessTest`, `RequestBudgetsTest`, `FairBudgetTest`, `RequestAdmissionTest` and `ProjectorPermitsTest`.
 
 ## Related bugs
 
 - [A burst of stream type declarations stopped every replica](../bugs/catalog-writes-stop-replicas.md)
 - [Idle connections stopped every node](../bugs/connections-exhaust-descriptors.md)
+- [Valid requests exhausted the store's heap](../bugs/requests-exhaust-store-heap.md)
+- [Waits stopped an idle node](../bugs/waits-stop-idle-node.md)
+- [Polls leased effects that no poller got](../bugs/dropped-response-loses-leases.md)
 - [Large reads delayed another application's large signal](../bugs/large-reads-fill-the-queue.md)
 - [Queries of a recursive view took gigabytes of native memory](../bugs/large-stacks-exhaust-memory.md)
 - [One large state refused a rollback and every takeover](../bugs/large-state-blocks-rollback.md)

@@ -26,6 +26,8 @@ run_java() {
   case "$1 ${2:-} ${3:-}" in
     *" node "*)
       (($(nproc) > 1)) || java_options=("@$options_directory/one-core.options" "${java_options[@]}")
+      # Logic that exhausts the heap must not end a store that it shares the process with.
+      [[ " $* " != *" --in-process-worker "* ]] || java_options=(-XX:-ExitOnOutOfMemoryError "${java_options[@]}")
       java_options=("@$options_directory/node.options" "${java_options[@]}")
       ;;
     *" import start" | *" import verify" | *" stream export" | *" backup "*) ;;

@@ -12,6 +12,7 @@ import io.pinlog.api.v1.LeaseToken;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Task;
 import java.util.Base64;
+import java.util.List;
 
 /** The limits, addresses, lease tokens and validation of {@link EffectRequest}. */
 public final class EffectRequests {
@@ -23,7 +24,20 @@ public final class EffectRequests {
 
   private static final int MAX_PROGRESS_BYTES = 16 << 10;
 
+  /** The usual size of a lease without its request. */
+  private static final int LEASE_OVERHEAD_BYTES = 1024;
+
   private EffectRequests() {}
+
+  /** Returns the size of the leases that {@code grants} allow. */
+  public static long estimateLeaseBytes(List<EffectGrant> grants) {
+    return grants.stream()
+        .mapToLong(
+            grant ->
+                Math.max(0, Math.min(grant.getMaxBytes(), Protocol.MAX_MESSAGE_BYTES))
+                    + (long) grant.getCount() * LEASE_OVERHEAD_BYTES)
+        .sum();
+  }
 
   public static EffectName createName(String streamType, String name) {
     return EffectName.newBuilder().setStreamType(streamType).setName(name).build();

@@ -45,7 +45,12 @@ public final class StateParts {
 
   /** Replaces a state that needs several parts by its size. */
   public static GetWorkflowResponse omitLargeState(GetWorkflowResponse workflow) {
-    return workflow.getSerializedSize() <= MAX_WORKFLOW_BYTES
+    return workflow.getSerializedSize() <= MAX_WORKFLOW_BYTES ? workflow : omitState(workflow);
+  }
+
+  /** Replaces the state of a repair's response by its size. */
+  public static GetWorkflowResponse omitState(GetWorkflowResponse workflow) {
+    return workflow.getState().isEmpty()
         ? workflow
         : workflow.toBuilder().clearState().setStateSize(workflow.getState().size()).build();
   }

@@ -31,17 +31,15 @@ import io.pinlog.api.v1.RolloutPhase;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.SubscriptionCursor;
+import io.pinlog.client.internal.PartitionPages;
 import io.pinlog.client.internal.Partitions;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,10 +48,6 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe and non-blocking.
  */
 public final class ProjectionClient {
-  private static final Comparator<String> KEY_ORDER =
-      Comparator.comparing(
-          ByteString::copyFromUtf8, ByteString.unsignedLexicographicalComparator());
-
   /** A request passes this by its last row, or to have two rows. */
   private static final int TARGET_MERGE_BYTES = 2 * Protocol.MAX_EVENT_BYTES;
 
@@ -100,7 +94,7 @@ public final class ProjectionClient {
   /** Like {@link #getStatus(String)}, for at least the partitions that overlap {@code slots}. */
   public CompletableFuture<ProjectionView> getStatus(String name, SlotRange slots) {
     return readPages(createRequest(name).build(), slots)
-        .thenCompose(pages -> combinePages(name, pages, 0));
+        .thenApply(pages -> createView(name, pages).build());
   }
 
   /** Returns a view that has the row of {@code key}, or no row. */
@@ -155,7 +149,7 @@ public final class ProjectionClient {
                     // streams.
                     : readPages(request, Slots.createRange(0, 1))
                         .thenCompose(first -> readPages(request, Slots.ALL))
-                        .thenCompose(pages -> combinePages(name, pages, 0)));
+                        .thenApply(pages -> createView(name, pages).build()));
   }
 
   private CompletableFuture<ProjectionView> changeBuild(String name, BuildAction action) {
@@ -185,7 +179,7 @@ public final class ProjectionClient {
                 readPages(
                     createRequest(name).setMinGeneration(rollout.getGeneration()).build(),
                     Slots.ALL))
-        .thenCompose(pages -> combinePages(name, pages, 0));
+        .thenApply(pages -> createView(name, pages).build());
   }
 
   /** Completes once the generation is committed, which a later rollback does not undo. */
@@ -318,7 +312,8 @@ public final class ProjectionClient {
         .thenCompose(
             status -> {
               if (target.isReached(status)) {
-                return combinePages(target.name(), List.of(status), 0);
+                return CompletableFuture.completedFuture(
+                    createView(target.name(), List.of(status)).build());
               } else if (target.measureElapsed().compareTo(timeout) >= 0) {
                 throw new PinlogException(
                     ErrorCode.UNAVAILABLE,
@@ -346,13 +341,19 @@ public final class ProjectionClient {
   private CompletableFuture<ProjectionView> readRows(
       ProjectionRequest request, int maxRowCount, int attempt) {
     ProjectionRequest.Builder retry = request.toBuilder();
-    return readPages(request, Slots.ALL)
+    Consumer<List<ProjectionResponse>> checker =
+        pages -> {
+          retry.setBuildId(
+              pages.stream().mapToLong(ProjectionResponse::getBuildId).max().orElseThrow());
+          checkPages(request, pages);
+        };
+    return new ClusterClient(executor)
+        .listPartitions()
         .thenCompose(
-            pages -> {
-              retry.setBuildId(
-                  pages.stream().mapToLong(ProjectionResponse::getBuildId).max().orElseThrow());
-              checkPages(request, pages);
-              return combinePages(request.getName(), pages, maxRowCount);
+            partitions -> {
+              int rowCount = PartitionPages.computeItemCount(maxRowCount, partitions.size());
+              return readWindows(
+                  request, partitions, 0, new RowAccumulator(maxRowCount, rowCount), checker);
             })
         .exceptionallyCompose(
             error -> {
@@ -366,6 +367,43 @@ public final class ProjectionClient {
                     ErrorCode.UNAVAILABLE, failure.getFailure().getMessage(), failure);
               }
               return readRows(retry.build(), maxRowCount, attempt + 1);
+            });
+  }
+
+  /**
+   * Reads the partitions from {@code startIndex}, a few at a time. If the page is short because
+   * they were asked for too few rows, it starts again, so that each partition has one watermark.
+   */
+  private CompletableFuture<ProjectionView> readWindows(
+      ProjectionRequest request,
+      List<GroupInfo> partitions,
+      int startIndex,
+      RowAccumulator rows,
+      Consumer<List<ProjectionResponse>> checker) {
+    int endIndex = Math.min(partitions.size(), startIndex + rows.computeWindowSize());
+    ProjectionRequest.Builder read = request.toBuilder();
+    if (request.hasListRows()) {
+      read.getListRowsBuilder().setMaxRowCount(rows.partitionRowCount);
+    }
+    return readPages(read.build(), partitions.subList(startIndex, endIndex))
+        .thenCompose(
+            pages -> {
+              pages.forEach(rows::addPage);
+              boolean isLast = endIndex == partitions.size();
+              if (isLast && rows.isShort()) {
+                return readWindows(request, partitions, 0, rows.createLargerAccumulator(), checker);
+              } else if (!isLast && !rows.isFull()) {
+                return readWindows(request, partitions, endIndex, rows, checker);
+              }
+              checker.accept(rows.statuses);
+              return mergeRows(request.getName(), rows.statuses.get(0), rows.sharesByKey)
+                  .thenCompose(
+                      merged -> {
+                        rows.limitPageBytes();
+                        return isLast
+                            ? CompletableFuture.completedFuture(createPage(request.getName(), rows))
+                            : readWindows(request, partitions, endIndex, rows, checker);
+                      });
             });
   }
 
@@ -452,10 +490,8 @@ public final class ProjectionClient {
         : executor.executeAll(fanOut);
   }
 
-  private CompletableFuture<ProjectionView> combinePages(
-      String name, List<ProjectionResponse> pages, int maxRowCount) {
+  private static ProjectionView.Builder createView(String name, List<ProjectionResponse> pages) {
     ProjectionView.Builder view = ProjectionView.newBuilder().setName(name);
-    NavigableMap<String, List<ProjectionRow>> rowsByKey = new TreeMap<>(KEY_ORDER);
     for (ProjectionResponse page : pages) {
       view.addPartitions(
               page.toBuilder()
@@ -466,31 +502,22 @@ public final class ProjectionClient {
                   .clearReachedCursors())
           .setIsIncomplete(view.getIsIncomplete() || !page.getIncompleteReason().isEmpty())
           .setLagMs(Math.max(view.getLagMs(), page.getLagMs()));
-      for (ProjectionRow row : page.getRowsList()) {
-        rowsByKey.computeIfAbsent(row.getKey(), key -> new ArrayList<>()).add(row);
-      }
     }
-    // A key beyond the end of a truncated page may lack that partition's share.
-    boolean truncated = rowsByKey.size() > maxRowCount;
-    for (ProjectionResponse page : pages) {
-      if (page.getHasMore()) {
-        rowsByKey.tailMap(page.getRows(page.getRowsCount() - 1).getKey(), false).clear();
-        truncated = true;
-      }
+    return view;
+  }
+
+  private static ProjectionView createPage(String name, RowAccumulator rows) {
+    ProjectionView.Builder view = createView(name, rows.statuses);
+    rows.sharesByKey.values().forEach(view::addAllRows);
+    if (rows.hasMore()) {
+      view.setNextKeyBytes(rows.sharesByKey.lastKey());
     }
-    while (rowsByKey.size() > maxRowCount) {
-      rowsByKey.pollLastEntry();
-    }
-    if (truncated) {
-      view.setNextKey(rowsByKey.lastKey());
-    }
-    return mergeRows(name, pages.get(0), rowsByKey)
-        .thenApply(rows -> view.addAllRows(rows).build());
+    return view.build();
   }
 
   /** Has {@code merger} combine the rows of equal keys, in as many requests as their size needs. */
-  private CompletableFuture<List<ProjectionRow>> mergeRows(
-      String name, ProjectionResponse merger, Map<String, List<ProjectionRow>> rowsByKey) {
+  private CompletableFuture<Void> mergeRows(
+      String name, ProjectionResponse merger, Map<ByteString, List<ProjectionRow>> rowsByKey) {
     ProjectionRows.Builder batch = ProjectionRows.newBuilder();
     long batchBytes = 0;
     for (List<ProjectionRow> shares : rowsByKey.values()) {
@@ -504,8 +531,7 @@ public final class ProjectionClient {
       shares.subList(0, count).clear();
     }
     if (batch.getRowsCount() == 0) {
-      return CompletableFuture.completedFuture(
-          rowsByKey.values().stream().flatMap(List::stream).toList());
+      return CompletableFuture.allOf();
     }
     ProjectionRequest merge =
         ProjectionRequest.newBuilder()
@@ -519,7 +545,7 @@ public final class ProjectionClient {
         .thenCompose(
             merged -> {
               for (ProjectionRow row : merged.getRowsList()) {
-                requireNonNull(rowsByKey.get(row.getKey())).add(0, row);
+                requireNonNull(rowsByKey.get(row.getKeyBytes())).add(0, row);
               }
               return mergeRows(name, merger, rowsByKey);
             });

@@ -21,6 +21,7 @@ import io.pinlog.api.v1.SearchRequest;
 import io.pinlog.api.v1.SearchResponse;
 import io.pinlog.api.v1.SearchResult;
 import io.pinlog.api.v1.StoreQuery;
+import io.pinlog.client.internal.PartitionPages;
 import io.pinlog.client.internal.Partitions;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -45,7 +46,16 @@ final class Search {
   private static final long FRESHNESS_POLL_MS = 20;
   private static final long FRESHNESS_TIMEOUT_SECONDS = 30;
 
-  private record Part(int groupId, PartitionMatches matches) {}
+  /** {@code isExtensible}: the read has ended at a count below the page's limit. */
+  private record Part(GroupInfo partition, PartitionMatches matches, boolean isExtensible) {
+    int groupId() {
+      return partition.getGroupId();
+    }
+
+    ByteString getLastKey() {
+      return matches.getCursor().getLastKey();
+    }
+  }
 
   private final RequestExecutor executor;
   private final List<GroupInfo> partitions;
@@ -120,8 +130,7 @@ final class Search {
   private boolean readPage(SearchCursor cursor, int maxExaminedCount) {
     PartitionSearch search =
         template.toBuilder().setCursor(cursor).setMaxExaminedCount(maxExaminedCount).build();
-    List<Part> parts =
-        await(Partitions.callEach(partitions, partition -> query(partition, search)));
+    List<Part> parts = readParts(search);
     response.clear();
     parts.forEach(this::addCompleteness);
     parts.forEach(this::addFreshness);
@@ -151,6 +160,72 @@ final class Search {
     return response.getHeadsCount() < limit && shortestScan.getHasReachedExaminedLimit();
   }
 
+  /**
+   * Asks each partition for its even share of the page. The few whose reads end first are then read
+   * again with the whole limit, which replaces their matches, until no such read ends in the page.
+   */
+  private List<Part> readParts(PartitionSearch search) {
+    PartitionSearch.Builder share = search.toBuilder();
+    share
+        .getRequestBuilder()
+        .setMaxStreamCount(PartitionPages.computeItemCount(limit, partitions.size()));
+    PartitionSearch first = share.build();
+    List<Part> parts =
+        new ArrayList<>(await(Partitions.callEach(partitions, target -> query(target, first))));
+    while (true) {
+      truncateParts(parts);
+      List<GroupInfo> shortPartitions =
+          parts.stream()
+              .filter(part -> part.matches().hasCursor())
+              .sorted(
+                  Comparator.comparing(Part::getLastKey, SearchValues.ORDER)
+                      .thenComparing(Part::isExtensible))
+              .takeWhile(Part::isExtensible)
+              .limit(PartitionPages.MIN_WINDOW_SIZE)
+              .map(Part::partition)
+              .toList();
+      if (shortPartitions.isEmpty()) {
+        return parts;
+      }
+      parts.removeIf(part -> shortPartitions.contains(part.partition()));
+      parts.addAll(await(Partitions.callEach(shortPartitions, target -> query(target, search))));
+    }
+  }
+
+  /** Ends every read at the last key of a full page, and discards the later matches. */
+  private void truncateParts(List<Part> parts) {
+    ByteString lastKey =
+        parts.stream()
+            .flatMap(part -> part.matches().getMatchesList().stream())
+            .map(SearchMatch::getKey)
+            .sorted(SearchValues.ORDER)
+            .skip(limit - 1)
+            .findFirst()
+            .orElse(null);
+    if (lastKey != null) {
+      parts.replaceAll(part -> truncatePart(part, lastKey));
+    }
+  }
+
+  private static Part truncatePart(Part part, ByteString lastKey) {
+    List<SearchMatch> kept =
+        part.matches().getMatchesList().stream()
+            .filter(match -> SearchValues.ORDER.compare(match.getKey(), lastKey) <= 0)
+            .toList();
+    if (kept.size() == part.matches().getMatchesCount()
+        && !(part.matches().hasCursor()
+            && SearchValues.ORDER.compare(part.getLastKey(), lastKey) >= 0)) {
+      return part;
+    }
+    PartitionMatches.Builder truncated =
+        part.matches().toBuilder()
+            .clearMatches()
+            .addAllMatches(kept)
+            .clearHasReachedExaminedLimit();
+    truncated.getCursorBuilder().setLastKey(lastKey);
+    return new Part(part.partition(), truncated.build(), /* isExtensible= */ false);
+  }
+
   private void countMatches(SearchCursor cursor) {
     List<Part> parts =
         await(Partitions.callEach(partitions, partition -> countPartition(partition, cursor)));
@@ -177,11 +252,12 @@ final class Search {
 
   private static Part addCount(Part part, PartitionMatches rest) {
     return new Part(
-        part.groupId(),
+        part.partition(),
         part.matches().toBuilder()
             .setCount(part.matches().getCount() + rest.getCount())
             .setIncomplete(part.matches().getIncomplete() || rest.getIncomplete())
-            .build());
+            .build(),
+        /* isExtensible= */ false);
   }
 
   private void addCompleteness(Part part) {
@@ -236,8 +312,13 @@ final class Search {
   }
 
   private CompletableFuture<Part> query(GroupInfo partition, PartitionSearch search) {
+    boolean isBelowLimit = search.getRequest().getMaxStreamCount() < limit;
     return executeQuery(executor, partition, SearchQuery.newBuilder().setSearch(search).build())
-        .thenApply(result -> new Part(partition.getGroupId(), result.getMatches()));
+        .thenApply(SearchResult::getMatches)
+        .thenApply(
+            matches ->
+                new Part(
+                    partition, matches, isBelowLimit && !matches.getHasReachedExaminedLimit()));
   }
 
   private SearchCursor parseCursor() {

@@ -343,6 +343,9 @@ public final class LocalCluster implements AutoCloseable {
   private static List<String> createCommand(
       LocalClusterOptions options, int index, List<String> arguments) {
     List<String> javaOptions = new ArrayList<>(JvmOptions.readNodeOptions());
+    if (arguments.contains("--in-process-worker")) {
+      javaOptions.add("-XX:-ExitOnOutOfMemoryError"); // As in scripts/lib/run-java.sh.
+    }
     List<String> commandPrefix = new ArrayList<>(options.commandPrefix);
     if (options.smallJvms) {
       List<String> smallOptions = SmallJvms.createNodeOptions(options.nodeCount);

@@ -20,6 +20,7 @@ import io.pinlog.server.cluster.ClusterNode;
 import io.pinlog.server.forward.FanOutRelay;
 import io.pinlog.server.forward.RequestRelay;
 import io.pinlog.server.group.LocalGroup;
+import io.pinlog.server.limits.FairBudget;
 import io.pinlog.server.limits.MemoryBudget;
 import io.pinlog.server.release.ReleaseStore;
 import io.pinlog.server.security.AccessControl;
@@ -37,6 +38,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * Delivers each request to a local replica, the worker or the node itself. A request for a group
@@ -65,6 +67,7 @@ public final class Dispatcher {
   private final RequestRelay requestRelay;
   private final AccessControl access;
   private final MemoryBudget storeBudget;
+  private final ResponseAdmission responseAdmission;
   private final RequestMetrics metrics;
 
   public Dispatcher(
@@ -75,6 +78,7 @@ public final class Dispatcher {
       RequestRelay requestRelay,
       AccessControl access,
       MemoryBudget storeBudget,
+      FairBudget reservations,
       MeterRegistry registry) {
     this.node = node;
     this.workerLink = workerLink;
@@ -83,6 +87,7 @@ public final class Dispatcher {
     this.requestRelay = requestRelay;
     this.access = access;
     this.storeBudget = storeBudget;
+    this.responseAdmission = new ResponseAdmission(reservations);
     this.metrics = new RequestMetrics(registry);
   }
 
@@ -253,7 +258,8 @@ public final class Dispatcher {
       if (request.getStoreCommand().getAppend().getUseClusterTime()) {
         untagged = RecordTimes.assignTimes(untagged, node.readClusterTime());
       }
-      if (acceptToken(group, request) && admitRequest(untagged)) {
+      if (acceptToken(group, request)
+          && admitRequest(untagged, refusal -> sendResponse(request, refusal))) {
         requestsByGroup.computeIfAbsent(group, key -> new ArrayList<>()).add(untagged);
       }
     }
@@ -335,7 +341,8 @@ public final class Dispatcher {
     }
 
     void executeOnNode(Request request) {
-      if (admitRequest(request)) {
+      Consumer<Response> callback = createCallback(request);
+      if (admitRequest(request, callback)) {
         CompletableFuture<Response> response =
             switch (request.getOperationCase()) {
               case CLUSTER -> node.handleRequest(request.getCluster());
@@ -344,7 +351,7 @@ public final class Dispatcher {
               case FAN_OUT -> relay.handleRequest(request.getFanOut());
               default -> releases.handleRequest(request.getBlob());
             };
-        answerAdmittedRequest(request, response);
+        answerAdmittedRequest(request, response, callback);
       }
     }
 
@@ -352,19 +359,19 @@ public final class Dispatcher {
       try {
         checkFormatVersion(formatVersion);
         RequestValidator.validateRequest(request);
-        if (admitRequest(request)) {
-          answerAdmittedRequest(request, requestRelay.relayRequest(caller, request));
+        Consumer<Response> callback = createCallback(request);
+        if (admitRequest(request, callback)) {
+          answerAdmittedRequest(request, requestRelay.relayRequest(caller, request), callback);
         }
       } catch (PinlogException e) {
         sendResponse(request, e.toResponse());
       }
     }
 
-    private void answerAdmittedRequest(Request request, CompletableFuture<Response> response) {
+    private void answerAdmittedRequest(
+        Request request, CompletableFuture<Response> response, Consumer<Response> callback) {
       long costBytes = computeCost(request);
-      response
-          .whenComplete((_, _) -> storeBudget.releaseBytes(costBytes))
-          .thenAccept(createCallback(request));
+      response.whenComplete((_, _) -> storeBudget.releaseBytes(costBytes)).thenAccept(callback);
     }
 
     void executeCommands(LocalGroup group, List<Request> commands) {
@@ -420,29 +427,32 @@ public final class Dispatcher {
       return group;
     }
 
-    private boolean admitRequest(Request request) {
+    private boolean admitRequest(Request request, Consumer<Response> refusalCallback) {
       if (storeBudget.isExhausted()) {
-        sendResponse(request, REQUESTS_OVERLOADED);
+        refusalCallback.accept(REQUESTS_OVERLOADED);
         return false;
       }
       storeBudget.chargeBytes(computeCost(request));
       return true;
     }
 
-    /** The callback does not retain {@code request}. */
+    /**
+     * The callback must run exactly once, and does not retain {@code request}. Throws {@code
+     * OVERLOADED}.
+     */
     private Consumer<Response> createCallback(Request request) {
       long callId = request.getCallId();
       Request.OperationCase operation = request.getOperationCase();
-      return response -> {
-        Response result = response;
-        try {
-          sink.getBudget().checkResponseFits(response.getSerializedSize());
-        } catch (PinlogException e) {
-          result = e.toResponse();
-        }
-        sink.sendResponses(
-            List.of(prepareResponse(callId, operation, result, System.nanoTime() - startNanos)));
-      };
+      UnaryOperator<Response> admission =
+          responseAdmission.admitResponse(request, sink.getBudget());
+      return response ->
+          sink.sendResponses(
+              List.of(
+                  prepareResponse(
+                      callId,
+                      operation,
+                      admission.apply(response),
+                      System.nanoTime() - startNanos)));
     }
 
     private void finishRequests(List<Request> requests, List<Response> results) {

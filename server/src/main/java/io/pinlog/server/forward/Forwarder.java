@@ -1,9 +1,13 @@
 package io.pinlog.server.forward;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.Message;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.EffectRequests;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.StateParts;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.AcquireStreamRequest;
 import io.pinlog.api.v1.AppendRequest;
@@ -37,11 +41,15 @@ import io.pinlog.api.v1.ProjectionView;
 import io.pinlog.api.v1.PurgeReport;
 import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.ReadStreamResponse;
+import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.ResetWorkflowResponse;
+import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.RetryTaskRequest;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.api.v1.SearchRequest;
+import io.pinlog.api.v1.SearchResponse;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.SubscribeRequest;
@@ -61,14 +69,18 @@ import io.pinlog.client.StreamFollower;
 import io.pinlog.client.StreamPager;
 import io.pinlog.client.VersionCounts;
 import io.pinlog.client.WorkflowClient;
+import io.pinlog.client.internal.PartitionPages;
 import io.pinlog.server.limits.MemoryBudget;
 import io.pinlog.server.limits.RequestBudgets;
+import io.pinlog.server.limits.RequestScope;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The operations behind the HTTP routes and the gRPC services. Thread-safe; methods block. */
 public final class Forwarder {
@@ -76,8 +88,17 @@ public final class Forwarder {
   private static final int MAX_LIST_COUNT = 10_000;
   private static final int MAX_DELIVERY_PAGE_COUNT = 64;
 
-  /** A wait continues after its caller has disconnected. */
   private static final int MAX_WAIT_MS = 300_000;
+
+  /** The call, the futures and the response of one signal of a batch. */
+  private static final int BATCH_SIGNAL_BYTES = 2048;
+
+  private static final int SEARCH_MATCH_BYTES = 1024;
+  private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(10);
+
+  /** Leaves half of a grant's validity for its leases. */
+  private static final Duration GRANT_RESERVATION_TIMEOUT =
+      Duration.ofMillis(EffectRequests.GRANT_TIMEOUT_MS / 2);
 
   private final StoreClient store;
   private final WorkflowClient workflows;
@@ -91,12 +112,17 @@ public final class Forwarder {
   private final MemoryBudget subscriptionBudget;
   private final RequestBudgets pacing;
   private final GroupConsumers groupConsumers;
+  private final IntSupplier partitionCount;
+  private final @Nullable RequestScope scope;
 
   Forwarder(
       PinlogClient executor,
       MemoryBudget budget,
       MemoryBudget subscriptionBudget,
-      RequestBudgets pacing) {
+      RequestBudgets pacing,
+      IntSupplier partitionCount) {
+    this.partitionCount = partitionCount;
+    scope = null;
     this.pacing = pacing;
     this.executor = executor;
     this.subscriptionBudget = subscriptionBudget;
@@ -109,6 +135,28 @@ public final class Forwarder {
     this.budget = budget;
     readerExecutor = new ReaderExecutor(executor, executor::execute);
     groupConsumers = new GroupConsumers(executor, readerExecutor, subscriptionBudget);
+  }
+
+  private Forwarder(Forwarder parent, RequestScope scope) {
+    store = parent.store;
+    workflows = parent.workflows;
+    projections = parent.projections;
+    cluster = parent.cluster;
+    deploys = parent.deploys;
+    schedules = parent.schedules;
+    executor = parent.executor;
+    readerExecutor = parent.readerExecutor;
+    budget = parent.budget;
+    subscriptionBudget = parent.subscriptionBudget;
+    pacing = parent.pacing;
+    groupConsumers = parent.groupConsumers;
+    partitionCount = parent.partitionCount;
+    this.scope = scope;
+  }
+
+  /** Returns the forwarder of one request. Only that can wait, poll, list rows or search. */
+  public Forwarder withScope(RequestScope requestScope) {
+    return new Forwarder(this, requestScope);
   }
 
   public HandoffResponse acquireStream(AcquireStreamRequest request) {
@@ -128,23 +176,51 @@ public final class Forwarder {
     return awaitResponse(store.readStream(request));
   }
 
-  public SignalResponse sendSignal(SignalRequest request) {
-    return awaitResponse(startSignal(request));
-  }
-
+  /** Ends like an expired wait once the request is cancelled. */
   public GetWorkflowResponse getResult(GetResultRequest request) {
-    return awaitResponse(
-        workflows.awaitResult(
-            request.getStreamId(), Duration.ofMillis(Math.min(request.getWaitMs(), MAX_WAIT_MS))));
+    String streamId = request.getStreamId();
+    if (request.getWaitMs() <= 0) {
+      return awaitResponse(workflows.awaitResult(streamId, Duration.ZERO));
+    }
+    String streamType = findStreamType(streamId);
+    RequestExecutor waiting = createWaitExecutor(streamType);
+    // The state is read in a turn, after the wait.
+    WorkflowClient client =
+        new WorkflowClient(
+            call ->
+                call.hasAwait()
+                    ? waiting.execute(call)
+                    : CompletableFuture.supplyAsync(
+                        () ->
+                            getScope()
+                                .executeRead(
+                                    streamType,
+                                    () -> Futures.await(executor.execute(call)),
+                                    Response::getSerializedSize),
+                        Thread::startVirtualThread));
+    try {
+      return awaitResponse(
+          client.awaitResult(
+              streamId, Duration.ofMillis(Math.min(request.getWaitMs(), MAX_WAIT_MS))));
+    } catch (PinlogException e) {
+      if (!getScope().getCancellation().isDone()) {
+        throw e;
+      }
+      return awaitResponse(client.awaitResult(streamId, Duration.ZERO));
+    }
   }
 
   public SignalResponse requestCancellation(CancelWorkflowRequest request) {
     return awaitResponse(workflows.requestCancellation(request));
   }
 
-  /** Does not block. */
+  /** Does not block. The wait for a reply ends as {@code PENDING} once the request is cancelled. */
   public CompletableFuture<SignalResponse> startSignal(SignalRequest request) {
-    return workflows
+    WorkflowClient client =
+        request.getWaitMs() > 0
+            ? new WorkflowClient(createWaitExecutor(findStreamType(request.getStreamId())))
+            : workflows;
+    return client
         .sendSignal(
             request.getWaitMs() > MAX_WAIT_MS
                 ? request.toBuilder().setWaitMs(MAX_WAIT_MS).build()
@@ -156,6 +232,28 @@ public final class Forwarder {
             });
   }
 
+  /**
+   * Reserves memory for at most {@code maxSignalCount} calls of {@link #startSignal}, and then has
+   * {@code parser} read them from a body of {@code bodyBytes}.
+   */
+  public List<SignalRequest> admitSignals(
+      String streamType, int bodyBytes, int maxSignalCount, Supplier<List<SignalRequest>> parser) {
+    String key = "signals to " + streamType;
+    // Queued bodies must leave room for other types, and their callers must not time out.
+    boolean canWait =
+        !pacing.selectBudget(MemoryBudget.computeRequestCost(bodyBytes)).isScarce()
+            && !pacing.getReservations().isCongested(key);
+    Futures.await(
+        getScope()
+            .reserveMemory(
+                key,
+                (long) maxSignalCount * BATCH_SIGNAL_BYTES,
+                canWait ? RESERVATION_TIMEOUT : Duration.ZERO));
+    List<SignalRequest> signals = parser.get();
+    getScope().reduceReservation((long) signals.size() * BATCH_SIGNAL_BYTES);
+    return signals;
+  }
+
   public GetWorkflowResponse getWorkflow(GetWorkflowRequest request) {
     return awaitResponse(workflows.getWorkflow(request));
   }
@@ -165,11 +263,11 @@ public final class Forwarder {
   }
 
   public GetWorkflowResponse retryTask(RetryTaskRequest request) {
-    return awaitResponse(workflows.retryTask(request));
+    return awaitRepair(workflows.retryTask(request));
   }
 
   public GetWorkflowResponse cancelTask(CancelTaskRequest request) {
-    return awaitResponse(workflows.cancelTask(request));
+    return awaitRepair(workflows.cancelTask(request));
   }
 
   public SignalResponse cancelWorkflow(CancelWorkflowRequest request) {
@@ -177,7 +275,7 @@ public final class Forwarder {
   }
 
   public GetWorkflowResponse unparkWorkflow(String streamId) {
-    return awaitResponse(workflows.unparkWorkflow(streamId));
+    return awaitRepair(workflows.unparkWorkflow(streamId));
   }
 
   public ListDeliveriesResponse listDeliveries(ListDeliveriesRequest request) {
@@ -190,6 +288,17 @@ public final class Forwarder {
     return awaitResponse(new DeliveryClient(executor).failDelivery(request));
   }
 
+  public SearchResponse searchWorkflows(SearchRequest request) {
+    int limit = request.getCount() ? 0 : getListLimit(request.getMaxStreamCount());
+    int count = partitionCount.getAsInt();
+    long matchCount =
+        (long) Math.min(count, PartitionPages.MIN_WINDOW_SIZE) * limit
+            + (long) count * PartitionPages.computeItemCount(limit, count);
+    reserveListing(
+        "searches of " + request.getStreamType(), (count + matchCount) * SEARCH_MATCH_BYTES);
+    return getSearchClient().searchWorkflows(request);
+  }
+
   /** The client has the rights of the caller. */
   public SearchClient getSearchClient() {
     return new SearchClient(executor);
@@ -200,16 +309,24 @@ public final class Forwarder {
     return schedules;
   }
 
-  /** Ends, without keeping a lease, once the caller {@code isAbandoned}. */
-  public PollEffectsResponse pollEffects(PollEffectsRequest request, BooleanSupplier isAbandoned) {
+  /** Leases only what it has reserved memory for, and nothing once the request is abandoned. */
+  public PollEffectsResponse pollEffects(PollEffectsRequest request) {
     EffectClient effects = new EffectClient(executor, request.getEffect());
-    // A grant that reaches a caller who has left must not become a lease.
+    String streamType = request.getEffect().getStreamType();
+    getScope().reserveWait("polls of " + streamType);
+    getScope().startWait();
     RequestExecutor guarded =
-        call ->
-            isAbandoned.getAsBoolean() && !call.getEffect().hasReturnLease()
-                ? CompletableFuture.failedFuture(
-                    new PinlogException(ErrorCode.CONFLICT, "The caller has disconnected"))
-                : executor.execute(call);
+        call -> {
+          // A grant that reaches a caller who has left must not become a lease.
+          if (getScope().isAbandoned() && !call.getEffect().hasReturnLease()) {
+            return CompletableFuture.failedFuture(createDisconnectionException());
+          } else if (!call.getEffect().hasAwaitGrants()) {
+            return executor.execute(call);
+          }
+          getScope().reduceReservation(0);
+          return executeUntilCancelled(call)
+              .thenCompose(grants -> reserveLeases(streamType, grants));
+        };
     List<LeasedEffect> leases =
         Futures.await(
             new EffectClient(guarded, request.getEffect())
@@ -217,11 +334,20 @@ public final class Forwarder {
                     request.getWorker(),
                     request.getMaxCount() == 0 ? 1 : request.getMaxCount(),
                     Duration.ofMillis(Math.min(request.getWaitMs(), MAX_WAIT_MS))));
-    if (isAbandoned.getAsBoolean()) {
+    if (getScope().isAbandoned()) {
       effects.returnLeases(leases);
       return PollEffectsResponse.getDefaultInstance();
     }
     return PollEffectsResponse.newBuilder().addAllEffects(leases).build();
+  }
+
+  private CompletableFuture<Response> reserveLeases(String streamType, Response response) {
+    long byteCount = EffectRequests.estimateLeaseBytes(response.getEffect().getGrantsList());
+    return byteCount == 0
+        ? CompletableFuture.completedFuture(response)
+        : getScope()
+            .reserveMemory("polls of " + streamType, byteCount, GRANT_RESERVATION_TIMEOUT)
+            .thenApply(_ -> response);
   }
 
   /** Makes {@code call} with the rights of the caller, and waits for its result. */
@@ -236,7 +362,12 @@ public final class Forwarder {
   }
 
   public SubscriptionReader openSubscription(SubscribeRequest request) {
-    return new SubscriptionReader(readerExecutor, subscriptionBudget, pacing, request);
+    SubscriptionReader reader =
+        new SubscriptionReader(readerExecutor, subscriptionBudget, pacing, request);
+    if (scope != null) {
+      var _ = scope.getCancellation().thenRun(reader::cancelWaits);
+    }
+    return reader;
   }
 
   public StreamFollower openFollower(FollowStreamRequest request) {
@@ -285,13 +416,18 @@ public final class Forwarder {
   public ProjectionView awaitProjection(
       String name, String streamId, long position, Duration timeout) {
     StreamIds.validateName("projection", name);
-    return awaitResponse(projections.awaitRecord(name, streamId, position, timeout));
+    return awaitResponse(
+        new ProjectionClient(this::executeUntilCancelled)
+            .awaitRecord(name, streamId, position, timeout));
   }
 
   public ProjectionView getProjection(GetProjectionRequest request) {
     String name = request.getName();
     StreamIds.validateName("projection", name);
     ListRowsRequest page = request.getListRows();
+    if (request.hasListRows()) {
+      reserveListing("rows of " + name, Long.MAX_VALUE);
+    }
     ProjectionClient reader =
         request.getAllowIncomplete() ? projections.allowIncomplete() : projections;
     return awaitResponse(
@@ -332,13 +468,78 @@ public final class Forwarder {
     return executor;
   }
 
-  /** A response is charged while it waits for the calling thread, which may be far behind. */
+  private RequestScope getScope() {
+    return requireNonNull(scope, "Expected a forwarder with a scope");
+  }
+
+  /** Returns an executor whose waits hold no body or turn. Throws {@code OVERLOADED}. */
+  private RequestExecutor createWaitExecutor(String streamType) {
+    getScope().reserveWait("waits for " + streamType);
+    return call -> {
+      if (call.getAwait().getWaitMs() == 0) {
+        return executor.execute(call);
+      }
+      getScope().startWait();
+      return executeUntilCancelled(call);
+    };
+  }
+
+  /** {@code call} must change nothing. */
+  private CompletableFuture<Response> executeUntilCancelled(Request call) {
+    CompletableFuture<?> cancellation = getScope().getCancellation();
+    CompletableFuture<?> response = cancellation.isDone() ? cancellation : executor.execute(call);
+    return CompletableFuture.anyOf(response, cancellation)
+        .thenApply(
+            first -> {
+              if (first instanceof Response result) {
+                return result;
+              }
+              throw createDisconnectionException();
+            });
+  }
+
+  /** It is not retryable, so that it ends a sequence of polls. */
+  private static PinlogException createDisconnectionException() {
+    return new PinlogException(ErrorCode.CONFLICT, "The caller has disconnected");
+  }
+
+  /** An invalid ID has no type, and is refused when its request executes. */
+  public static String findStreamType(String streamId) {
+    return streamId.substring(0, Math.max(0, streamId.indexOf('/')));
+  }
+
+  private void reserveListing(String key, long maxBytes) {
+    long byteCount =
+        Math.min(maxBytes, PartitionPages.computeWindowBytes(partitionCount.getAsInt()));
+    Futures.await(getScope().reserveMemory(key, byteCount, RESERVATION_TIMEOUT));
+  }
+
+  /** A repair has changed its workflow, so a lack of memory costs only the state. */
+  private GetWorkflowResponse awaitRepair(CompletableFuture<GetWorkflowResponse> future) {
+    return awaitCharged(
+        future.thenApply(
+            workflow ->
+                budget.hasRoomForResponse(workflow.getSerializedSize())
+                    ? workflow
+                    : StateParts.omitState(workflow)));
+  }
+
+  /** For a request whose repeat has the same response. */
   private <T extends Message> T awaitResponse(CompletableFuture<T> future) {
+    return awaitCharged(
+        future.thenApply(
+            message -> {
+              budget.checkResponseFits(message.getSerializedSize());
+              return message;
+            }));
+  }
+
+  /** A response is charged while it waits for the calling thread, which may be far behind. */
+  private <T extends Message> T awaitCharged(CompletableFuture<T> future) {
     T response =
         Futures.await(
             future.thenApply(
                 message -> {
-                  budget.checkResponseFits(message.getSerializedSize());
                   budget.chargeBytes(message.getSerializedSize());
                   return message;
                 }));

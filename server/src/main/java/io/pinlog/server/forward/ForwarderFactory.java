@@ -15,6 +15,7 @@ import io.pinlog.server.security.AccessControl;
 import io.pinlog.server.security.Identities;
 import java.nio.file.Path;
 import java.util.concurrent.Semaphore;
+import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 
 /** Creates the forwarders of a node, each of which has the rights of one caller. Thread-safe. */
@@ -33,6 +34,7 @@ public final class ForwarderFactory {
       MemoryBudget forwardingBudget,
       MemoryBudget subscriptionBudget,
       RequestBudgets pacing,
+      IntSupplier partitionCount,
       Path spoolDirectory) {
     this.spoolDirectory = spoolDirectory;
     forwarders =
@@ -47,7 +49,8 @@ public final class ForwarderFactory {
                                     access.restrictExecutor(caller, interceptor.apply(executor))),
                             forwardingBudget,
                             subscriptionBudget,
-                            pacing)));
+                            pacing,
+                            partitionCount)));
   }
 
   public Forwarder getForwarder(Identity caller) {

@@ -47,6 +47,7 @@ public final class SubscriptionReader implements AutoCloseable {
   private MeteredExecutor metered = new MeteredExecutor();
   private Subscription subscription;
   private boolean hasPolled;
+  private volatile boolean areWaitsCancelled;
 
   /** Opens the subscription. Blocks. */
   public SubscriptionReader(
@@ -90,6 +91,11 @@ public final class SubscriptionReader implements AutoCloseable {
     return fillPage(idleTimeout, /* isSinglePage= */ true);
   }
 
+  /** Ends the current and all later waits for a change. Thread-safe. */
+  public void cancelWaits() {
+    areWaitsCancelled = true;
+  }
+
   /** Frees the budget that a stalled client holds. The next page reads those changes again. */
   public void dropPrefetchedPages() {
     if (hasPolled) {
@@ -126,7 +132,7 @@ public final class SubscriptionReader implements AutoCloseable {
             elapsedNanos >= FILL_TIMEOUT.toNanos() && !subscription.isRoundComplete();
         complete =
             pageBytes == 0
-                ? elapsedNanos >= idleTimeout.toNanos()
+                ? (areWaitsCancelled || elapsedNanos >= idleTimeout.toNanos())
                     && (subscription.isCaughtUp()
                         || (elapsedNanos >= SCAN_TIMEOUT.toNanos() && subscription.hasBacklog()))
                 : subscription.isRoundComplete()

@@ -8,7 +8,7 @@ import io.grpc.stub.ServerCalls;
 import io.grpc.stub.StreamObserver;
 import io.netty.channel.Channel;
 import io.pinlog.api.PinlogException;
-import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.BatchRequest;
 import io.pinlog.api.v1.ClusterServiceGrpc;
 import io.pinlog.api.v1.CompleteEffectRequest;
@@ -24,8 +24,6 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FailEffectRequest;
 import io.pinlog.api.v1.HeartbeatEffectRequest;
 import io.pinlog.api.v1.IndexStatusList;
-import io.pinlog.api.v1.PollEffectsRequest;
-import io.pinlog.api.v1.PollEffectsResponse;
 import io.pinlog.api.v1.PollGroupRequest;
 import io.pinlog.api.v1.ProjectionServiceGrpc;
 import io.pinlog.api.v1.ReadStreamRequest;
@@ -42,6 +40,7 @@ import io.pinlog.api.v1.SubscriptionPage;
 import io.pinlog.api.v1.WorkflowServiceGrpc;
 import io.pinlog.client.ConsumerGroupClient;
 import io.pinlog.client.EffectClient;
+import io.pinlog.client.Futures;
 import io.pinlog.client.GroupConsumer;
 import io.pinlog.client.RetentionClient;
 import io.pinlog.client.ScheduleClient;
@@ -50,11 +49,13 @@ import io.pinlog.server.forward.ForwarderFactory;
 import io.pinlog.server.forward.SubscriptionReader;
 import io.pinlog.server.limits.MemoryBudget;
 import io.pinlog.server.limits.RequestBudgets;
+import io.pinlog.server.limits.RequestScope;
 import io.pinlog.server.limits.StallTimer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
@@ -170,9 +171,7 @@ public final class PublicServices {
         createEffectService(),
         ServerServiceDefinition.builder(SearchServiceGrpc.getServiceDescriptor())
             .addMethod(
-                SearchServiceGrpc.getSearchMethod(),
-                createHandler(
-                    (forwarder, search) -> forwarder.getSearchClient().searchWorkflows(search)))
+                SearchServiceGrpc.getSearchMethod(), createHandler(Forwarder::searchWorkflows))
             .addMethod(
                 SearchServiceGrpc.getCreateIndexMethod(),
                 createHandler((forwarder, index) -> forwarder.getSearchClient().createIndex(index)))
@@ -283,13 +282,17 @@ public final class PublicServices {
   private <Q extends Message, R extends Message> ServerCallHandler<Q, R> createHandler(
       BiFunction<Forwarder, Q, R> operation) {
     return ServerCalls.asyncUnaryCall(
-        (request, observer) -> {
-          Forwarder forwarder = forwarders.getForwarder(CallAuthenticator.getCaller());
-          startCall(
-              request,
-              (ServerCallStreamObserver<R>) observer,
-              () -> executeOnThread(request, () -> operation.apply(forwarder, request)));
-        });
+        (request, observer) ->
+            startCall(
+                request,
+                (ServerCallStreamObserver<R>) observer,
+                (forwarder, scope) ->
+                    executeOnThread(
+                        request,
+                        scope,
+                        () ->
+                            CompletableFuture.completedFuture(
+                                operation.apply(forwarder, request)))));
   }
 
   private ServerServiceDefinition createScheduleService() {
@@ -342,12 +345,7 @@ public final class PublicServices {
 
   private ServerServiceDefinition createEffectService() {
     return ServerServiceDefinition.builder(EffectServiceGrpc.getServiceDescriptor())
-        .addMethod(
-            EffectServiceGrpc.getPollEffectsMethod(),
-            (call, headers) ->
-                this.<PollEffectsRequest, PollEffectsResponse>createHandler(
-                        (forwarder, poll) -> forwarder.pollEffects(poll, call::isCancelled))
-                    .startCall(call, headers))
+        .addMethod(EffectServiceGrpc.getPollEffectsMethod(), createHandler(Forwarder::pollEffects))
         .addMethod(
             EffectServiceGrpc.getHeartbeatEffectMethod(),
             createEffectHandler(HeartbeatEffectRequest::getEffect, EffectClient::sendHeartbeat))
@@ -373,25 +371,33 @@ public final class PublicServices {
   }
 
   private void startSignal(SignalRequest request, StreamObserver<SignalResponse> observer) {
-    Forwarder forwarder = forwarders.getForwarder(CallAuthenticator.getCaller());
     startCall(
         request,
         (ServerCallStreamObserver<SignalResponse>) observer,
-        () ->
+        (forwarder, scope) ->
             request.getSerializedSize() <= RequestBudgets.MAX_INLINE_BYTES
                 ? forwarder.startSignal(request)
-                : executeOnThread(request, () -> forwarder.sendSignal(request)));
+                : executeOnThread(request, scope, () -> forwarder.startSignal(request)));
   }
 
-  private <R extends Message> CompletableFuture<R> executeOnThread(
-      Message request, Supplier<R> operation) {
+  private static <R extends Message> CompletableFuture<R> executeOnThread(
+      Message request, RequestScope scope, Supplier<CompletableFuture<R>> operation) {
+    String streamType =
+        Forwarder.findStreamType(
+            switch (request) {
+              case ReadStreamRequest read -> read.getStreamId();
+              case SignalRequest signal -> signal.getStreamId();
+              case AppendRequest append -> append.getStreamId();
+              default -> "";
+            });
     return CompletableFuture.supplyAsync(
-        () ->
-            request instanceof ReadStreamRequest read
-                ? budgets.executeRead(
-                    StreamIds.getType(read.getStreamId()), operation, Message::getSerializedSize)
-                : budgets.executeRequest(request.getSerializedSize(), operation),
-        Thread::startVirtualThread);
+            () ->
+                request instanceof ReadStreamRequest
+                    ? scope.executeRead(
+                        streamType, operation, page -> Futures.await(page).getSerializedSize())
+                    : scope.executeRequest(streamType, request.getSerializedSize(), operation),
+            Thread::startVirtualThread)
+        .thenCompose(response -> response);
   }
 
   private <Q extends Message, R extends Message> ServerCallHandler<Q, R> createRetentionHandler(
@@ -402,7 +408,9 @@ public final class PublicServices {
   }
 
   private <R extends Message> void startCall(
-      Message request, ServerCallStreamObserver<R> call, Supplier<CompletableFuture<R>> operation) {
+      Message request,
+      ServerCallStreamObserver<R> call,
+      BiFunction<Forwarder, RequestScope, CompletableFuture<R>> operation) {
     long requestCost = MemoryBudget.computeRequestCost(request.getSerializedSize());
     MemoryBudget budget = budgets.selectBudget(requestCost);
     MemoryBudget connectionBudget =
@@ -415,13 +423,27 @@ public final class PublicServices {
       return;
     }
     CompletableFuture<Boolean> ended = new CompletableFuture<>();
-    call.setOnCancelHandler(() -> ended.complete(true));
+    AtomicBoolean isRequestCharged = new AtomicBoolean(true);
+    Runnable bodyReleaser =
+        () -> {
+          if (isRequestCharged.getAndSet(false)) {
+            budget.releaseBytes(requestCost);
+            connectionBudget.releaseBytes(requestCost);
+          }
+        };
+    RequestScope scope = new RequestScope(budgets, bodyReleaser);
+    Forwarder forwarder = forwarders.getForwarder(CallAuthenticator.getCaller()).withScope(scope);
+    call.setOnCancelHandler(
+        () -> {
+          scope.abandonRequest();
+          ended.complete(true);
+        });
     call.setOnCloseHandler(() -> ended.complete(true));
     budget.chargeBytes(requestCost);
     connectionBudget.chargeBytes(requestCost);
     var _ =
-        CompletableFuture.completedFuture(operation)
-            .thenCompose(Supplier::get)
+        CompletableFuture.completedFuture(scope)
+            .thenCompose(_ -> operation.apply(forwarder, scope))
             .thenAccept(
                 response -> {
                   chargeResponse(response.getSerializedSize(), channel, connectionBudget, ended);
@@ -430,8 +452,8 @@ public final class PublicServices {
                 })
             .whenComplete(
                 (_, error) -> {
-                  budget.releaseBytes(requestCost);
-                  connectionBudget.releaseBytes(requestCost);
+                  bodyReleaser.run();
+                  scope.close();
                   if (error != null) {
                     call.onError(GrpcErrors.convertError(error));
                   }

@@ -3,8 +3,8 @@ package io.pinlog.server.http;
 import io.netty.handler.codec.http.HttpRequest;
 import io.pinlog.server.forward.Forwarder;
 import io.pinlog.server.forward.ReleaseUpload;
+import io.pinlog.server.limits.RequestScope;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,14 +13,13 @@ import org.jspecify.annotations.Nullable;
  * @param forwarder has the rights of the caller
  * @param upload receives the body if that is a JAR
  * @param confirmation must succeed before the request executes
- * @param isAbandoned whether the client has closed its connection
  */
 record AdmittedRequest(
     HttpRequest head,
     Forwarder forwarder,
     @Nullable ReleaseUpload upload,
     CompletableFuture<?> confirmation,
-    BooleanSupplier isAbandoned) {
+    RequestScope scope) {
   /** Does not block. */
   void closeUpload() {
     if (upload != null) {

@@ -57,8 +57,7 @@ final class EffectRoutes {
             .setWaitMs(
                 Ints.saturatedCast(
                     body.getLong("waitMs", call.query().getLong("waitMs", DEFAULT_WAIT_MS))));
-    return EffectJson.formatLeases(
-        call.forwarder().pollEffects(request.build(), call.isAbandoned()).getEffectsList());
+    return EffectJson.formatLeases(call.forwarder().pollEffects(request.build()).getEffectsList());
   }
 
   private static JsonNode sendHeartbeat(HttpCall call) {

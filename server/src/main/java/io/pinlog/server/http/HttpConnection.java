@@ -25,6 +25,7 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
+import io.netty.handler.codec.http.QueryStringDecoder;
 import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.util.ReferenceCountUtil;
 import io.pinlog.api.PinlogException;
@@ -34,10 +35,13 @@ import io.pinlog.server.forward.ForwarderFactory;
 import io.pinlog.server.forward.ReleaseUpload;
 import io.pinlog.server.limits.MemoryBudget;
 import io.pinlog.server.limits.RequestBudgets;
+import io.pinlog.server.limits.RequestScope;
 import io.pinlog.server.limits.StallTimer;
 import io.pinlog.server.security.NodeSecurity;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -66,13 +70,16 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** The request whose body is being read. */
   private @Nullable AdmittedRequest request;
 
+  /** The scope of the request that is {@link #executing}, until it has a response. */
+  private @Nullable RequestScope executingScope;
+
   private ByteString body = ByteString.EMPTY;
   private long chargedBytes;
   private int unreportedBytes;
   private boolean executing;
   private boolean writing;
   private boolean refused;
-  private volatile boolean inputClosed;
+  private boolean inputClosed;
 
   /** Parts of pipelined requests, which stop the reads. Stopping always costs two system calls. */
   private final Queue<HttpObject> heldMessages = new ArrayDeque<>(1);
@@ -143,7 +150,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   @Override
   public void userEventTriggered(ChannelHandlerContext context, Object event) {
     if (event instanceof ChannelInputShutdownEvent) {
-      inputClosed = true;
+      closeInput();
     } else if (event instanceof IdleStateEvent && !executing) {
       context.close();
     }
@@ -151,14 +158,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    inputClosed = true;
+    closeInput();
     stallTimer.stopTimer();
     heldMessages.forEach(ReferenceCountUtil::release);
     heldMessages.clear();
     discardRequest();
     if (!executing) {
-      pacer.finishBody();
-      setChargedBytes(0);
+      releaseBody();
     }
   }
 
@@ -168,9 +174,18 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     context.close();
   }
 
+  private void closeInput() {
+    inputClosed = true;
+    if (executingScope != null) {
+      executingScope.abandonRequest();
+    }
+  }
+
   private void startRequest(ChannelHandlerContext context, HttpRequest head) {
-    request =
-        guard.admitRequest(head, NodeSecurity.findSession(context.pipeline()), () -> inputClosed);
+    // The task precedes that of the response, which the wait delays.
+    RequestScope scope =
+        new RequestScope(budgets, () -> context.executor().execute(this::releaseBody));
+    request = guard.admitRequest(head, NodeSecurity.findSession(context.pipeline()), scope);
     if (request.upload() == null) {
       reserveBody(HttpUtil.getContentLength(head, 0L));
     }
@@ -201,9 +216,19 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       request = null;
       body = ByteString.EMPTY;
       executing = true;
+      executingScope = admitted.scope();
+      if (inputClosed) {
+        admitted.scope().abandonRequest();
+      }
       startExecution(admitted, completeBody)
           .thenAcceptAsync(
-              response -> writeResponse(context, admitted.head(), response), context.executor());
+              response -> {
+                executingScope = null;
+                try (RequestScope _ = admitted.scope()) {
+                  writeResponse(context, admitted.head(), response);
+                }
+              },
+              context.executor());
     } else if (admitted.upload() == null) {
       if (pacer.paceRead(content.content().readableBytes()) > 0) {
         stallTimer.stopTimer();
@@ -215,28 +240,58 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private CompletableFuture<FullHttpResponse> startExecution(
       AdmittedRequest admitted, ByteString completeBody) {
-    CompletableFuture<FullHttpResponse> started = routes.startRequest(admitted, completeBody);
+    CompletableFuture<FullHttpResponse> started =
+        completeBody.size() <= RequestBudgets.MAX_INLINE_BYTES
+            ? routes.startRequest(admitted, completeBody)
+            : null;
     return started != null
         ? started
         : CompletableFuture.supplyAsync(
-            () -> {
-              FullHttpResponse response = executeRequest(admitted, completeBody);
-              admitted.closeUpload();
-              return response;
-            },
-            Thread::startVirtualThread);
+                () -> executeRequest(admitted, completeBody), Thread::startVirtualThread)
+            .thenCompose(response -> response)
+            .exceptionally(error -> RouteTable.createErrorResponse(admitted, error))
+            .whenComplete((_, _) -> admitted.closeUpload());
   }
 
-  /** Blocks. */
-  private FullHttpResponse executeRequest(AdmittedRequest admitted, ByteString completeBody) {
+  /** Blocks until the response, or until a signal waits for its reply. */
+  private CompletableFuture<FullHttpResponse> executeRequest(
+      AdmittedRequest admitted, ByteString completeBody) {
     Supplier<FullHttpResponse> operation = () -> routes.executeRequest(admitted, completeBody);
-    String readType =
-        admitted.head().method().equals(HttpMethod.GET)
-            ? LargeBodyPacer.findStreamType(admitted.head())
-            : "";
-    return readType.isEmpty()
-        ? budgets.executeRequest(admitted.upload() == null ? completeBody.size() : 0, operation)
-        : budgets.executeRead(readType, operation, response -> response.content().readableBytes());
+    String streamType = LargeBodyPacer.findStreamType(admitted.head());
+    if (admitted.head().method().equals(HttpMethod.GET) && !streamType.isEmpty()) {
+      // The forwarder takes the turn after the wait.
+      return CompletableFuture.completedFuture(
+          isWaiting(admitted.head())
+              ? operation.get()
+              : admitted
+                  .scope()
+                  .executeRead(
+                      streamType, operation, response -> response.content().readableBytes()));
+    }
+    return admitted
+        .scope()
+        .executeRequest(
+            streamType,
+            admitted.upload() == null ? completeBody.size() : 0,
+            () ->
+                Objects.requireNonNullElseGet(
+                    routes.startRequest(admitted, completeBody),
+                    () -> CompletableFuture.completedFuture(operation.get())));
+  }
+
+  private static boolean isWaiting(HttpRequest head) {
+    try {
+      return new QueryStringDecoder(head.uri())
+          .parameters().getOrDefault("waitMs", List.of()).stream()
+              .anyMatch(waitMs -> !waitMs.matches("0*"));
+    } catch (IllegalArgumentException e) {
+      return false; // The route refuses the query.
+    }
+  }
+
+  private void releaseBody() {
+    pacer.finishBody();
+    setChargedBytes(0);
   }
 
   /** Stops reading until the buffered part of the body is on disk. */
@@ -301,8 +356,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   /** The connection stays {@link #executing}, and ends with the events. */
   private void startEvents(ChannelHandlerContext context, HttpRequest head, EventStream events) {
-    pacer.finishBody();
-    setChargedBytes(0);
+    releaseBody();
     HttpResponse start =
         new DefaultHttpResponse(events.protocolVersion(), events.status(), events.headers());
     HttpUtil.setTransferEncodingChunked(start, head.protocolVersion().isKeepAliveDefault());

@@ -14,11 +14,11 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Identity;
 import io.pinlog.server.forward.ForwarderFactory;
 import io.pinlog.server.forward.ReleaseUpload;
+import io.pinlog.server.limits.RequestScope;
 import io.pinlog.server.security.AccessControl;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.net.ssl.SSLSession;
@@ -49,8 +49,7 @@ final class RequestGuard {
   }
 
   /** {@code session} is null on a plaintext connection. */
-  AdmittedRequest admitRequest(
-      HttpRequest head, @Nullable SSLSession session, BooleanSupplier isAbandoned) {
+  AdmittedRequest admitRequest(HttpRequest head, @Nullable SSLSession session, RequestScope scope) {
     if (head.uri().contains("#")) {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT, "Expected %23 for each # in the request's path and query");
@@ -81,7 +80,7 @@ final class RequestGuard {
             ? access.confirmCaller(caller)
             : CompletableFuture.completedFuture(caller);
     return new AdmittedRequest(
-        head, forwarders.getForwarder(caller), upload, confirmation, isAbandoned);
+        head, forwarders.getForwarder(caller).withScope(scope), upload, confirmation, scope);
   }
 
   /** The authority of an absolute target replaces the Host header (RFC 9112, section 3.2.2). */

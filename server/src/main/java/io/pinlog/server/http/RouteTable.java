@@ -14,7 +14,6 @@ import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.client.Futures;
-import io.pinlog.server.limits.RequestBudgets;
 import io.pinlog.server.monitoring.ImportMonitor;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -116,7 +115,7 @@ public final class RouteTable {
     addRoute(method, pathTemplate, handler.andThen(HttpResponses::createJsonResponse), queryNames);
   }
 
-  /** Adds a route whose small requests start on the event loop. No earlier route may overlap it. */
+  /** Adds a route whose waits need no thread. No earlier route may overlap it. */
   void addNonBlockingRoute(
       HttpMethod method,
       String pathTemplate,
@@ -150,9 +149,6 @@ public final class RouteTable {
   /** Returns null if the request needs {@link #executeRequest}. The future never fails. */
   @Nullable CompletableFuture<FullHttpResponse> startRequest(
       AdmittedRequest request, ByteString body) {
-    if (body.size() > RequestBudgets.MAX_INLINE_BYTES) {
-      return null;
-    }
     QueryStringDecoder target = new QueryStringDecoder(request.head().uri());
     for (NonBlockingRoute candidate : nonBlockingRoutes) {
       Route route = candidate.route();
@@ -181,7 +177,7 @@ public final class RouteTable {
     }
   }
 
-  private static FullHttpResponse createErrorResponse(AdmittedRequest request, Throwable error) {
+  static FullHttpResponse createErrorResponse(AdmittedRequest request, Throwable error) {
     PinlogException failure = PinlogException.from(error);
     if (failure.getCode() == ErrorCode.INTERNAL) {
       LOG.error("HTTP request {} {} failed", request.head().method(), request.head().uri(), error);
@@ -203,7 +199,7 @@ public final class RouteTable {
         request.forwarder(),
         request.upload(),
         request.head().headers(),
-        request.isAbandoned());
+        request.scope()::isAbandoned);
   }
 
   /** A trailing slash is ignored only if it can neither end a key nor precede an empty value. */

@@ -210,8 +210,7 @@ final class StreamRoutes {
               .setCount(query.getFlag("count"))
               .setConsistent(query.getFlag("consistent"))
               .setAllowIncomplete(query.getFlag("allowIncomplete"));
-      return SearchJson.formatPage(
-          call.forwarder().getSearchClient().searchWorkflows(search.build()));
+      return SearchJson.formatPage(call.forwarder().searchWorkflows(search.build()));
     }
     ListStreamsResponse page = call.forwarder().listStreams(request.build());
     // The store counts a parked stream as open, but its status in JSON is PARKED.

@@ -42,6 +42,10 @@ final class WorkflowRoutes {
 
   private static final int MAX_BATCH_REPLY_BYTES = 4 << 20;
   private static final int MAX_BATCH_SIGNAL_COUNT = 1_000;
+
+  /** The JSON of a signal in a batch is longer. */
+  private static final int MIN_SIGNAL_BYTES = 32;
+
   private static final List<String> BATCH_SIGNAL_FIELDS =
       List.of("key", "requestId", "type", "schemaVersion", "data", "finalIfNotCutOver");
 
@@ -113,12 +117,12 @@ final class WorkflowRoutes {
     String streamType = call.getPathValue(1);
     StreamIds.validateName("stream type", streamType);
     List<SignalRequest> signals =
-        call.parseBody("signals")
-            .getObjects(
-                "signals",
-                BATCH_SIGNAL_FIELDS,
-                MAX_BATCH_SIGNAL_COUNT,
-                fields -> parseSignal(call, streamType + "/" + fields.getString("key"), fields));
+        call.forwarder()
+            .admitSignals(
+                streamType,
+                call.body().size(),
+                Math.min(MAX_BATCH_SIGNAL_COUNT, call.body().size() / MIN_SIGNAL_BYTES),
+                () -> parseSignals(call, streamType));
     AtomicLong responseBytes = new AtomicLong();
     List<CompletableFuture<SignalResponse>> results =
         signals.stream()
@@ -143,6 +147,15 @@ final class WorkflowRoutes {
       throw denials.getFirst();
     }
     return response;
+  }
+
+  private static List<SignalRequest> parseSignals(HttpCall call, String streamType) {
+    return call.parseBody("signals")
+        .getObjects(
+            "signals",
+            BATCH_SIGNAL_FIELDS,
+            MAX_BATCH_SIGNAL_COUNT,
+            fields -> parseSignal(call, streamType + "/" + fields.getString("key"), fields));
   }
 
   private static SignalResponse countResponse(AtomicLong totalBytes, SignalResponse step) {

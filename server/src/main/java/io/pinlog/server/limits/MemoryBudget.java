@@ -54,9 +54,13 @@ public final class MemoryBudget {
     return ownBytes > 0 && ownBytes >= limitBytes - otherBytes / 4;
   }
 
+  public boolean hasRoomForResponse(long responseBytes) {
+    return responseBytes <= SMALL_RESPONSE_BYTES || !isExhausted();
+  }
+
   /** Refuses a large response while the budget is exhausted. The request is safe to repeat. */
   public void checkResponseFits(long responseBytes) {
-    if (responseBytes > SMALL_RESPONSE_BYTES && isExhausted()) {
+    if (!hasRoomForResponse(responseBytes)) {
       throw new PinlogException(
           ErrorCode.UNAVAILABLE, "The node dropped the response because its buffer is full");
     }

@@ -45,12 +45,14 @@ public final class RequestBudgets {
 
   private final MemoryBudget smallBudget;
   private final MemoryBudget largeBudget;
+  private final FairBudget reservations;
+  private final FairBudget waits;
   private final Semaphore executingBytes = new Semaphore(MAX_EXECUTING_BYTES, true);
   private final Map<String, Integer> largeReadBytes =
       CacheBuilder.newBuilder().maximumSize(MAX_READ_KEY_COUNT).<String, Integer>build().asMap();
 
-  /** Limits each read key to one turn in the queue of {@link #executingBytes}. */
-  private final LoadingCache<String, Semaphore> queuedBytesByReadKey =
+  /** Limits each read key or stream type to one turn in the queue of {@link #executingBytes}. */
+  private final LoadingCache<String, Semaphore> queuedBytesByKey =
       CacheBuilder.newBuilder()
           .weakValues()
           .build(CacheLoader.from(() -> new Semaphore(MAX_EXECUTING_BYTES, true)));
@@ -59,9 +61,23 @@ public final class RequestBudgets {
   private final Map<String, Long> reservedBytesByType = new HashMap<>();
   private long nextReadNanos = System.nanoTime();
 
-  public RequestBudgets(MemoryBudget smallBudget, MemoryBudget largeBudget) {
+  public RequestBudgets(
+      MemoryBudget smallBudget,
+      MemoryBudget largeBudget,
+      FairBudget reservations,
+      FairBudget waits) {
+    this.reservations = reservations;
+    this.waits = waits;
     this.smallBudget = smallBudget;
     this.largeBudget = largeBudget;
+  }
+
+  public FairBudget getReservations() {
+    return reservations;
+  }
+
+  FairBudget getWaits() {
+    return waits;
   }
 
   public MemoryBudget selectBudget(long messageBytes) {
@@ -124,24 +140,20 @@ public final class RequestBudgets {
   public <T> T executeRead(String readKey, Supplier<T> read, ToIntFunction<T> sizeFunction) {
     int expectedBytes = largeReadBytes.getOrDefault(readKey, 0);
     T response =
-        expectedBytes < MIN_PACED_BYTES
-            ? read.get()
-            : executeInTurn(
-                List.of(queuedBytesByReadKey.getUnchecked(readKey), executingBytes),
-                expectedBytes,
-                read);
+        expectedBytes < MIN_PACED_BYTES ? read.get() : executeInTurn(readKey, expectedBytes, read);
     recordRead(readKey, sizeFunction.applyAsInt(response));
     return response;
   }
 
   /** Blocks for the turn of a request of {@code requestBytes}, and then runs {@code operation}. */
-  public <T> T executeRequest(int requestBytes, Supplier<T> operation) {
+  public <T> T executeRequest(String streamType, int requestBytes, Supplier<T> operation) {
     return requestBytes < MIN_PACED_BYTES
         ? operation.get()
-        : executeInTurn(List.of(executingBytes), requestBytes, operation);
+        : executeInTurn(streamType, requestBytes, operation);
   }
 
-  private static <T> T executeInTurn(List<Semaphore> queues, int byteCount, Supplier<T> operation) {
+  private <T> T executeInTurn(String key, int byteCount, Supplier<T> operation) {
+    List<Semaphore> queues = List.of(queuedBytesByKey.getUnchecked(key), executingBytes);
     int permitCount = Math.min(byteCount, MAX_EXECUTING_BYTES);
     queues.forEach(queue -> queue.acquireUninterruptibly(permitCount));
     CompletableFuture<Boolean> turnEnd = new CompletableFuture<>();

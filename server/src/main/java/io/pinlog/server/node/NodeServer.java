@@ -29,6 +29,7 @@ import io.pinlog.server.grpc.HealthReporter;
 import io.pinlog.server.grpc.PublicServices;
 import io.pinlog.server.http.HttpApi;
 import io.pinlog.server.http.RouteTable;
+import io.pinlog.server.limits.FairBudget;
 import io.pinlog.server.limits.MemoryBudget;
 import io.pinlog.server.limits.RequestBudgets;
 import io.pinlog.server.membership.ClusterNodeConfig;
@@ -187,6 +188,7 @@ public final class NodeServer implements AutoCloseable {
                 () ->
                     FeatureLevels.getActiveLevel(node.getClusterMap())
                         < FeatureLevels.FOURTH_LEVEL));
+    FairBudget reservations = new FairBudget(metrics.createBudget("reservations"));
     Dispatcher dispatcher =
         new Dispatcher(
             node,
@@ -196,6 +198,7 @@ public final class NodeServer implements AutoCloseable {
             new RequestRelay(client, access, pauses),
             access,
             metrics.createBudget("store_requests"),
+            reservations,
             metrics.getRegistry());
 
     List<ServerServiceDefinition> services = new ArrayList<>();
@@ -213,7 +216,11 @@ public final class NodeServer implements AutoCloseable {
 
     MemoryBudget forwardingBudget = metrics.createBudget("forwarding");
     RequestBudgets requestBudgets =
-        new RequestBudgets(metrics.createBudget("forwarding_small"), forwardingBudget);
+        new RequestBudgets(
+            metrics.createBudget("forwarding_small"),
+            forwardingBudget,
+            reservations,
+            new FairBudget(metrics.createBudget("waits")));
     LocalSignals localSignals =
         new LocalSignals(
             node, dispatcher, forwardingBudget, listener::findCurrentLoop, FORWARDING_TIMEOUT);
@@ -225,6 +232,7 @@ public final class NodeServer implements AutoCloseable {
             forwardingBudget,
             metrics.createBudget("subscriptions"),
             requestBudgets,
+            () -> node.getClusterMap().getGroupsCount() - 1,
             config.dataDirectory());
     services.addAll(new PublicServices(forwarders, requestBudgets).createServices());
     services.replaceAll(

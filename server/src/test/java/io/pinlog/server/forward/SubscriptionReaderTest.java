@@ -15,6 +15,7 @@ import io.pinlog.api.v1.SubscribeRequest;
 import io.pinlog.api.v1.SubscriptionCursor;
 import io.pinlog.api.v1.SubscriptionPage;
 import io.pinlog.client.Subscription;
+import io.pinlog.server.limits.FairBudget;
 import io.pinlog.server.limits.MemoryBudget;
 import io.pinlog.server.limits.RequestBudgets;
 import java.time.Duration;
@@ -146,7 +147,11 @@ class SubscriptionReaderTest {
     readPartitions.clear();
     MemoryBudget budget = new MemoryBudget(64 << 20);
     try (SubscriptionReader reader =
-        new SubscriptionReader(executor, budget, new RequestBudgets(budget, budget), request)) {
+        new SubscriptionReader(
+            executor,
+            budget,
+            new RequestBudgets(budget, budget, new FairBudget(budget), new FairBudget(budget)),
+            request)) {
       return reader.readSinglePage(idleTimeout);
     }
   }

@@ -10,13 +10,17 @@ import org.junit.jupiter.api.Test;
 
 class RequestBudgetsTest {
   private final RequestBudgets budgets =
-      new RequestBudgets(new MemoryBudget(64 << 20), new MemoryBudget(64 << 20));
+      new RequestBudgets(
+          new MemoryBudget(64 << 20),
+          new MemoryBudget(64 << 20),
+          new FairBudget(new MemoryBudget(64 << 20)),
+          new FairBudget(new MemoryBudget(64 << 20)));
 
   @Test
   void onlyLargeRequestsLeaveTheCallingThread() {
-    assertThat(budgets.executeRequest(1000, Thread::currentThread))
+    assertThat(budgets.executeRequest("other", 1000, Thread::currentThread))
         .isSameAs(Thread.currentThread());
-    assertThat(budgets.executeRequest(4 << 20, Thread::currentThread))
+    assertThat(budgets.executeRequest("other", 4 << 20, Thread::currentThread))
         .isNotSameAs(Thread.currentThread());
   }
 
@@ -34,7 +38,7 @@ class RequestBudgetsTest {
                   "large", () -> order.add("read") && queued.join(), _ -> 10 << 20));
     }
     startAndAwaitBlocking(
-        threads, () -> budgets.executeRequest(300_000, () -> order.add("signal")));
+        threads, () -> budgets.executeRequest("other", 300_000, () -> order.add("signal")));
     int startedCount = order.size();
 
     queued.complete(true);
