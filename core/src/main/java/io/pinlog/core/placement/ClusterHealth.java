@@ -190,10 +190,7 @@ public final class ClusterHealth {
                     && latest.getConfigurationCommitted()
                     && Set.copyOf(voterIds).equals(Set.copyOf(group.getReplicaNodeIdsList()))
                     && voterIds.stream()
-                        .allMatch(
-                            id ->
-                                observations.getState(group.getGroupId(), id)
-                                    == VoterState.HEALTHY));
+                        .allMatch(id -> observations.getState(group.getGroupId(), id).isCurrent()));
     if (!available) {
       List<Long> awaitedIds =
           absentIds.stream()

@@ -19,6 +19,7 @@ public enum VoterState {
   WRITE_BLOCKED("cannot write to its disk"),
   RECOVERING("is recovering or without a leader"),
   LAGGING("has not stored the latest entries"),
+  /** It writes to its reserve, but its group refuses new data without a majority that has space. */
   DISK_FULL("has a full disk"),
   HEALTHY("is healthy");
 

@@ -11,6 +11,7 @@ import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.PermitStop;
 import io.pinlog.api.v1.ReplicaReport;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -46,7 +47,8 @@ final class VoterStateTest {
       assertThat(new VoterState.Observations(statuses).getState(0, 3)).isEqualTo(third);
       assertThat(ClusterHealth.summarizeStatus(MAP, statuses).getGroups(0).getHealthy())
           .as("healthy with %s and %s", second, third)
-          .isEqualTo(second == VoterState.HEALTHY && third == VoterState.HEALTHY);
+          .isEqualTo(
+              Set.of(VoterState.DISK_FULL, VoterState.HEALTHY).containsAll(List.of(second, third)));
       // With two full disks, the group refuses new data whether or not the node stops.
       assertThat(
               catchThrowable(() -> StopPermits.applyUpdate(MAP, request, MAP.toBuilder())) == null)
