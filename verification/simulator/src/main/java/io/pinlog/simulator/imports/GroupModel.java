@@ -149,6 +149,9 @@ final class GroupModel implements Workload {
       simulation.worker.checkActivation(state);
       simulation.scheduleTargetedSplit(groupId);
     }
+    if (!live && Imports.isLive(previous.getPhase())) {
+      simulation.rollbackCounts[bucket]++;
+    }
     if (command.hasAppendFeed()
         && command.getAppendFeed().getFirstSequence() <= previous.getLastSequence()) {
       simulation.coverage.incrementCount(ImportPath.BATCH_REPEATED);

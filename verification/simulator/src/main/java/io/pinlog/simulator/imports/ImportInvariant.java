@@ -12,6 +12,10 @@ enum ImportInvariant {
   FENCE_SURVIVES_FAILOVER,
   /** A worker has folded every change of a bucket before the bucket becomes live. */
   FOLDED_BEFORE_CUTOVER,
+  /** The store confirms no state that a worker has cached before a rollback. */
+  ROLLBACK_INVALIDATES_CACHE,
+  /** No command removes the feed of a later generation that an importer has resumed. */
+  GENERATION_FENCES_SOURCE,
   /** An importer stops only if it was killed or taken over, or its slot was dropped. */
   NO_UNEXPECTED_FAILURE,
   /** After the faults end, the cutover completes. */

@@ -7,6 +7,7 @@ import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.client.Futures;
 import io.pinlog.importer.config.ImportMapping;
 import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.source.ChangeSource;
@@ -35,6 +36,7 @@ final class ImportProcess implements ImportEnvironment, RequestExecutor {
   private final ImportSimulation simulation;
   private final Scheduler scheduler;
   private long pausedUntilMs;
+  private long requestedPauseMs;
   private boolean killed;
   final ProcessThreads threads;
   private final Thread mainThread;
@@ -49,6 +51,20 @@ final class ImportProcess implements ImportEnvironment, RequestExecutor {
 
   void pauseProcess(long durationMs) {
     pausedUntilMs = scheduler.getTimeMillis() + durationMs;
+  }
+
+  /** Makes the process pause for {@code durationMs} before it next removes the source's feed. */
+  void requestPause(long durationMs) {
+    requestedPauseMs = durationMs;
+  }
+
+  void pauseIfRequested() {
+    if (requestedPauseMs > 0) {
+      CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+      scheduler.scheduleTask(requestedPauseMs, () -> resumed.complete(true));
+      requestedPauseMs = 0;
+      Futures.await(resumed);
+    }
   }
 
   /** The process sends nothing more. Its messages in flight still arrive. */

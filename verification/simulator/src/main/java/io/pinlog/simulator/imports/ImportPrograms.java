@@ -5,6 +5,8 @@ import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FindRequestsRequest;
+import io.pinlog.api.v1.FindRequestsResponse;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.LoadStreamResponse;
@@ -30,7 +32,9 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** What the simulated processes run. Importers and operators use only production entry points. */
 final class ImportPrograms {
@@ -98,6 +102,57 @@ final class ImportPrograms {
                 faults
                     ? 1 + scheduler.random.nextInt(ImportSimulation.BUCKET_COUNT)
                     : ImportSimulation.BUCKET_COUNT);
+          }
+        });
+  }
+
+  /** In some runs, a resynchronization pauses while another one replaces its generation. */
+  void runPausedOperator(ImportProcess process) throws IOException, InterruptedException {
+    if (scheduler.drawBoolean(0.3)) {
+      repeatStep(
+          process,
+          10_000,
+          _ -> {
+            if (created && simulation.isInFaultPhase()) {
+              process.requestPause(scheduler.random.nextInt(10_000));
+              resynchronizationDue = true;
+              new ImportPlanner(process, process, drawConfiguration()).resynchronizeImport();
+            }
+          });
+    }
+  }
+
+  /** Caches the head of a live claim, and confirms it by a lookup, as a worker's refusal does. */
+  void runCache(ImportProcess process) throws IOException, InterruptedException {
+    record CachedHead(LoadStreamResponse stream, int rollbackCount) {}
+    StoreClient store = new StoreClient(process);
+    Map<Integer, CachedHead> headsByClaim = new HashMap<>();
+    repeatStep(
+        process,
+        100,
+        _ -> {
+          int claim = scheduler.random.nextInt(SourceModel.CLAIM_COUNT);
+          int bucket = ImportSimulation.computeBucket(claim);
+          String streamId = ImportSimulation.STREAM_PREFIX + claim;
+          CachedHead cached = headsByClaim.get(claim);
+          if (cached == null && simulation.liveBuckets.get(bucket)) {
+            LoadStreamResponse stream = Futures.await(store.loadHead(streamId));
+            if (!stream.getImporting()) {
+              headsByClaim.put(claim, new CachedHead(stream, simulation.rollbackCounts[bucket]));
+            }
+          } else if (cached != null && cached.rollbackCount() < simulation.rollbackCounts[bucket]) {
+            FindRequestsResponse found =
+                Futures.await(
+                    store.findRequests(
+                        FindRequestsRequest.newBuilder()
+                            .setStreamId(streamId)
+                            .addRequestIds("refused")
+                            .build()));
+            simulation.coverage.incrementCount(ImportPath.CACHE_CHECKED_AFTER_ROLLBACK);
+            ImportInvariant.ROLLBACK_INVALIDATES_CACHE.checkCondition(
+                found.getOwnership().getEpoch() != cached.stream().getOwnership().getEpoch(),
+                "claim %d keeps its epoch after a rollback".formatted(claim));
+            headsByClaim.remove(claim);
           }
         });
   }

@@ -35,6 +35,7 @@ public final class ImportSimulation {
   final BitSet acquiredBuckets = new BitSet();
   final BitSet copiedBuckets = new BitSet();
   final BitSet liveBuckets = new BitSet();
+  final int[] rollbackCounts = new int[BUCKET_COUNT];
   final SourceModel source;
   final WorkerModel worker = new WorkerModel(this);
 
@@ -137,7 +138,9 @@ public final class ImportSimulation {
         new ArrayList<>(
             List.of(
                 new ImportProcess(this, programs::runOperator),
+                new ImportProcess(this, programs::runPausedOperator),
                 new ImportProcess(this, programs::runWatchdog),
+                new ImportProcess(this, programs::runCache),
                 new ImportProcess(this, programs::runWriter)));
     source.runWriters();
     source.runRollbacks();

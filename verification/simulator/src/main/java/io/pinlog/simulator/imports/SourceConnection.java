@@ -55,12 +55,16 @@ final class SourceConnection implements ChangeSource, ChunkReader, Fence.Automat
 
   @Override
   public SourceDescription prepareImport(SourceSetup setup) {
-    return executeCommit(
+    return executeAsOwner(
+        setup.getOwner(),
         () -> {
-          source.confirmedOffset = source.log.size();
+          if (source.createdSlotId != source.slotId) {
+            source.createdSlotId = source.slotId;
+            source.confirmedOffset = source.log.size();
+          }
           return SourceDescription.newBuilder()
               .setIdentity(Integer.toString(source.slotId))
-              .setStartOffset(source.log.size())
+              .setStartOffset(source.confirmedOffset)
               .setInitialFloor(source.nextTransactionId++)
               .setChunkCount(SourceModel.CHUNK_COUNT)
               .build();
@@ -225,7 +229,28 @@ final class SourceConnection implements ChangeSource, ChunkReader, Fence.Automat
 
   @Override
   public void removeFeed(SourceOwner owner) {
-    executeStatement(() -> ++source.slotId);
+    process.pauseIfRequested();
+    executeAsOwner(
+        owner,
+        () -> {
+          ImportInvariant.GENERATION_FENCES_SOURCE.checkCondition(
+              owner.generation() >= source.resumedGeneration,
+              "generation %d has removed the feed of generation %d"
+                  .formatted(owner.generation(), source.resumedGeneration));
+          return ++source.slotId;
+        });
+  }
+
+  @Override
+  public void recordGeneration(SourceOwner owner) {
+    executeAsOwner(owner, () -> source.recordedGeneration = owner.generation());
+  }
+
+  @Override
+  public void resumeImport(
+      ImportDefinition definition, ImportProgress progress, List<BucketState> buckets) {
+    source.resumedGeneration =
+        Math.max(source.resumedGeneration, definition.getNamespace().getGeneration());
   }
 
   @Override
@@ -235,6 +260,19 @@ final class SourceConnection implements ChangeSource, ChunkReader, Fence.Automat
 
   @Override
   public void close() {}
+
+  private <T> T executeAsOwner(SourceOwner owner, Supplier<T> statement) {
+    return executeCommit(
+            () ->
+                owner.generation() < source.recordedGeneration
+                    ? Optional.<T>empty()
+                    : Optional.of(statement.get()))
+        .orElseThrow(
+            () -> {
+              simulation.coverage.incrementCount(ImportPath.STALE_GENERATION_REFUSED);
+              return new PinlogException(ErrorCode.CONFLICT, "The source has a later generation");
+            });
+  }
 
   /** While the log is stalled, a commit waits for the crash that closes its connection. */
   private <T> T executeCommit(Supplier<T> statement) {

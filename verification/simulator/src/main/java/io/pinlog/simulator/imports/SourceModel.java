@@ -45,6 +45,12 @@ final class SourceModel {
   long standbyOffset;
 
   int slotId;
+  int createdSlotId = -1;
+
+  /** The generation that the source checks, and the latest one that an importer has resumed. */
+  int recordedGeneration;
+
+  int resumedGeneration;
   int restartCount;
 
   /** No commit completes before the next crash, but reads and rollbacks do. */
