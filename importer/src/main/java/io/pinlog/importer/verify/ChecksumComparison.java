@@ -135,7 +135,22 @@ public final class ChecksumComparison {
     }
     BucketRows differing = mismatch.get();
     if (differing != null) {
+      requireNoRollback(differing.state);
       throw createMismatchError(differing.state, describeMismatch(differing));
+    }
+  }
+
+  /** A live bucket's sum has all of its records, which a rollback lets follow the scan. */
+  private void requireNoRollback(BucketState compared) {
+    if (Imports.isLive(compared.getPhase())
+        && buckets.listBuckets().stream()
+            .anyMatch(
+                state ->
+                    state.getBucket() == compared.getBucket()
+                        && !Imports.isLive(state.getPhase()))) {
+      throw new PinlogException(
+          ErrorCode.UNAVAILABLE,
+          "Bucket %d was rolled back during its comparison".formatted(compared.getBucket()));
     }
   }
 

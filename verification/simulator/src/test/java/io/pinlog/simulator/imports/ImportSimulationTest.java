@@ -14,6 +14,11 @@ class ImportSimulationTest {
   }
 
   @Test
+  void rollbackDuringTheComparisonOfALiveBucketIsNoGap() {
+    ImportSimulation.runSeed(241, null);
+  }
+
+  @Test
   void seedDeterminesTheWholeRun() {
     for (long seed = 1; seed <= 5; seed++) {
       List<String> firstTrace = new ArrayList<>();
