@@ -11,6 +11,7 @@ import io.pinlog.api.v1.SnapshotKey;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionCount;
+import io.pinlog.api.v1.WithdrawnWriter;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -126,6 +127,16 @@ public final class Deployments {
     return releases;
   }
 
+  /** Returns the retained releases, and the retired ones that a {@link WithdrawnWriter} needs. */
+  public static Set<ByteString> getStoredReleases(ApplicationState state) {
+    Set<ByteString> releases = getRetainedReleases(state);
+    state.getDeployment().getStreamTypesList().stream()
+        .flatMap(type -> listAssignments(type).stream())
+        .flatMap(assignment -> listWithdrawnWriters(assignment).stream())
+        .forEach(writer -> releases.add(writer.getRestoredRelease()));
+    return releases;
+  }
+
   public static boolean usesSnapshot(Deployment deployment, SnapshotKey snapshot) {
     VersionAssignment assignment =
         findReplayAssignment(
@@ -181,12 +192,28 @@ public final class Deployments {
     return pending;
   }
 
-  /** Returns the fields in which the serving release may differ from one of its baselines. */
-  public static List<String> listAcceptedFields(VersionAssignment assignment, ByteString baseline) {
-    return listPendingFinalizations(assignment).stream()
-        .skip(Math.max(0, listShadows(assignment).indexOf(baseline)))
-        .flatMap(pending -> pending.getQueryCheck().getAcceptedFieldsList().stream())
-        .toList();
+  /**
+   * Returns whether a rollback has withdrawn the version, so that no stream may move to it. Below
+   * feature level 5, that is known only until a deploy passes the version.
+   */
+  public static boolean isWithdrawn(StreamTypeDeployment type, int logicVersion) {
+    if (logicVersion == type.getStartVersion() || logicVersion == type.getRampVersion()) {
+      return false;
+    }
+    VersionAssignment assignment = findAssignment(type, logicVersion);
+    return logicVersion > Math.max(type.getStartVersion(), type.getRampVersion())
+        || (assignment != null && assignment.getWithdrawalGeneration() != 0);
+  }
+
+  /** Returns the writers whose stored states need a check, until their release is retired. */
+  public static List<WithdrawnWriter> listWithdrawnWriters(VersionAssignment assignment) {
+    return assignment.getWithdrawnWritersCount() == 0
+        ? List.of()
+        : assignment.getWithdrawnWritersList().stream()
+            .filter(
+                writer ->
+                    assignment.getWithdrawnReleasesList().contains(writer.getWithdrawnRelease()))
+            .toList();
   }
 
   /** Sums two counts of the same logic version. */

@@ -4,6 +4,9 @@ import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.WorkflowRequest;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** The checks of a workflow request that need no state. */
 public final class WorkflowRequests {
@@ -14,6 +17,12 @@ public final class WorkflowRequests {
   public static final String REFUSED_EARLIER = "REFUSED_EARLIER";
 
   public static final int MAX_REASON_LENGTH = 4096;
+
+  private static final Pattern RESET_PATTERN =
+      Pattern.compile(
+          "(?<exact>exact )?(?:since (?<since>-?\\d+) )?"
+              + "(?:to (?<position>\\d+)|undo-signal (?<signal>.+)|undo-migration|undo-close)",
+          Pattern.DOTALL);
 
   private WorkflowRequests() {}
 
@@ -88,6 +97,27 @@ public final class WorkflowRequests {
     return (reset.getExact() ? "exact " : "")
         + (reset.hasSinceTimeMs() ? "since " + reset.getSinceTimeMs() + " " : "")
         + target;
+  }
+
+  /** The inverse of {@link #describeReset}. Returns null for any other text. */
+  public static ResetWorkflowRequest.@Nullable Builder parseReset(String operation) {
+    Matcher matcher = RESET_PATTERN.matcher(operation);
+    if (!matcher.matches()) {
+      return null;
+    }
+    ResetWorkflowRequest.Builder reset =
+        ResetWorkflowRequest.newBuilder().setExact(matcher.group("exact") != null);
+    if (matcher.group("since") != null) {
+      reset.setSinceTimeMs(Long.parseLong(matcher.group("since")));
+    }
+    if (matcher.group("position") != null) {
+      return reset.setToPosition(Long.parseLong(matcher.group("position")));
+    } else if (matcher.group("signal") != null) {
+      return reset.setUndoSignal(matcher.group("signal"));
+    }
+    return operation.endsWith("undo-close")
+        ? reset.setUndoClose(true)
+        : reset.setUndoMigration(true);
   }
 
   private static void validateReset(FieldChecker checker, ResetWorkflowRequest reset) {

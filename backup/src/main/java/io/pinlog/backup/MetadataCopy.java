@@ -84,7 +84,7 @@ record MetadataCopy(List<MetadataEntry> entries) {
     for (MetadataEntry entry : entries) {
       if (entry.getKey().startsWith(Protocol.APPLICATION_STATE_KEY_PREFIX)) {
         releases.addAll(
-            Deployments.getRetainedReleases(ApplicationState.parseFrom(entry.getValue())));
+            Deployments.getStoredReleases(ApplicationState.parseFrom(entry.getValue())));
       }
     }
     return releases;

@@ -7,6 +7,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.RequestValidator;
 import io.pinlog.api.Slots;
+import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.HistoryStart;
@@ -28,6 +29,7 @@ import io.pinlog.worker.handler.HandlerExecutor;
 import io.pinlog.worker.handler.HandlerExecutors;
 import io.pinlog.worker.link.CommitFeeds;
 import io.pinlog.worker.link.StoreLink;
+import io.pinlog.worker.logic.Baselines;
 import io.pinlog.worker.logic.ComparingReplayer;
 import io.pinlog.worker.logic.FirstPage;
 import io.pinlog.worker.logic.HistoryReplayer;
@@ -95,7 +97,7 @@ final class RuntimeContext implements WorkerContext {
     this.handlers = handlers;
     this.streams = streams;
     this.replayer = replayer;
-    comparingReplayer = new ComparingReplayer(replayer, watchdog);
+    comparingReplayer = new ComparingReplayer(replayer, watchdog, this::checkStoredState);
     this.foregroundReplayer = foregroundReplayer;
   }
 
@@ -234,7 +236,7 @@ final class RuntimeContext implements WorkerContext {
       List<String> streamIds,
       int logicVersion,
       ByteString release,
-      Function<StreamHead, Iterable<ByteString>> baselinesByHead,
+      Function<StreamHead, Baselines> baselinesByHead,
       Function<ComparingReplayer.Result, T> inspection) {
     List<ComparingReplayer.Result> results =
         comparingReplayer.replayStreams(
@@ -243,7 +245,7 @@ final class RuntimeContext implements WorkerContext {
             head ->
                 head.getPin().getLogicVersion() == logicVersion
                     ? baselinesByHead.apply(head)
-                    : List.of());
+                    : Baselines.NONE);
     CallKey key = new CallKey(CallKind.QUERY, release);
     return watchdog.runCalls(
         runner ->
@@ -268,29 +270,14 @@ final class RuntimeContext implements WorkerContext {
   public List<ReplaySummary> verifyStreams(
       List<String> streamIds,
       BiFunction<String, StreamRecord, ByteString> releaseBySegment,
-      Function<StreamHead, Iterable<ByteString>> baselinesByHead) {
-    return comparingReplayer
-        .replayStreams(
-            Lists.transform(
-                streamIds, streamId -> HistoryReplayer.createStart(streamId, ByteString.EMPTY)),
-            (index, page, runner) ->
-                replayer.startVerification(
-                    page, start -> releaseBySegment.apply(streamIds.get(index), start), runner),
-            baselinesByHead)
-        .stream()
-        .map(
-            result ->
-                new ReplaySummary(
-                    result.head(),
-                    result.state().getTailRecordCount(),
-                    null,
-                    result.fieldChanges()))
-        .toList();
+      Function<StreamHead, Baselines> baselinesByHead) {
+    return new HistoryVerifier(replayer, comparingReplayer, this::checkStoredState)
+        .verifyStreams(streamIds, releaseBySegment, baselinesByHead);
   }
 
   @Override
   public List<ReplaySummary> prepareStreams(
-      List<Preparation> preparations, Function<StreamHead, Iterable<ByteString>> baselinesByHead) {
+      List<Preparation> preparations, Function<StreamHead, Baselines> baselinesByHead) {
     List<ComparingReplayer.Result> results =
         comparingReplayer.replayStreams(
             Lists.transform(
@@ -357,7 +344,27 @@ final class RuntimeContext implements WorkerContext {
             : runner.runLogic(key, () -> createStorableSnapshot(state.getInstance())).orElse(null);
     boolean isDue = state.getReplayCost() >= HydratedState.MIN_SNAPSHOT_COST;
     return new ReplaySummary(
-        result.head(), recordCount, isDue ? snapshot : null, result.fieldChanges());
+        result.head(),
+        recordCount,
+        isDue ? snapshot : null,
+        result.fieldChanges(),
+        HistoryVerifier.describeMismatch(result));
+  }
+
+  /** A copy of another partition's job runs here too, so any partition's deployment may serve. */
+  private void checkStoredState(StreamHead head, ByteString release) {
+    if (head.getPinPosition() > 0) {
+      String streamType = StreamIds.getType(head.getStreamId());
+      int slot = Slots.computeSlot(head.getStreamId());
+      List<OwnedPartition> owned = partitions.listPartitions();
+      OwnedPartition partition =
+          owned.stream()
+              .filter(candidate -> Slots.containsSlot(candidate.getSlots(), slot))
+              .findAny()
+              .or(() -> owned.stream().findAny())
+              .orElseGet(() -> partitions.getPartitionOfSlot(slot));
+      streams.checkStoredState(partition.awaitApplication(streamType).deployment(), head, release);
+    }
   }
 
   /** A state that is too large or has no round trip runs without snapshots under any release. */

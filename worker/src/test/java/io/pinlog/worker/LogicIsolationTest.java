@@ -18,6 +18,7 @@ import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.client.Futures;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.worker.extension.WorkerContext;
+import io.pinlog.worker.logic.Baselines;
 import io.pinlog.worker.logic.CpuShare;
 import java.time.Duration;
 import java.util.List;
@@ -172,7 +173,7 @@ class LogicIsolationTest extends WorkerTestBase {
     assertThatThrownBy(
             () ->
                 context.verifyStreams(
-                    streamIds, (_, _) -> AccountReleases.WITH_PADDING, _ -> List.of()))
+                    streamIds, (_, _) -> AccountReleases.WITH_PADDING, _ -> Baselines.NONE))
         .hasMessageContaining("share of the heap");
     assertThat(context.verifyStream(STREAM, _ -> AccountReleases.WITH_PADDING).recordCount())
         .isEqualTo(1);

@@ -211,6 +211,7 @@ class ProjectedStateTest extends WorkerTestBase {
         .addStreamTypesBuilder()
         .setStreamType("account")
         .setStartVersion(1)
+        .setRampVersion(2)
         .addVersions(firstVersion)
         .addVersions(assignVersion(2, release));
     partition.featureLevel = featureLevel;

@@ -13,6 +13,7 @@ import io.pinlog.api.v1.QueryCheck;
 import io.pinlog.client.Futures;
 import io.pinlog.worker.extension.ReplaySummary;
 import io.pinlog.worker.extension.WorkerContext;
+import io.pinlog.worker.logic.Baselines;
 import io.pinlog.worker.stream.ShadowMismatch;
 import java.util.List;
 import java.util.Set;
@@ -339,7 +340,8 @@ class ShadowTest extends WorkerTestBase {
     return worker
         .runtime
         .getContext()
-        .prepareStreams(List.of(new WorkerContext.Preparation(STREAM, 1, release)), _ -> List.of())
+        .prepareStreams(
+            List.of(new WorkerContext.Preparation(STREAM, 1, release)), _ -> Baselines.NONE)
         .getFirst();
   }
 }

@@ -107,7 +107,7 @@ final class TestStepHost implements StepHost {
   }
 
   @Override
-  public Response createNotLeaderResponse(int slot) {
+  public Response createNotLeaderResponse(int slot, int groupId) {
     return Failures.createResponse(ErrorCode.NOT_LEADER, "The node does not lead slot " + slot);
   }
 

@@ -40,6 +40,12 @@ public final class DeployCommand extends ProgressCommand implements TopLevelComm
   @Mixin private AcceptedFields acceptedFields = new AcceptedFields();
 
   @Option(
+      names = "--skip-unreplayable",
+      description =
+          "Skip the comparison of streams on which the previous release exceeds its time or memory limit.")
+  private boolean skipUnreplayable;
+
+  @Option(
       names = "--remove-projection",
       paramLabel = "NAME",
       description =
@@ -65,6 +71,7 @@ public final class DeployCommand extends ProgressCommand implements TopLevelComm
     DeployOptions.Builder options =
         DeployOptions.newBuilder()
             .setTakeover(takeover)
+            .setSkipUnreplayable(skipUnreplayable)
             .setRampPercent(rampPercent)
             .addAllRemoveProjections(removedProjections)
             .addAllContinueBuilds(continuedBuilds)

@@ -23,7 +23,7 @@ public final class FinalizeCommand extends ProgressCommand implements TopLevelCo
   @Option(
       names = "--skip-unreplayable",
       description =
-          "Skip closed streams, and records before a reset or migration, that the previous release cannot replay either.")
+          "Skip closed streams, and records before a reset or migration, that the previous release cannot replay either, and the comparison of streams on which it exceeds a limit.")
   private boolean skipUnreplayable;
 
   @Mixin private AcceptedFields acceptedFields = new AcceptedFields();

@@ -56,6 +56,12 @@ final class ReleasePatchCommand extends ProgressCommand {
 
   @Mixin private AcceptedFields acceptedFields = new AcceptedFields();
 
+  @Option(
+      names = "--skip-unreplayable",
+      description =
+          "Skip the comparison of streams on which the previous release exceeds its time or memory limit.")
+  private boolean skipUnreplayable;
+
   @Override
   protected void runCommand(PinlogClient client) throws IOException {
     if (!Files.isRegularFile(newLibrary) || !newLibrary.toString().endsWith(".jar")) {
@@ -69,6 +75,7 @@ final class ReleasePatchCommand extends ProgressCommand {
             .setRequestId(UUID.randomUUID().toString())
             .setApplication(application)
             .addAllAcceptedFields(acceptedFields.paths)
+            .setSkipUnreplayable(skipUnreplayable)
             .setDryRun(dryRun);
     Path originalJar = Files.createTempFile("pinlog-original-", ".jar");
     Path patchedJar = Files.createTempFile("pinlog-patched-", ".jar");

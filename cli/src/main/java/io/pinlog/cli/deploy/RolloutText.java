@@ -52,12 +52,14 @@ public final class RolloutText {
                   formatCount(rollout.getParking().getDivergedCount(), "open stream"),
                   String.join(", ", rollout.getParking().getDivergedStreamIdsList())));
     }
-    if (rollout.getVerification().getUnreplayableCount() > 0) {
-      lines.add(
-          "Skipped %s that neither release can replay, among them: %s"
-              .formatted(
-                  formatCount(rollout.getVerification().getUnreplayableCount(), "stream"),
-                  String.join(", ", rollout.getVerification().getUnreplayableStreamIdsList())));
+    for (JobProgress progress : List.of(rollout.getPreparation(), rollout.getVerification())) {
+      if (progress.getUnreplayableCount() > 0) {
+        lines.add(
+            "Skipped %s that the previous release cannot replay, among them: %s"
+                .formatted(
+                    formatCount(progress.getUnreplayableCount(), "stream"),
+                    String.join(", ", progress.getUnreplayableStreamIdsList())));
+      }
     }
     rollout.getNotesList().forEach(lines::add);
     boolean takeover =

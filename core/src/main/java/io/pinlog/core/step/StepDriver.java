@@ -355,7 +355,7 @@ public final class StepDriver {
     int slot = (int) reader.getArgument();
     int groupId = findGroupId(slot, 0);
     if (groupId < 0) {
-      sendStoreResponse(append.id(), host.createNotLeaderResponse(slot));
+      sendStoreResponse(append.id(), host.createNotLeaderResponse(slot, 0));
       return;
     }
     GroupWork work = workByGroupId.computeIfAbsent(groupId, _ -> new GroupWork());
@@ -372,7 +372,7 @@ public final class StepDriver {
     int slot = request.hasSlot() ? request.getSlot() : -1;
     int groupId = findGroupId(slot, request.getGroupId());
     if (groupId < 0) {
-      sendStoreResponse(id, host.createNotLeaderResponse(slot));
+      sendStoreResponse(id, host.createNotLeaderResponse(slot, request.getGroupId()));
       return;
     }
     GroupWork work = workByGroupId.computeIfAbsent(groupId, _ -> new GroupWork());
@@ -484,7 +484,7 @@ public final class StepDriver {
   }
 
   private void redirectCall(WorkerCall call) {
-    call.callback.accept(host.createNotLeaderResponse(call.slot));
+    call.callback.accept(host.createNotLeaderResponse(call.slot, call.groupId));
   }
 
   private void failDispatchedCalls(Predicate<WorkerCall> filter, Response failure) {

@@ -43,8 +43,11 @@ public interface StepHost {
     return executeRequests(groupId, List.of(query)).getFirst();
   }
 
-  /** Returns {@code NOT_LEADER}, with the leader's address if that is known. */
-  Response createNotLeaderResponse(int slot);
+  /**
+   * Returns {@code NOT_LEADER}, with the address of the leader of {@code slot} or, if that is
+   * negative, of {@code groupId}. A caller that cannot reach the leader needs it to select a relay.
+   */
+  Response createNotLeaderResponse(int slot, int groupId);
 
   /** Returns the application that owns a stream type, or an empty string. */
   String findApplication(int groupId, String streamType);

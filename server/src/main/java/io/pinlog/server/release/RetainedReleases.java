@@ -59,8 +59,7 @@ final class RetainedReleases {
     Set<ByteString> releases = new HashSet<>();
     for (MetadataEntry entry :
         Futures.await(metadata.listEntries(Protocol.APPLICATION_STATE_KEY_PREFIX))) {
-      releases.addAll(
-          Deployments.getRetainedReleases(ApplicationState.parseFrom(entry.getValue())));
+      releases.addAll(Deployments.getStoredReleases(ApplicationState.parseFrom(entry.getValue())));
     }
     return releases;
   }

@@ -60,7 +60,7 @@ final class DownloadRights {
 
   private static boolean isReferenced(MetadataEntry state, ByteString release) {
     try {
-      return Deployments.getRetainedReleases(ApplicationState.parseFrom(state.getValue()))
+      return Deployments.getStoredReleases(ApplicationState.parseFrom(state.getValue()))
           .contains(release);
     } catch (InvalidProtocolBufferException e) {
       throw new PinlogException(

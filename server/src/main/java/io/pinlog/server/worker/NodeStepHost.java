@@ -179,7 +179,8 @@ final class NodeStepHost implements StepHost {
       int groupId, ByteString appends, int count) {
     LocalGroup group = node.findGroup(groupId);
     return group == null
-        ? CompletableFuture.completedFuture(Collections.nCopies(count, createNotLeaderResponse(-1)))
+        ? CompletableFuture.completedFuture(
+            Collections.nCopies(count, createNotLeaderResponse(-1, groupId)))
         : group.executeAppends(appends, count);
   }
 
@@ -188,7 +189,7 @@ final class NodeStepHost implements StepHost {
     LocalGroup group = node.findGroup(groupId);
     if (group == null) {
       return Collections.nCopies(
-          requests.size(), CompletableFuture.completedFuture(createNotLeaderResponse(-1)));
+          requests.size(), CompletableFuture.completedFuture(createNotLeaderResponse(-1, groupId)));
     }
     List<CompletableFuture<Response>> results = new ArrayList<>(requests.size());
     Map<Access, List<Integer>> indexesByAccess = new EnumMap<>(Access.class);
@@ -226,13 +227,13 @@ final class NodeStepHost implements StepHost {
   public CompletableFuture<Response> executeWithoutBarrier(int groupId, Request query) {
     LocalGroup group = node.findGroup(groupId);
     return group == null
-        ? CompletableFuture.completedFuture(createNotLeaderResponse(-1))
+        ? CompletableFuture.completedFuture(createNotLeaderResponse(-1, groupId))
         : group.executeQueriesWithoutBarrier(List.of(query)).thenApply(List::getFirst);
   }
 
   @Override
-  public Response createNotLeaderResponse(int slot) {
-    LocalGroup group = node.findGroupBySlot(slot);
+  public Response createNotLeaderResponse(int slot, int groupId) {
+    LocalGroup group = slot >= 0 ? node.findGroupBySlot(slot) : node.findGroup(groupId);
     return group != null
         ? group.createNotLeaderResponse()
         : Failures.createResponse(

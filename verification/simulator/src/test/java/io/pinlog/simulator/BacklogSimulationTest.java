@@ -197,7 +197,7 @@ class BacklogSimulationTest implements StepHost {
   }
 
   @Override
-  public Response createNotLeaderResponse(int slot) {
+  public Response createNotLeaderResponse(int slot, int groupId) {
     throw new AssertionError("The node leads every slot");
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pinlog.simulator.kernel.Coverage;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -22,15 +21,9 @@ public record SeedChecks(
       Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
 
   public void assertSeedsPassAndReachEveryPath(int seedCount) {
-    assertSeedsPassAndReachEveryPath(seedCount, Set.of());
-  }
-
-  /** Each of {@code knownIssueSeeds} needs a test that expects its failure. */
-  public void assertSeedsPassAndReachEveryPath(int seedCount, Set<Long> knownIssueSeeds) {
     Coverage coverage = new Coverage(List.of());
     try (ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
       LongStream.rangeClosed(1, seedCount)
-          .filter(seed -> !knownIssueSeeds.contains(seed))
           .mapToObj(seed -> CompletableFuture.supplyAsync(() -> runSeed(seed), executor))
           .toList()
           .forEach(run -> coverage.addCounts(run.join()));

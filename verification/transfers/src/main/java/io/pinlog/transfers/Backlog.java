@@ -6,11 +6,13 @@ import io.pinlog.api.Deployments;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.api.v1.WithdrawnWriter;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Finds work that the cluster must finish under the given deployments, without any request. */
 final class Backlog {
@@ -51,7 +53,8 @@ final class Backlog {
   boolean isBlocked(Account account) {
     List<AccountRelease.Variant> variants = listVariants(account);
     return variants.isEmpty()
-        || (!account.isClosed() && variants.stream().anyMatch(account::divergesFrom));
+        || (!account.isClosed()
+            && (variants.stream().anyMatch(account::divergesFrom) || hasWithdrawnState(account)));
   }
 
   /** Returns the highest served version, whose release converts every schema version up to it. */
@@ -86,11 +89,21 @@ final class Backlog {
   }
 
   private List<AccountRelease.Variant> listVariants(Account account) {
-    String application = account.getApplication();
-    VersionAssignment assignment =
-        Deployments.findAssignment(
-            getDeployment(application), application, account.head.getPin().getLogicVersion());
+    VersionAssignment assignment = findAssignment(account);
     return assignment == null ? List.of() : context.releases.listVariants(assignment);
+  }
+
+  private boolean hasWithdrawnState(Account account) {
+    return account.hasStateOf(
+        Deployments.listWithdrawnWriters(requireNonNull(findAssignment(account))).stream()
+            .map(WithdrawnWriter::getRelease)
+            .toList());
+  }
+
+  private @Nullable VersionAssignment findAssignment(Account account) {
+    String application = account.getApplication();
+    return Deployments.findAssignment(
+        getDeployment(application), application, account.head.getPin().getLogicVersion());
   }
 
   private Deployment getDeployment(String application) {

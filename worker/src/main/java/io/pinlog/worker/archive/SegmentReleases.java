@@ -15,7 +15,6 @@ import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.logic.Baselines;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -56,30 +55,14 @@ final class SegmentReleases {
               .setFirstPosition(start.getPosition())
               .setHash(
                   start.equals(starts.getLast())
-                      ? findDisagreeingShadow(check, start, assignment, release, history)
-                          .orElse(release)
+                      ? check.selectResultRelease(
+                          start,
+                          release,
+                          Baselines.fromAssignment(assignment, /* isOpen= */ false, history))
                       : release)
               .build());
     }
     return references;
-  }
-
-  /**
-   * The oldest shadow that replays a closed stream decides, as it does for the stream's queries.
-   */
-  private static Optional<ByteString> findDisagreeingShadow(
-      DivergenceCheck check,
-      StreamRecord start,
-      VersionAssignment assignment,
-      ByteString release,
-      Supplier<Stream<StreamRecord>> history) {
-    return check
-        .findReplayingRelease(
-            start, Baselines.listBaselines(assignment, /* isOpen= */ false, history))
-        .filter(
-            shadow ->
-                !check.keepsQueryResult(
-                    start, release, shadow, Deployments.listAcceptedFields(assignment, shadow)));
   }
 
   private static PinlogException createMismatch(String streamId, StreamRecord start) {

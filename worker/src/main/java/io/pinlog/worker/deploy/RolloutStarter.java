@@ -31,6 +31,7 @@ import io.pinlog.worker.deploy.plan.RollbackPlanner;
 import io.pinlog.worker.deploy.plan.RolloutConditions;
 import io.pinlog.worker.deploy.plan.RolloutTransitions;
 import io.pinlog.worker.deploy.plan.Transition;
+import io.pinlog.worker.deploy.plan.Withdrawals;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import java.util.List;
 import java.util.Optional;
@@ -130,6 +131,9 @@ final class RolloutStarter {
       RolloutConditions.checkRollback(state, request, generations);
       PlanChecker.CheckedPlan checked = createCheckedPlan(state, request);
       Plan plan = planBuilds(state, request, checked.plan());
+      if (request.hasRollback() && readActiveLevel() >= FeatureLevels.FIFTH_LEVEL) {
+        plan = Withdrawals.recordWithdrawals(state, request.getRollback(), generations.get(), plan);
+      }
       RolloutConditions.checkPlan(state, request, plan, generations);
       Transition transition =
           RolloutTransitions.startRollout(checked.state(), request, plan, environment.getTimeMs());

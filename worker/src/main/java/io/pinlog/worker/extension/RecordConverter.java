@@ -169,24 +169,33 @@ public final class RecordConverter {
             Deployments.findReplayAssignment(
                 deployment, streamType, segment.pin().getLogicVersion()),
             VersionAssignment.getDefaultInstance());
-    ByteString guardedState =
-        HistoryReplayer.findFirstReplay(
-            Baselines.listBaselines(
-                assignment,
-                /* isOpen= */ false,
-                () -> scanHistory(change.getStreamId()).limit(position + 1)),
-            release -> {
-              WorkflowInstance baseline = replayPrevious(change, segment, release);
-              WorkflowInstance serving =
-                  callUnlessFailing(() -> replayPrevious(change, segment, assignment.getRelease()));
-              List<String> acceptedFields = Deployments.listAcceptedFields(assignment, release);
-              return encodeState(
-                  serving != null && keepsQueryResult(baseline, serving, acceptedFields)
-                      ? serving
-                      : baseline);
-            });
-    if (guardedState != null) {
-      return guardedState;
+    Baselines.Baseline<WorkflowInstance> baseline;
+    try {
+      baseline =
+          Baselines.fromAssignment(
+                  assignment,
+                  /* isOpen= */ false,
+                  () -> scanHistory(change.getStreamId()).limit(position + 1))
+              .selectBaseline(
+                  change.getStreamId(),
+                  release -> replayPrevious(change, segment, release),
+                  (older, newer) -> runUserCode(() -> StateComparison.compareViews(older, newer)));
+    } catch (PinlogException e) {
+      throw Baselines.isUncompared(e)
+          ? new PinlogException(ErrorCode.UNAVAILABLE, e.getFailure().getMessage(), e)
+          : e;
+    }
+    if (baseline != null) {
+      WorkflowInstance serving =
+          callUnlessFailing(() -> replayPrevious(change, segment, assignment.getRelease()));
+      WorkflowInstance selected =
+          serving != null && keepsQueryResult(baseline.state(), serving, baseline.acceptedFields())
+              ? serving
+              : baseline.state();
+      ByteString guardedState = callUnlessFailing(() -> encodeState(selected));
+      if (guardedState != null) {
+        return guardedState;
+      }
     }
     return Stream.concat(
             Stream.of(assignment.getRelease()),

@@ -14,9 +14,12 @@ import org.jspecify.annotations.Nullable;
  * @param snapshot the state at {@code head}; null unless it was requested, the last segment was
  *     replayed and the tail after the stored snapshot is long enough for a new one
  * @param fieldChanges how the query result at {@code head} differs from the baseline release's
+ * @param queryMismatch describes the changes that no takeover has named, also those of the result
+ *     before a migration; null if there is none
  */
 public record ReplaySummary(
     StreamHead head,
     long recordCount,
     @Nullable Snapshot snapshot,
-    List<FieldChange> fieldChanges) {}
+    List<FieldChange> fieldChanges,
+    @Nullable String queryMismatch) {}

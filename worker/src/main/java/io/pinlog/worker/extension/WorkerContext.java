@@ -12,6 +12,7 @@ import io.pinlog.engine.Release;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.handler.HandlerExecutor;
 import io.pinlog.worker.link.CommitFeeds;
+import io.pinlog.worker.logic.Baselines;
 import io.pinlog.worker.logic.ComparingReplayer;
 import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.ReleaseCache;
@@ -94,7 +95,9 @@ public interface WorkerContext {
    */
   default ReplaySummary verifyStream(String streamId, Function<Pin, ByteString> releaseByPin) {
     return verifyStreams(
-            List.of(streamId), (_, start) -> releaseByPin.apply(start.getPin()), _ -> List.of())
+            List.of(streamId),
+            (_, start) -> releaseByPin.apply(start.getPin()),
+            _ -> Baselines.NONE)
         .getFirst();
   }
 
@@ -102,13 +105,13 @@ public interface WorkerContext {
    * Like {@link #verifyStream} for several streams of one partition. Fails if any of them does.
    *
    * @param releaseBySegment gets a stream ID and the first record of a segment
-   * @param baselinesByHead a stream's query result is compared with that of the first of these
-   *     releases that can replay it
+   * @param baselinesByHead gets the head of each replayed segment that is the last one, or ends at
+   *     a change of the logic version. The query results are compared there.
    */
   List<ReplaySummary> verifyStreams(
       List<String> streamIds,
       BiFunction<String, StreamRecord, ByteString> releaseBySegment,
-      Function<StreamHead, Iterable<ByteString>> baselinesByHead);
+      Function<StreamHead, Baselines> baselinesByHead);
 
   /**
    * Rehydrates streams of one partition read-only, and passes each head and state to {@code
@@ -126,13 +129,13 @@ public interface WorkerContext {
 
   /**
    * Like {@link #inspectStreams} in the background. It also compares each query result with that of
-   * the first baseline release that replays the stream.
+   * its baseline.
    */
   <T> List<T> compareStreams(
       List<String> streamIds,
       int logicVersion,
       ByteString release,
-      Function<StreamHead, Iterable<ByteString>> baselinesByHead,
+      Function<StreamHead, Baselines> baselinesByHead,
       Function<ComparingReplayer.Result, T> inspection);
 
   /** The arguments of {@link #prepareStreams}. */
@@ -157,7 +160,7 @@ public interface WorkerContext {
    * @param baselinesByHead as in {@link #verifyStreams}
    */
   List<ReplaySummary> prepareStreams(
-      List<Preparation> preparations, Function<StreamHead, Iterable<ByteString>> baselinesByHead);
+      List<Preparation> preparations, Function<StreamHead, Baselines> baselinesByHead);
 
   SnapshotAdvancer getSnapshotAdvancer();
 

@@ -1,9 +1,10 @@
 package io.pinlog.worker.logic;
 
-import com.google.common.collect.Iterables;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
-import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FieldChanges;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FieldChange;
@@ -15,13 +16,12 @@ import io.pinlog.worker.logic.HistoryReplayer.ReplayStarter;
 import io.pinlog.worker.logic.LogicRunner.CallKey;
 import io.pinlog.worker.logic.LogicRunner.CallKind;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,93 +40,85 @@ public final class ComparingReplayer {
    * any.
    */
   public record Result(
-      StreamHead head, HydratedState state, ByteString baseline, List<FieldChange> fieldChanges) {}
+      StreamHead head,
+      HydratedState state,
+      ByteString baseline,
+      List<FieldChange> fieldChanges,
+      List<FieldChange> unacceptedChanges) {}
 
   private final HistoryReplayer replayer;
   private final LogicWatchdog watchdog;
+  private final BiConsumer<StreamHead, ByteString> storedStateCheck;
   private volatile long nextSharedPageNanos;
 
-  public ComparingReplayer(HistoryReplayer replayer, LogicWatchdog watchdog) {
+  /**
+   * @param storedStateCheck throws a divergence if the release must not read the state with which
+   *     the segment at the head begins
+   */
+  public ComparingReplayer(
+      HistoryReplayer replayer,
+      LogicWatchdog watchdog,
+      BiConsumer<StreamHead, ByteString> storedStateCheck) {
     this.replayer = replayer;
     this.watchdog = watchdog;
+    this.storedStateCheck = storedStateCheck;
     nextSharedPageNanos = watchdog.getNanoTime();
   }
 
   /**
-   * Like {@link HistoryReplayer#replayStreams}. A stream is compared with the first of its baseline
-   * releases that can replay it, if any. Fails with {@code LIMIT_EXCEEDED} if the states of several
-   * streams are too large to hold together.
+   * Like {@link HistoryReplayer#replayStreams}, and compares each stream with the release that
+   * {@link Baselines#selectBaseline} selects. Fails with {@code LIMIT_EXCEEDED} if the states of
+   * several streams are too large to hold together.
    */
   public List<Result> replayStreams(
       List<HistoryStart> starts,
       ReplayStarter starter,
-      Function<StreamHead, Iterable<ByteString>> baselinesByHead) {
-    Map<String, Replay> baselines = new ConcurrentHashMap<>();
+      Function<StreamHead, Baselines> baselinesByHead) {
+    Map<Integer, Comparison> comparisonsByIndex = new ConcurrentSkipListMap<>();
     BatchLimit limit =
         new BatchLimit(
             starts.size() == 1
                 ? Long.MAX_VALUE
                 : watchdog.getHeapShareBytes() / BATCH_SHARE_DIVISOR);
-    List<Replay> replays =
-        replayer.replayStreams(
-            starts,
-            (index, page, runner) -> {
-              Replay replay = limit.addState(starter.startReplay(index, page, runner), runner);
-              ByteString release =
-                  Iterables.getFirst(baselinesByHead.apply(page.head()), ByteString.EMPTY);
-              // Most histories fit in one page, which then serves both releases.
-              if (!release.isEmpty() && page.snapshot() == null && page.reachesHead()) {
-                replayUnlessSlow(
-                    () -> limit.addState(replayer.startRehydration(page, release, runner), runner),
-                    baselines);
-              }
-              return replay;
-            });
-    // If a baseline only lacked time or memory, no later one may replace it.
-    Set<String> uncomparedIds = new HashSet<>();
-    for (int rank = 0; ; rank++) {
-      List<HistoryStart> remaining = new ArrayList<>();
-      for (StreamHead head : Lists.transform(replays, Replay::getHead)) {
-        if (!baselines.containsKey(head.getStreamId())
-            && !uncomparedIds.contains(head.getStreamId())) {
-          Streams.stream(baselinesByHead.apply(head))
-              .skip(rank)
-              .findFirst()
-              .ifPresent(
-                  release ->
-                      remaining.add(HistoryReplayer.createStart(head.getStreamId(), release)));
-        }
-      }
-      if (remaining.isEmpty()) {
-        break;
-      }
-      loadBaselines(remaining, baselines, uncomparedIds, limit);
-    }
-    if (baselines.isEmpty()) {
-      return Lists.transform(
-          replays,
-          replay ->
-              new Result(replay.getHead(), replay.replayToHead(), ByteString.EMPTY, List.of()));
-    }
-    List<Replay> alignedReplays =
-        replays.stream()
-            .map(replay -> alignHeads(replay, baselines.get(replay.getHead().getStreamId())))
+    replayer.replayStreams(
+        starts,
+        (index, page, runner) -> {
+          Replay replay = limit.addState(starter.startReplay(index, page, runner), runner);
+          Comparison comparison =
+              new Comparison(replay, baselinesByHead.apply(replay.getHead()), limit);
+          comparisonsByIndex.put(index, comparison);
+          // Most histories fit in one page, which then serves all releases.
+          if (page.snapshot() == null && page.reachesHead()) {
+            for (ByteString release : comparison.baselines.listShadows()) {
+              runUnlessSlow(() -> comparison.addReplay(release, page, runner));
+            }
+          }
+          return replay;
+        });
+    List<Comparison> comparisons = List.copyOf(comparisonsByIndex.values());
+    List<Comparison> replayed =
+        comparisons.stream()
+            .filter(comparison -> comparison.state.getInstance().hasDefinition())
             .toList();
+    for (Comparison comparison : replayed) {
+      storedStateCheck.accept(
+          comparison.replayedHead,
+          comparison.state.getInstance().getDefinition().getRelease().getId());
+    }
+    loadShadows(replayed);
+    replayed.forEach(Comparison::selectBaseline);
+    if (replayed.stream().allMatch(comparison -> comparison.baseline == null)) {
+      return comparisons.stream().map(comparison -> comparison.createResult(List.of())).toList();
+    }
     return replayer.runFinalCalls(
-        runner ->
-            alignedReplays.stream()
-                .map(
-                    replay ->
-                        compareReplays(
-                            replay, baselines.get(replay.getHead().getStreamId()), runner))
-                .toList());
+        runner -> comparisons.stream().map(comparison -> comparison.compare(runner)).toList());
   }
 
   /** The baseline may be the expensive code that a fix replaces. Its snapshots then cost less. */
-  private void replayUnlessSlow(Supplier<Replay> baseline, Map<String, Replay> baselines) {
+  private void runUnlessSlow(Runnable baselineReplay) {
     long startNanos = watchdog.getNanoTime();
     if (startNanos - nextSharedPageNanos >= 0) {
-      tryReplay(() -> List.of(baseline.get()), baselines);
+      tryReplay(baselineReplay);
       long durationNanos = watchdog.getNanoTime() - startNanos;
       if (durationNanos > SLOW_REPLAY_NANOS) {
         nextSharedPageNanos = startNanos + SLOW_REPLAY_BACKOFF_FACTOR * durationNanos;
@@ -134,48 +126,127 @@ public final class ComparingReplayer {
     }
   }
 
-  private void loadBaselines(
-      List<HistoryStart> starts,
-      Map<String, Replay> baselines,
-      Set<String> uncomparedIds,
-      BatchLimit limit) {
-    ReplayStarter starter =
-        (index, page, runner) ->
-            limit.addState(
-                replayer.startRehydration(page, starts.get(index).getRelease(), runner), runner);
-    PinlogException failure = tryReplay(() -> replayer.replayStreams(starts, starter), baselines);
-    if (failure != null && starts.size() > 1) {
-      starts.forEach(start -> loadBaselines(List.of(start), baselines, uncomparedIds, limit));
-    } else if (failure != null && !HistoryReplayer.isDivergence(failure)) {
-      uncomparedIds.add(starts.getFirst().getStreamId());
+  /** Shares the requests. After a failure, each stream replays by itself what it still needs. */
+  private void loadShadows(List<Comparison> comparisons) {
+    List<Map.Entry<Comparison, ByteString>> loads = new ArrayList<>();
+    for (Comparison comparison : comparisons) {
+      comparison.baselines.listShadows().stream()
+          .distinct()
+          .filter(release -> !comparison.replaysByRelease.containsKey(release))
+          .forEach(release -> loads.add(Map.entry(comparison, release)));
+    }
+    if (loads.size() > 1) {
+      tryReplay(() -> loadBaselines(loads));
     }
   }
 
-  /**
-   * Returns the failure, and adds nothing to {@code baselines}, if a history cannot be reproduced.
-   */
-  private static @Nullable PinlogException tryReplay(
-      Supplier<List<Replay>> replays, Map<String, Replay> baselines) {
+  private void loadBaselines(List<Map.Entry<Comparison, ByteString>> loads) {
+    replayer.startReplays(
+        Lists.transform(
+            loads,
+            load ->
+                HistoryReplayer.createStart(
+                    load.getKey().replayedHead.getStreamId(), load.getValue())),
+        (index, page, runner) ->
+            loads.get(index).getKey().addReplay(loads.get(index).getValue(), page, runner));
+  }
+
+  private static void tryReplay(Runnable replay) {
     try {
-      replays.get().forEach(replay -> baselines.put(replay.getHead().getStreamId(), replay));
-      return null;
+      replay.run();
     } catch (PinlogException e) {
       if (!HistoryReplayer.isReplayFailure(e)) {
         throw e;
       }
-      return e;
     }
   }
 
-  /** Advances {@code replay} past the records that were appended before its baseline was read. */
-  private Replay alignHeads(Replay replay, @Nullable Replay baseline) {
-    HydratedState state = replay.replayToHead();
-    if (baseline == null || !state.getInstance().hasDefinition()) {
+  /** The states of one stream. All are in the same segment, whatever is appended meanwhile. */
+  private final class Comparison {
+    final StreamHead replayedHead;
+    final HydratedState state;
+    final Baselines baselines;
+    final Map<ByteString, Replay> replaysByRelease = new ConcurrentHashMap<>();
+    private final BatchLimit limit;
+
+    /** A baseline that is read later may have a later head, and the others must follow. */
+    private StreamHead latestHead;
+
+    Baselines.@Nullable Baseline<HydratedState> baseline;
+
+    Comparison(Replay replay, Baselines baselines, BatchLimit limit) {
+      replayedHead = replay.getHead();
+      latestHead = replayedHead;
+      state = replay.getState();
+      this.baselines = baselines;
+      this.limit = limit;
+    }
+
+    Replay addReplay(ByteString release, FirstPage page, LogicRunner runner) {
+      Replay replay =
+          limit.addState(replayer.startSegment(page, replayedHead, release, runner), runner);
+      replaysByRelease.put(release, replay);
       return replay;
     }
-    Replay aligned = replayer.resumeSegment(state, baseline.getHead());
-    aligned.replayToHead();
-    return aligned;
+
+    void selectBaseline() {
+      baseline =
+          baselines.selectBaseline(
+              replayedHead.getStreamId(), this::replayBaseline, this::compareBaselines);
+      if (baseline != null) {
+        replayer.resumeSegment(state, latestHead).replayToHead();
+        advanceBaseline(baseline.state());
+      }
+    }
+
+    private HydratedState replayBaseline(ByteString release) {
+      storedStateCheck.accept(replayedHead, release);
+      if (!replaysByRelease.containsKey(release)) {
+        loadBaselines(List.of(Map.entry(this, release)));
+      }
+      Replay replay = requireNonNull(replaysByRelease.get(release));
+      HydratedState replayed = replay.replayToHead();
+      if (replay.getHead().getNextPosition() > latestHead.getNextPosition()) {
+        latestHead = replay.getHead();
+      }
+      return replayed;
+    }
+
+    private List<FieldChange> compareBaselines(HydratedState older, HydratedState newer) {
+      advanceBaseline(older);
+      advanceBaseline(newer);
+      return watchdog.runCalls(runner -> compareViews(older, newer, runner));
+    }
+
+    /** If it fails on a new record, the next attempt selects another baseline or none. */
+    private void advanceBaseline(HydratedState selected) {
+      try {
+        replayer.resumeSegment(selected, latestHead).replayToHead();
+      } catch (PinlogException e) {
+        throw HistoryReplayer.isReplayFailure(e)
+            ? new PinlogException(
+                ErrorCode.UNAVAILABLE,
+                "Stream " + latestHead.getStreamId() + " has changed during its comparison",
+                e)
+            : e;
+      }
+    }
+
+    Result compare(LogicRunner runner) {
+      return createResult(
+          baseline == null ? List.of() : compareViews(baseline.state(), state, runner));
+    }
+
+    Result createResult(List<FieldChange> changes) {
+      return baseline == null
+          ? new Result(replayedHead, state, ByteString.EMPTY, changes, changes)
+          : new Result(
+              latestHead,
+              state,
+              baseline.release(),
+              changes,
+              FieldChanges.listUnaccepted(changes, baseline.acceptedFields()));
+    }
   }
 
   /** Bounds the JSON size of the states that one batch retains. */
@@ -196,18 +267,10 @@ public final class ComparingReplayer {
     }
   }
 
-  private static Result compareReplays(
-      Replay replay, @Nullable Replay baseline, LogicRunner runner) {
-    HydratedState state = replay.replayToHead();
-    List<FieldChange> changes =
-        baseline == null || !state.getInstance().hasDefinition()
-            ? List.of()
-            : runner.runLogic(
-                new CallKey(CallKind.QUERY, state.getRelease()),
-                () ->
-                    StateComparison.compareViews(
-                        baseline.replayToHead().getInstance(), state.getInstance()));
-    ByteString release = baseline == null ? ByteString.EMPTY : baseline.replayToHead().getRelease();
-    return new Result(replay.getHead(), state, release, changes);
+  private static List<FieldChange> compareViews(
+      HydratedState baseline, HydratedState other, LogicRunner runner) {
+    return runner.runLogic(
+        new CallKey(CallKind.QUERY, other.getRelease()),
+        () -> StateComparison.compareViews(baseline.getInstance(), other.getInstance()));
   }
 }

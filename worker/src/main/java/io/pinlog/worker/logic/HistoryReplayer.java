@@ -8,6 +8,7 @@ import io.pinlog.api.v1.HistoryPage;
 import io.pinlog.api.v1.HistoryStart;
 import io.pinlog.api.v1.LoadStreamRequest;
 import io.pinlog.api.v1.LoadStreamResponse;
+import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
@@ -132,7 +133,8 @@ public final class HistoryReplayer {
   public static boolean isDivergence(PinlogException error) {
     return isReplayFailure(error)
         && !UserCode.isResourceFailure(error)
-        && !LogicWatchdog.isAbandonment(error);
+        && !LogicWatchdog.isAbandonment(error)
+        && !Baselines.isUncompared(error);
   }
 
   /** Executes {@code request}, with a bound on the number of responses in flight. */
@@ -217,6 +219,41 @@ public final class HistoryReplayer {
     return replay;
   }
 
+  /**
+   * Like {@link #startRehydration}, but ends at {@code head} if a later migration or reset precedes
+   * the head of {@code page}.
+   */
+  public Replay startSegment(
+      FirstPage page, StreamHead head, ByteString release, LogicRunner runner) {
+    if (page.head().getPinPosition() == head.getPinPosition()) {
+      return startRehydration(page, release, runner);
+    }
+    Replay replay = startPrefix(head, release);
+    if (page.snapshot() == null) {
+      List<StreamRecord> records = page.records();
+      replay.applyRecords(
+          records.subList(0, (int) Math.min(records.size(), head.getNextPosition())), runner);
+    }
+    return replay;
+  }
+
+  /** Returns a replay from position 0 to {@code head}, which may be an earlier one. */
+  public Replay startPrefix(StreamHead head, ByteString release) {
+    return resumeRehydration(createEmptyState(head, release), head);
+  }
+
+  /** Returns the head that a stream had before {@code nextPosition}, without digest and status. */
+  public static StreamHead createHead(
+      String streamId, Pin pin, long pinPosition, long nextPosition) {
+    return StreamHead.newBuilder()
+        .setStreamId(streamId)
+        .setNextPosition(nextPosition)
+        .setPin(pin)
+        .setPinPosition(pinPosition)
+        .setMigrated(pinPosition > 0)
+        .build();
+  }
+
   /** Returns a replay that advances {@code state} to {@code head}. */
   public Replay resumeRehydration(HydratedState state, StreamHead head) {
     return new Replay(
@@ -247,7 +284,7 @@ public final class HistoryReplayer {
 
   /** Returns a replay that reads nothing. */
   public Replay skipStream(StreamHead head) {
-    Replay replay = resumeRehydration(createEmptyState(head, ByteString.EMPTY), head);
+    Replay replay = startPrefix(head, ByteString.EMPTY);
     replay.endPosition = 0;
     return replay;
   }
@@ -315,6 +352,11 @@ public final class HistoryReplayer {
 
     public StreamHead getHead() {
       return head;
+    }
+
+    /** Returns the state, which this replay advances in place. */
+    HydratedState getState() {
+      return state;
     }
 
     public long getRemainingRecordCount() {

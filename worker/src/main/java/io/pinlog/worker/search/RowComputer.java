@@ -6,8 +6,6 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
-import io.pinlog.api.Deployments;
-import io.pinlog.api.FieldChanges;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.SearchValues;
 import io.pinlog.api.v1.ErrorCode;
@@ -70,11 +68,11 @@ final class RowComputer {
         rows,
         assignment.getRelease(),
         this::listFallbacks,
-        head -> listBaselines(head.getStreamId(), head.getStatus() == StreamStatus.STREAM_OPEN));
+        head -> createBaselines(head.getStreamId(), head.getStatus() == StreamStatus.STREAM_OPEN));
   }
 
-  private Iterable<ByteString> listBaselines(String streamId, boolean isOpen) {
-    return Baselines.listBaselines(assignment, isOpen, () -> scanHistory(streamId));
+  private Baselines createBaselines(String streamId, boolean isOpen) {
+    return Baselines.fromAssignment(assignment, isOpen, () -> scanHistory(streamId));
   }
 
   private Stream<StreamRecord> scanHistory(String streamId) {
@@ -83,7 +81,7 @@ final class RowComputer {
 
   private List<ByteString> listFallbacks(String streamId) {
     return Stream.concat(
-            Streams.stream(listBaselines(streamId, /* isOpen= */ false)),
+            Streams.stream(createBaselines(streamId, /* isOpen= */ false).listCandidates()),
             Baselines.listWithdrawn(assignment, () -> scanHistory(streamId)).stream())
         .distinct()
         .toList();
@@ -94,7 +92,7 @@ final class RowComputer {
       List<IndexRow> rows,
       ByteString release,
       Function<String, List<ByteString>> fallbacksByStreamId,
-      Function<StreamHead, Iterable<ByteString>> baselinesByHead) {
+      Function<StreamHead, Baselines> baselinesByHead) {
     Map<String, IndexRow> rowsById = Maps.uniqueIndex(rows, IndexRow::getStreamId);
     List<Attempt> attempts;
     try {
@@ -130,7 +128,7 @@ final class RowComputer {
             rows,
             fallbacks.getFirst(),
             _ -> fallbacks.subList(1, fallbacks.size()),
-            _ -> List.of());
+            _ -> Baselines.NONE);
       }
       long backoffMs = hasDiverged || LogicWatchdog.isAbandonment(e) ? LONG_BACKOFF_MS : BACKOFF_MS;
       return List.of(createFailedRow(rows.getFirst(), e.getCode(), backoffMs));
@@ -144,7 +142,7 @@ final class RowComputer {
                             List.of(rows.get(index)),
                             attempts.get(index).baseline(),
                             _ -> List.of(),
-                            _ -> List.of())
+                            _ -> Baselines.NONE)
                         .getFirst())
         .toList();
   }
@@ -156,8 +154,7 @@ final class RowComputer {
       throw new PinlogException(
           ErrorCode.UNAVAILABLE, "Stream " + head.getStreamId() + " has just migrated");
     }
-    List<String> acceptedFields = Deployments.listAcceptedFields(assignment, result.baseline());
-    if (!FieldChanges.listUnaccepted(result.fieldChanges(), acceptedFields).isEmpty()) {
+    if (!result.unacceptedChanges().isEmpty()) {
       return new Attempt(stored, result.baseline());
     }
     try {

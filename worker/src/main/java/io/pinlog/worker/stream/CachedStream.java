@@ -12,6 +12,7 @@ import io.pinlog.worker.logic.HydratedState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,11 +63,33 @@ final class CachedStream {
 
   long lastUseNanos;
 
+  /** The checks of {@link StoredStates} that have passed, all for one generation and segment. */
+  private List<StoredStateCheck> storedStateChecks = List.of();
+
+  private record StoredStateCheck(long generation, long pinPosition, ByteString release) {}
+
   CachedStream(PackedStreams.Key key, StreamHead head, ByteString snapshots) {
     this.key = key;
     this.streamId = key.streamId;
     this.head = head;
     this.snapshots = snapshots;
+  }
+
+  boolean hasStoredStateCheck(long generation, ByteString release) {
+    return storedStateChecks.contains(
+        new StoredStateCheck(generation, head.getPinPosition(), release));
+  }
+
+  void recordStoredStateCheck(long generation, ByteString release) {
+    long pinPosition = head.getPinPosition();
+    storedStateChecks =
+        Stream.concat(
+                storedStateChecks.stream()
+                    .filter(
+                        check ->
+                            check.generation() == generation && check.pinPosition() == pinPosition),
+                Stream.of(new StoredStateCheck(generation, pinPosition, release)))
+            .toList();
   }
 
   StreamHead getHead() {

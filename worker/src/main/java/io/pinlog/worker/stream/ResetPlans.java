@@ -11,11 +11,9 @@ import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.VersionAssignment;
-import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.engine.reset.ResetPlanner;
 import io.pinlog.engine.reset.ResetTarget;
 import io.pinlog.worker.logic.HistoryReplayer;
-import io.pinlog.worker.logic.HydratedState;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -128,7 +126,7 @@ final class ResetPlans {
       return advancePlan(release);
     } catch (PinlogException e) {
       VersionAssignment assignment = requireNonNull(findAssignment());
-      if (!HistoryReplayer.isReplayFailure(e)
+      if (!HistoryReplayer.isDivergence(e)
           || release.equals(assignment.getRelease())
           || release.equals(assignment.getShadowRelease())) {
         throw e;
@@ -170,20 +168,13 @@ final class ResetPlans {
 
   private ResetPlanner createPlanner(ByteString release) {
     ResetTarget restoredRecord = getTarget();
-    StreamHead targetHead =
-        StreamHead.newBuilder()
-            .setStreamId(request.getStreamId())
-            .setNextPosition(restoredRecord.position() + 1)
-            .setPin(restoredRecord.pin())
-            .setPinPosition(restoredRecord.pinPosition())
-            .build();
-    HydratedState empty =
-        new HydratedState(release, WorkflowInstance.createEmpty(request.getStreamId()), 0);
+    StreamHead targetHead = StoredStates.createHead(request.getStreamId(), restoredRecord);
+    new StoredStates(services, requireNonNull(deployment)).checkState(targetHead, release);
     ResetPlanner planner =
         new ResetPlanner(
             request,
             restoredRecord,
-            services.replayer().resumeRehydration(empty, targetHead).replayToHead().getInstance(),
+            services.replayer().startPrefix(targetHead, release).replayToHead().getInstance(),
             new ResetInputs(services, request.getStreamId(), requireNonNull(deployment)));
     planner.setFirstConcurrentPosition(startPosition);
     return planner;

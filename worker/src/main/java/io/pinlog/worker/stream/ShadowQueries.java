@@ -14,6 +14,7 @@ import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.engine.StateComparison;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.logic.Baselines;
+import io.pinlog.worker.logic.Baselines.Baseline;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.LogicRunner.CallKey;
@@ -31,52 +32,65 @@ final class ShadowQueries {
    * with it. Otherwise returns the shadow's result, and asks for the reversal of the takeover.
    */
   static ByteString computeResult(StreamSession session, Supplier<ByteString> query) {
-    HydratedState baseline = findBaselineState(session);
+    Baseline<HydratedState> baseline;
+    try {
+      baseline = selectBaseline(session);
+    } catch (PinlogException e) {
+      // An operator needs the head of a parked stream, whose result may be empty anyway.
+      if (Baselines.isUncompared(e) && session.getHead().hasParking()) {
+        return ByteString.EMPTY;
+      }
+      throw e;
+    }
     if (baseline == null) {
       return query.get();
     } else if (isCurrentShadow(session, baseline)) {
       return compareWithShadow(session, baseline, query);
     }
-    // The current shadow may be wrong too, so it neither decides nor gets the version back.
-    return agreesWithBaseline(session, baseline) ? query.get() : encodeResult(session, baseline);
+    // The current shadow may be wrong on other streams, so it does not get the version back.
+    return agreesWithBaseline(session, baseline)
+        ? query.get()
+        : encodeResult(session, baseline.state());
   }
 
   /** Returns the state from which {@link #computeResult} would take a query's result. */
   static WorkflowInstance selectInstance(StreamSession session) {
-    HydratedState baseline = findBaselineState(session);
+    Baseline<HydratedState> baseline = selectBaseline(session);
     return baseline == null || agreesWithBaseline(session, baseline)
         ? StreamActions.replayInstance(session)
-        : baseline.getInstance();
+        : baseline.state().getInstance();
   }
 
-  private static @Nullable HydratedState findBaselineState(StreamSession session) {
+  private static @Nullable Baseline<HydratedState> selectBaseline(StreamSession session) {
     VersionAssignment assignment = StreamActions.findReplayAssignment(session);
     return assignment == null
         ? null
-        : HistoryReplayer.findFirstReplay(
-            Baselines.listBaselines(
+        : Baselines.fromAssignment(
                 assignment,
                 session.isOpen(),
-                () -> session.services.store().scanRecords(session.streamId, 0)),
-            session::getState);
+                () -> session.services.store().scanRecords(session.streamId, 0))
+            .selectBaseline(
+                session.streamId,
+                session::getState,
+                (older, newer) -> compareViews(session, older, newer.getInstance()));
   }
 
-  private static boolean isCurrentShadow(StreamSession session, HydratedState baseline) {
+  private static boolean isCurrentShadow(StreamSession session, Baseline<?> baseline) {
     VersionAssignment assignment = getAssignment(session);
-    return baseline.getRelease().equals(assignment.getShadowRelease())
+    return baseline.isFirst()
+        && baseline.release().equals(assignment.getShadowRelease())
         && (session.isOpen()
-            || !Deployments.listFormerShadows(assignment).contains(baseline.getRelease()));
+            || !Deployments.listFormerShadows(assignment).contains(baseline.release()));
   }
 
   private static VersionAssignment getAssignment(StreamSession session) {
     return requireNonNull(StreamActions.findReplayAssignment(session));
   }
 
-  private static boolean agreesWithBaseline(StreamSession session, HydratedState baseline) {
-    List<String> acceptedFields =
-        Deployments.listAcceptedFields(getAssignment(session), baseline.getRelease());
+  private static boolean agreesWithBaseline(
+      StreamSession session, Baseline<HydratedState> baseline) {
     try {
-      return listChanges(session, baseline, acceptedFields).isEmpty();
+      return listChanges(session, baseline).isEmpty();
     } catch (PinlogException e) {
       if (!HistoryReplayer.isReplayFailure(e)) {
         throw e;
@@ -86,18 +100,18 @@ final class ShadowQueries {
   }
 
   private static ByteString compareWithShadow(
-      StreamSession session, HydratedState shadow, Supplier<ByteString> query) {
+      StreamSession session, Baseline<HydratedState> shadow, Supplier<ByteString> query) {
     ByteString result;
     try {
       result = query.get();
     } catch (PinlogException e) {
-      return replaceError(session, shadow, e);
+      return replaceError(session, shadow.state(), e);
     }
     // The result is empty for a closed or parked stream that the new release cannot replay.
     if (!result.isEmpty() && reportMismatch(session, shadow) == null) {
       return result;
     }
-    return encodeResult(session, shadow);
+    return encodeResult(session, shadow.state());
   }
 
   /**
@@ -131,7 +145,7 @@ final class ShadowQueries {
    * Throws if the query results differ, because a migration would make the difference permanent.
    */
   static void requireSameResult(StreamSession session) {
-    HydratedState baseline = findBaselineState(session);
+    Baseline<HydratedState> baseline = selectBaseline(session);
     if (baseline == null) {
       return;
     }
@@ -141,7 +155,7 @@ final class ShadowQueries {
     } else if (!agreesWithBaseline(session, baseline)) {
       mismatch =
           "Stream %s: the takeover changes the query result of withdrawn release %.12s; run `pinlog finalize` first"
-              .formatted(session.streamId, Hashes.formatHex(baseline.getRelease()));
+              .formatted(session.streamId, Hashes.formatHex(baseline.release()));
     }
     if (mismatch != null) {
       throw new PinlogException(ErrorCode.CONFLICT, mismatch);
@@ -151,10 +165,9 @@ final class ShadowQueries {
   /**
    * Reports and describes the differences that the takeover did not name; null if there is none.
    */
-  private static @Nullable String reportMismatch(StreamSession session, HydratedState shadow) {
-    VersionAssignment assignment = getAssignment(session);
-    List<FieldChange> changes =
-        listChanges(session, shadow, assignment.getQueryCheck().getAcceptedFieldsList());
+  private static @Nullable String reportMismatch(
+      StreamSession session, Baseline<HydratedState> shadow) {
+    List<FieldChange> changes = listChanges(session, shadow);
     if (changes.isEmpty()) {
       return null;
     }
@@ -164,13 +177,17 @@ final class ShadowQueries {
   }
 
   private static List<FieldChange> listChanges(
-      StreamSession session, HydratedState shadow, List<String> acceptedFields) {
-    WorkflowInstance serving = StreamActions.replayInstance(session);
+      StreamSession session, Baseline<HydratedState> baseline) {
     return FieldChanges.listUnaccepted(
-        session.runner.runLogic(
-            new CallKey(CallKind.QUERY, shadow.getRelease()),
-            () -> StateComparison.compareViews(shadow.getInstance(), serving)),
-        acceptedFields);
+        compareViews(session, baseline.state(), StreamActions.replayInstance(session)),
+        baseline.acceptedFields());
+  }
+
+  private static List<FieldChange> compareViews(
+      StreamSession session, HydratedState baseline, WorkflowInstance other) {
+    return session.runner.runLogic(
+        new CallKey(CallKind.QUERY, baseline.getRelease()),
+        () -> StateComparison.compareViews(baseline.getInstance(), other));
   }
 
   private static void requestReversal(StreamSession session, String description) {

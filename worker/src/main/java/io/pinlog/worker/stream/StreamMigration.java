@@ -1,14 +1,21 @@
 package io.pinlog.worker.stream;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.TaskKind;
+import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.Task;
+import io.pinlog.api.v1.TaskPage;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.Futures;
 import io.pinlog.engine.MigrationDiff;
@@ -16,7 +23,9 @@ import io.pinlog.engine.Mismatches;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.engine.task.TaskRecords;
 import io.pinlog.worker.logic.HydratedState;
+import io.pinlog.worker.logic.InputConversion;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.ownership.OwnedPartition;
 import java.util.List;
@@ -28,6 +37,8 @@ import java.util.function.Consumer;
  * too, which unparks it.
  */
 final class StreamMigration {
+  private static final int PAGE_TASK_COUNT = 1000;
+
   private final String requestId;
   private final Set<Integer> sourceVersions;
   private final int targetVersion;
@@ -64,6 +75,10 @@ final class StreamMigration {
     if (target == null || target.getRetiring()) {
       throw new PinlogException(session.createUnservedFailure("logic version " + targetVersion));
     }
+    // The epoch of the append fences a migration that read the deployment before a rollback.
+    MigrationTargets.requireNotWithdrawn(
+        requireNonNull(Deployments.findStreamType(session.getDeployment(), session.streamType)),
+        targetVersion);
     // The sweep finds only streams whose last record is an imported one.
     if (!dryRun && StreamActions.replayInstance(session).needsImportCompleted()) {
       importIncomplete = !StreamActions.resumeStream(session);
@@ -120,6 +135,7 @@ final class StreamMigration {
           case StepResult.Refused refused -> throw new PinlogException(refused.failure());
         };
     StreamRecord record = migration.record();
+    checkKeptResults(session, migration.instance());
     changeCheck.accept(watchdog.runLogic(() -> new MigrationDiff(source, migration.instance())));
     VersionAssignment assignment = StreamActions.findReplayAssignment(session);
     if (assignment != null) {
@@ -152,6 +168,44 @@ final class StreamMigration {
       }
     }
     return record;
+  }
+
+  /** The engine checks the results of future attempts. A kept result is only in its task. */
+  private void checkKeptResults(StreamSession session, WorkflowInstance migrated) {
+    String prefix = TaskKind.EFFECT.getIdPrefix();
+    String taskId = migrated.getPendingTaskCount() == 0 ? "" : prefix;
+    while (taskId.startsWith(prefix)) {
+      TaskPage page =
+          Futures.await(
+              session.services.store().listTasks(session.streamId, taskId, PAGE_TASK_COUNT));
+      page.getTasksList().stream()
+          .filter(task -> Tasks.hasKeptResult(task) && task.getAttempts().hasResult())
+          .forEach(task -> requireReadableResult(session, migrated, task));
+      taskId = page.getNextTaskId();
+    }
+  }
+
+  private void requireReadableResult(StreamSession session, WorkflowInstance migrated, Task task) {
+    Payload result = task.getAttempts().getResult();
+    StreamRecord input =
+        InputConversion.convertInput(
+            TaskRecords.createEffectFinished(task, result, session.getTimeMs()),
+            migrated,
+            null,
+            session.getDeployment(),
+            session.services.releases(),
+            session.runner);
+    if (!migrated.getDefinition().canReadInput(input)) {
+      throw new PinlogException(
+          ErrorCode.UNKNOWN_VERSION,
+          "Stream %s: expected logic version %d to read the kept result of %s, found no converter from %s with schema version %d. Add one, or discard that result"
+              .formatted(
+                  session.streamId,
+                  targetVersion,
+                  task.getTaskId(),
+                  result.getType(),
+                  result.getSchemaVersion()));
+    }
   }
 
   /**

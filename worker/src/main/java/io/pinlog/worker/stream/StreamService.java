@@ -1,5 +1,6 @@
 package io.pinlog.worker.stream;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
@@ -196,6 +197,11 @@ public final class StreamService {
         partition,
         link.getStreamId(),
         session -> StreamActions.reportResult(session, link, reporter));
+  }
+
+  /** See {@link StoredStates#checkState}. Blocks. */
+  public void checkStoredState(Deployment deployment, StreamHead head, ByteString release) {
+    new StoredStates(scheduler.services, deployment).checkState(head, release);
   }
 
   public CompletableFuture<ResetWorkflowResponse> resetWorkflow(

@@ -190,6 +190,7 @@ final class StreamSession {
         && !getHead().hasParking()
         && (!includesTask || stream.confirmedEpoch == getEpoch())
         && assignment != null
+        && !needsStoredStateCheck(assignment.getRelease())
         && loader.canComputeState(assignment.getRelease())
         && loader.canComputeState(assignment.getShadowRelease());
   }
@@ -299,6 +300,10 @@ final class StreamSession {
 
   /** Returns the state of an existing stream at its head, rehydrating it if necessary. */
   HydratedState getState(ByteString release) {
+    if (needsStoredStateCheck(release)) {
+      new StoredStates(services, getDeployment()).checkState(getHead(), release);
+      stream.recordStoredStateCheck(getDeployment().getGeneration(), release);
+    }
     HydratedState state = findCachedState(release);
     if (state == null) {
       state = loader.resumeStandbyState(release);
@@ -314,12 +319,19 @@ final class StreamSession {
     return state;
   }
 
-  /** Like {@link #getState}, but returns null if {@code release} cannot reproduce the history. */
+  /** A snapshot proves nothing, because its release may have built it before a rollback. */
+  private boolean needsStoredStateCheck(ByteString release) {
+    return !release.isEmpty()
+        && StoredStates.mayNeedCheck(getDeployment(), getHead())
+        && !stream.hasStoredStateCheck(getDeployment().getGeneration(), release);
+  }
+
+  /** Like {@link #getState}, but returns null if the history has diverged from {@code release}. */
   @Nullable HydratedState findState(ByteString release) {
     try {
       return getState(release);
     } catch (PinlogException e) {
-      if (HistoryReplayer.isReplayFailure(e)) {
+      if (HistoryReplayer.isDivergence(e)) {
         return null;
       }
       throw e;

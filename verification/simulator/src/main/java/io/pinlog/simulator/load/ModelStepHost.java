@@ -64,7 +64,7 @@ final class ModelStepHost implements StepHost {
             LinkMessage.APPEND, step.callId(), step.slot(), RequestBatch.getDefaultInstance());
       } else {
         output.addMessage(
-            LinkMessage.RESPONSE, step.callId(), 0, createNotLeaderResponse(step.slot()));
+            LinkMessage.RESPONSE, step.callId(), 0, createNotLeaderResponse(step.slot(), 0));
       }
       driver.receiveBatch(ByteString.copyFrom(output.takeBatch()).toByteArray());
     }
@@ -111,7 +111,7 @@ final class ModelStepHost implements StepHost {
   }
 
   @Override
-  public Response createNotLeaderResponse(int slot) {
+  public Response createNotLeaderResponse(int slot, int groupId) {
     cluster.coverage.incrementCount(LoadPath.REQUEST_REDIRECTED);
     long leaderId = cluster.getPartition(slot).leaderId;
     return Response.newBuilder()

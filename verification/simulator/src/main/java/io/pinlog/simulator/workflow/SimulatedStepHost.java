@@ -132,7 +132,7 @@ final class SimulatedStepHost implements StepHost, RoundScheduler.Loop {
   }
 
   @Override
-  public Response createNotLeaderResponse(int slot) {
+  public Response createNotLeaderResponse(int slot, int groupId) {
     return Failures.createResponse(ErrorCode.NOT_LEADER, "The node does not lead slot " + slot);
   }
 

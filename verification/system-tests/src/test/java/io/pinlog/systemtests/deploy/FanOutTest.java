@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pinlog.api.FanOuts;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.Empty;
@@ -24,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -55,6 +57,39 @@ final class FanOutTest {
       }
       load.assertNoViolations();
     }
+  }
+
+  /** A caller whose link to a leader is cut selects its relay from this address. */
+  @Test
+  void followerNamesTheLeaderWhenItRefusesAWorkerRequest() {
+    Request.Builder request = Request.newBuilder().setGroupId(Protocol.METADATA_GROUP_ID);
+    request.getDeployBuilder().setListApplications(Empty.getDefaultInstance());
+
+    Awaitility.await()
+        .atMost(Duration.ofSeconds(60))
+        .ignoreExceptions()
+        .untilAsserted(
+            () -> {
+              String leader =
+                  CLUSTER
+                      .getCluster()
+                      .findLeader(Protocol.METADATA_GROUP_ID)
+                      .orElseThrow()
+                      .getAddress();
+              for (LocalNode node : CLUSTER.getCluster().getNodes()) {
+                if (!node.getAddress().equals(leader)) {
+                  Throwable error =
+                      CLUSTER
+                          .getClient()
+                          .executeOnNode(node.getAddress(), request.build())
+                          .handle((_, thrown) -> thrown)
+                          .join();
+                  assertThat(error).isNotNull();
+                  assertThat(PinlogException.from(error).getFailure().getLeaderAddress())
+                      .isEqualTo(leader);
+                }
+              }
+            });
   }
 
   @Test

@@ -14,6 +14,7 @@ import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.WithdrawnWriter;
 import io.pinlog.client.DeployClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.VersionCounts;
@@ -48,6 +49,15 @@ class RollbackTest {
     assertThat(application.readTotal("0")).isEqualTo(14);
     assertThat(await(deploys.finalizeTakeover("final")).getUnchanged()).isTrue();
     ByteString withdrawn = application.readState().getRollbackReleases(0);
+    assertThat(
+            application
+                .readState()
+                .getDeployment()
+                .getStreamTypes(0)
+                .getVersions(0)
+                .getWithdrawnWritersList())
+        .extracting(WithdrawnWriter::getRelease)
+        .containsExactly(withdrawn);
     await(deploys.retireRelease("final", withdrawn, false));
     assertThat(Deployments.getRetainedReleases(application.readState())).doesNotContain(withdrawn);
   }

@@ -5,16 +5,18 @@ import io.pinlog.api.Deployments;
 import io.pinlog.api.FieldChanges;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.worker.extension.ReplaySummary;
 import io.pinlog.worker.extension.WorkerContext;
+import io.pinlog.worker.logic.Baselines;
 import io.pinlog.worker.logic.HistoryReplayer;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Decides whether a rollback's divergence explains a failed replay. Blocks. */
 public final class DivergenceCheck {
@@ -34,7 +36,7 @@ public final class DivergenceCheck {
           starts.put(start.getPosition(), start);
           return ByteString.EMPTY;
         },
-        List.of());
+        Baselines.NONE);
     return List.copyOf(starts.values());
   }
 
@@ -49,10 +51,10 @@ public final class DivergenceCheck {
             : assignment.getShadowRelease();
     return assignment.getWithdrawnReleasesList().stream()
             .anyMatch(release -> !release.equals(excludedRelease) && canReplay(start, release))
-        && !canReplay(start, finalizedRelease)
+        && hasDiverged(start, finalizedRelease)
         && assignment.getDeferredFinalizationsList().stream()
             .filter(deferred -> !deferred.getRestored())
-            .noneMatch(deferred -> canReplay(start, deferred.getShadowRelease()));
+            .allMatch(deferred -> hasDiverged(start, deferred.getShadowRelease()));
   }
 
   boolean canFormerShadowReplay(StreamRecord start, VersionAssignment assignment) {
@@ -61,45 +63,75 @@ public final class DivergenceCheck {
   }
 
   public boolean canReplay(StreamRecord start, ByteString release) {
+    return findFailure(start, release) == null;
+  }
+
+  /** A release that only lacks time or memory has not diverged. */
+  private boolean hasDiverged(StreamRecord start, ByteString release) {
+    PinlogException failure = findFailure(start, release);
+    return failure != null && HistoryReplayer.isDivergence(failure);
+  }
+
+  private @Nullable PinlogException findFailure(StreamRecord start, ByteString release) {
     try {
-      verifySegments(selectSegment(start, release), List.of());
-      return true;
+      verifySegments(selectSegment(start, release), Baselines.NONE);
+      return null;
     } catch (PinlogException e) {
       if (!HistoryReplayer.isReplayFailure(e)) {
         throw e;
       }
-      return false;
+      return e;
     }
   }
 
-  /** See {@link HistoryReplayer#findFirstReplay}. */
-  public Optional<ByteString> findReplayingRelease(
-      StreamRecord start, Iterable<ByteString> releases) {
-    return Optional.ofNullable(
-        HistoryReplayer.findFirstReplay(
-            releases,
-            release -> {
-              verifySegments(selectSegment(start, release), List.of());
-              return release;
-            }));
-  }
-
   /**
-   * Returns whether {@code release}, which replays the last segment, gives the query result of
-   * {@code baseline}, if that has one.
+   * Returns {@code release}, which replays the last segment, if it keeps the query result of its
+   * baseline, and otherwise that baseline.
    */
-  public boolean keepsQueryResult(
-      StreamRecord start, ByteString release, ByteString baseline, List<String> acceptedFields) {
+  public ByteString selectResultRelease(
+      StreamRecord start, ByteString release, Baselines baselines) {
+    Baselines.Baseline<ByteString> baseline = selectBaseline(start, baselines);
+    if (baseline == null) {
+      return release;
+    }
     try {
-      ReplaySummary summary = verifySegments(selectSegment(start, release), List.of(baseline));
-      return FieldChanges.listUnaccepted(summary.fieldChanges(), acceptedFields).isEmpty();
+      List<FieldChange> changes = compareResults(start, baseline.release(), release);
+      return FieldChanges.listUnaccepted(changes, baseline.acceptedFields()).isEmpty()
+          ? release
+          : baseline.release();
     } catch (PinlogException e) {
       // The view of the release has thrown, and that of the baseline has not.
       if (e.getCode() != ErrorCode.LOGIC_FAILED) {
         throw e;
       }
-      return false;
+      return baseline.release();
     }
+  }
+
+  /**
+   * Returns how a finalization changes the result of a diverged last segment, for which the first
+   * of {@code baselines} that replays it answers afterwards.
+   */
+  List<FieldChange> listFinalizationChanges(StreamRecord start, Baselines baselines) {
+    Baselines.Baseline<ByteString> baseline = selectBaseline(start, baselines);
+    return baseline == null || baseline.isFirst()
+        ? List.of()
+        : compareResults(start, baseline.release(), baseline.firstRelease());
+  }
+
+  private Baselines.@Nullable Baseline<ByteString> selectBaseline(
+      StreamRecord start, Baselines baselines) {
+    return baselines.selectBaseline(
+        streamId,
+        candidate -> {
+          verifySegments(selectSegment(start, candidate), Baselines.NONE);
+          return candidate;
+        },
+        (older, newer) -> compareResults(start, older, newer));
+  }
+
+  private List<FieldChange> compareResults(StreamRecord start, ByteString older, ByteString newer) {
+    return verifySegments(selectSegment(start, newer), Baselines.fromRelease(older)).fieldChanges();
   }
 
   private static Function<StreamRecord, ByteString> selectSegment(
@@ -108,7 +140,7 @@ public final class DivergenceCheck {
   }
 
   private ReplaySummary verifySegments(
-      Function<StreamRecord, ByteString> releaseBySegment, List<ByteString> baselines) {
+      Function<StreamRecord, ByteString> releaseBySegment, Baselines baselines) {
     return context
         .verifyStreams(
             List.of(streamId), (_, start) -> releaseBySegment.apply(start), _ -> baselines)

@@ -2,8 +2,8 @@ package io.pinlog.worker.deploy.job;
 
 import static io.pinlog.client.Futures.await;
 
-import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.FieldChanges;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.Deployment;
@@ -21,6 +21,7 @@ import io.pinlog.api.v1.VersionRelease;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.extension.ReplaySummary;
 import io.pinlog.worker.extension.WorkerContext;
+import io.pinlog.worker.logic.Baselines;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.VersionReleases;
 import java.util.List;
@@ -107,7 +108,7 @@ final class HandoffTask implements StreamTask {
                 .advanceSnapshot(groupId, head, restoredTargets.getRelease(head)));
     List<ReplaySummary> summaries =
         context.prepareStreams(
-            WorkerContext.Preparation.createAll(heads, restoredTargets), this::listBaselines);
+            WorkerContext.Preparation.createAll(heads, restoredTargets), this::createBaselines);
     summaries.forEach(snapshots::addSnapshot);
     return summaries.stream()
         .map(
@@ -118,15 +119,16 @@ final class HandoffTask implements StreamTask {
   }
 
   /** Returns the withdrawn release, unless a preparation has compared the query results. */
-  private List<ByteString> listBaselines(StreamHead head) {
+  private Baselines createBaselines(StreamHead head) {
     VersionAssignment assignment =
         Deployments.findAssignment(
             deployment, StreamIds.getType(head.getStreamId()), head.getPin().getLogicVersion());
     return assignment == null
             || job.getStandbyTargetsCount() > 0
             || assignment.getWithdrawnReleasesCount() == 0
-        ? List.of()
-        : List.of(assignment.getWithdrawnReleasesList().getLast());
+        ? Baselines.NONE
+        : Baselines.fromRelease(assignment.getWithdrawnReleasesList().getLast())
+            .withRequestedFields(List.of(FieldChanges.ROOT_PATH));
   }
 
   @Override

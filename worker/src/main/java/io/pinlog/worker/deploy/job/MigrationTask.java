@@ -19,12 +19,14 @@ import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.extension.WorkerContext;
+import io.pinlog.worker.stream.MigrationTargets;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Migrates the open streams of a range of logic versions. */
 final class MigrationTask implements StreamTask {
@@ -36,6 +38,9 @@ final class MigrationTask implements StreamTask {
 
   /** The same after a failover, so that the job recognizes the streams that it has migrated. */
   private final String requestId;
+
+  /** Ends the job, even if a later deploy passes the withdrawn target. */
+  private volatile @Nullable PinlogException withdrawal;
 
   MigrationTask(WorkerContext context, String jobId, MigrationJob job) {
     requestId =
@@ -70,6 +75,7 @@ final class MigrationTask implements StreamTask {
           "Version %d of stream type %s is not deployed"
               .formatted(job.getTargetVersion(), job.getStreamType()));
     }
+    MigrationTargets.requireNotWithdrawn(type, job.getTargetVersion());
     Deployments.listAssignments(type).stream()
         .map(VersionAssignment::getLogicVersion)
         .filter(
@@ -109,6 +115,10 @@ final class MigrationTask implements StreamTask {
 
   @Override
   public StreamResult processStream(StreamHead head) {
+    PinlogException failure = withdrawal;
+    if (failure != null && !isOnTargetVersion(head)) {
+      throw failure;
+    }
     String streamId = head.getStreamId();
     AtomicReference<List<FieldChange>> fieldChanges = new AtomicReference<>(List.of());
     try {
@@ -130,6 +140,9 @@ final class MigrationTask implements StreamTask {
         return StreamResult.createSuccess(1).withFieldChanges(requireNonNull(fieldChanges.get()));
       }
     } catch (PinlogException e) {
+      if (MigrationTargets.isWithdrawal(e)) {
+        withdrawal = e;
+      }
       List<FieldChange> changes = requireNonNull(fieldChanges.get());
       if (FieldChanges.listUnnamed(changes).isEmpty()) {
         throw e;
@@ -142,6 +155,11 @@ final class MigrationTask implements StreamTask {
         !job.getDryRun()
             && await(new StoreClient(context.getExecutor()).findRecord(request)).hasRecord();
     return StreamResult.createSuccess(migrated ? 1 : 0);
+  }
+
+  @Override
+  public boolean stopsOnFailure() {
+    return withdrawal != null;
   }
 
   private static void refuseUnnamedChanges(String streamId, List<FieldChange> changes) {

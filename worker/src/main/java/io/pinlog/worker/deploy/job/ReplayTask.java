@@ -22,6 +22,7 @@ import io.pinlog.api.v1.ReplayJob;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
+import io.pinlog.api.v1.TargetCheck;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.extension.ReplaySummary;
@@ -39,6 +40,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Replays histories to verify them, or to write a release's snapshots before a takeover. */
@@ -127,7 +129,9 @@ final class ReplayTask implements StreamTask {
       return processStreams(List.of(head)).getFirst();
     } catch (PinlogException e) {
       // A release that cannot be loaded has not diverged.
-      if (!HistoryReplayer.isReplayFailure(e) || e.getCode() == ErrorCode.RELEASE_REFUSED) {
+      if (!HistoryReplayer.isReplayFailure(e)
+          || e.getCode() == ErrorCode.RELEASE_REFUSED
+          || Baselines.isUncompared(e)) {
         throw e;
       }
       if (job.getReportOnly()) {
@@ -160,6 +164,20 @@ final class ReplayTask implements StreamTask {
     if (replaysLastSegmentOnly()) {
       return Optional.of(divergence);
     }
+    if (job.getFromSnapshots()
+        && segments.getLast().getPosition() == head.getPinPosition()
+        && divergedPositions.contains(head.getPinPosition())) {
+      List<FieldChange> changes =
+          FieldChanges.listUnaccepted(
+              check.listFinalizationChanges(segments.getLast(), createBaselines(head)),
+              listRequestedFields(head));
+      if (!changes.isEmpty()) {
+        return Optional.of(
+            StreamResult.createFailure(
+                Failures.createFailure(
+                    ErrorCode.RELEASE_REFUSED, FieldChanges.describeQueryMismatch(head, changes))));
+      }
+    }
     StreamResult others = verifyStreams(List.of(head), divergedPositions).getFirst();
     return Optional.of(
         others.failure() != null ? others : divergence.withFieldChanges(others.fieldChanges()));
@@ -177,7 +195,7 @@ final class ReplayTask implements StreamTask {
         return continueVerification(heads);
       } catch (PinlogException e) {
         // A closed stream's state need not have a snapshot, so only a whole replay can refuse it.
-        if (heads.size() > 1 || !HistoryReplayer.isReplayFailure(e)) {
+        if (heads.size() > 1 || !HistoryReplayer.isReplayFailure(e) || Baselines.isUncompared(e)) {
           throw e;
         }
       }
@@ -195,7 +213,7 @@ final class ReplayTask implements StreamTask {
     }
     List<ReplaySummary> summaries =
         context.prepareStreams(
-            WorkerContext.Preparation.createAll(heads, targets), this::listBaselines);
+            WorkerContext.Preparation.createAll(heads, targets), this::createBaselines);
     if (!job.getDryRun()) {
       summaries.forEach(snapshots::addSnapshot);
     }
@@ -231,12 +249,26 @@ final class ReplayTask implements StreamTask {
                 start.getPosition() == verifiedStart.apply(streamId)
                     ? ByteString.EMPTY
                     : selectRelease(streamId, start.getPin()),
-            head -> lastSegments.containsKey(head.getStreamId()) ? List.of() : listBaselines(head))
-        .forEach(summary -> summaries.putIfAbsent(summary.head().getStreamId(), summary));
+            head ->
+                head.getPinPosition() == verifiedStart.apply(head.getStreamId())
+                    ? Baselines.NONE
+                    : createBaselines(head))
+        .forEach(
+            summary ->
+                summaries.merge(summary.head().getStreamId(), summary, ReplayTask::mergeSummaries));
     return heads.stream()
         .map(head -> requireNonNull(summaries.get(head.getStreamId())))
         .map(summary -> checkQueryResult(summary, summary.head().getNextPosition()))
         .toList();
+  }
+
+  private static ReplaySummary mergeSummaries(ReplaySummary lastSegment, ReplaySummary others) {
+    return new ReplaySummary(
+        lastSegment.head(),
+        lastSegment.recordCount(),
+        lastSegment.snapshot(),
+        Stream.concat(lastSegment.fieldChanges().stream(), others.fieldChanges().stream()).toList(),
+        lastSegment.queryMismatch() != null ? lastSegment.queryMismatch() : others.queryMismatch());
   }
 
   /** Skips the segments that start at {@code skippedPositions}. */
@@ -248,22 +280,36 @@ final class ReplayTask implements StreamTask {
                 skippedPositions.contains(start.getPosition())
                     ? ByteString.EMPTY
                     : selectRelease(streamId, start.getPin()),
-            this::listBaselines)
+            this::createBaselines)
         .stream()
         .map(summary -> checkQueryResult(summary, summary.recordCount()))
         .toList();
   }
 
-  /** A finalization compares with the oldest release, which covers the deferred ones too. */
-  private Iterable<ByteString> listBaselines(StreamHead head) {
-    if (job.getFromSnapshots() && !targets.getRelease(head).isEmpty()) {
-      return Baselines.listBaselines(
-          requireNonNull(findAssignment(head.getStreamId(), head.getPin())),
-          job.getOpenOnly(),
-          () -> store.scanRecords(head.getStreamId(), 0));
+  /** A finalization compares with every shadow, which covers the deferred ones too. */
+  private Baselines createBaselines(StreamHead head) {
+    Baselines compared =
+        job.getFromSnapshots() && !targets.getRelease(head).isEmpty()
+            ? Baselines.fromAssignment(
+                requireNonNull(findAssignment(head.getStreamId(), head.getPin())),
+                job.getOpenOnly(),
+                () -> store.scanRecords(head.getStreamId(), 0).limit(head.getNextPosition()))
+            : Baselines.fromRelease(baselines.getRelease(head));
+    return compared.withRequestedFields(listRequestedFields(head));
+  }
+
+  private List<String> listRequestedFields(StreamHead head) {
+    if (job.getReportOnly()) {
+      return List.of(FieldChanges.ROOT_PATH);
     }
-    ByteString baseline = baselines.getRelease(head);
-    return baseline.isEmpty() ? List.of() : List.of(baseline);
+    String streamType = StreamIds.getType(head.getStreamId());
+    for (TargetCheck check : job.getTargetChecksList()) {
+      if (check.getLogicVersion() == head.getPin().getLogicVersion()
+          && check.getStreamType().equals(streamType)) {
+        return check.getAcceptedFieldsList();
+      }
+    }
+    return job.getAcceptedFieldsList();
   }
 
   private ByteString selectRelease(String streamId, Pin pin) {
@@ -272,23 +318,34 @@ final class ReplayTask implements StreamTask {
         : targets.getRelease(streamId, pin);
   }
 
-  private StreamResult checkQueryResult(ReplaySummary summary, long recordCount) {
-    List<FieldChange> unaccepted =
-        FieldChanges.listUnaccepted(summary.fieldChanges(), job.getAcceptedFieldsList());
+  private static StreamResult checkQueryResult(ReplaySummary summary, long recordCount) {
+    String mismatch = summary.queryMismatch();
     StreamResult result =
-        unaccepted.isEmpty() || job.getReportOnly()
+        mismatch == null
             ? StreamResult.createSuccess(recordCount)
             : StreamResult.createFailure(
-                Failures.createFailure(
-                    ErrorCode.RELEASE_REFUSED,
-                    FieldChanges.describeQueryMismatch(summary.head(), unaccepted)));
+                Failures.createFailure(ErrorCode.RELEASE_REFUSED, mismatch));
     return result.withFieldChanges(summary.fieldChanges());
   }
 
   @Override
   public boolean isUnreplayable(StreamHead head, PinlogException failure) {
+    if (Baselines.isUncompared(failure)) {
+      return job.getSkipUncompared() && canReplayWithoutComparison(head);
+    }
     return HistoryReplayer.isReplayFailure(failure)
         && verifyReplayableSegments(head).filter(result -> result.failure() == null).isPresent();
+  }
+
+  /** The failed comparison has followed the replay of the last segment, but not of the others. */
+  private boolean canReplayWithoutComparison(StreamHead head) {
+    if (replaysLastSegmentOnly() || head.getPinPosition() == 0) {
+      return true;
+    }
+    DivergenceCheck check = new DivergenceCheck(context, head.getStreamId());
+    return check.listSegments().stream()
+        .allMatch(
+            start -> check.canReplay(start, selectRelease(head.getStreamId(), start.getPin())));
   }
 
   /** Skips the segments that the previous release fails on. Empty if none may be skipped. */

@@ -216,7 +216,7 @@ final class DeployBinder {
       return true;
     } else if (!cell.isHandler()) {
       return mode == Mode.FULL
-          || (mode == Mode.RAMP && isAddition(cell))
+          || (mode == Mode.RAMP && isAddition(cell, entry))
           || entry.state() == BindingState.BINDING_SUSPENDED;
     } else if (isOwnVersion(cell)) {
       return true;
@@ -228,13 +228,24 @@ final class DeployBinder {
     return isReplaceable && code.canReadResults(current, cell, release);
   }
 
-  /** The live rows of a projection version that is being replaced keep their projector. */
-  private boolean isAddition(Cell cell) {
+  /**
+   * Returns whether no full deploy has bound or kept the code of {@code cell}. The live rows of a
+   * projection version that is being replaced keep their projector.
+   */
+  private boolean isAddition(Cell cell, Entry entry) {
     return !code.listKeys(current.getCurrentRelease()).contains(cell.key())
+        && (!entry.isActive() || isUnfinishedRamp(entry.release()))
         && (!cell.isProjector()
             || current.getProjectionsList().stream()
                 .map(projection -> BindingKeys.createProjectorKey(projection, "", 0))
                 .anyMatch(ReleaseCode.getMainKey(cell.key())::equals));
+  }
+
+  /** Returns whether {@code other} has a logic version that no full deploy has reached. */
+  private boolean isUnfinishedRamp(ByteString other) {
+    return current.getStreamTypesList().stream()
+        .anyMatch(
+            type -> code.getHighestVersion(other, type.getStreamType()) > type.getStartVersion());
   }
 
   /** Returns whether the JAR is the latest code for the version of a handler's {@code cell}. */

@@ -167,6 +167,7 @@ public final class DeployPlanner {
       editor.keepShadowsAsPreviousReleases();
     }
     keys.forEach(editor::resumeVersion);
+    keys.forEach(editor::clearWithdrawal);
   }
 
   private static boolean isRampable(StreamTypeDeployment.Builder type, int logicVersion) {

@@ -280,6 +280,10 @@ final class DeploymentEditor {
     assignments.put(key, getAssignment(key).toBuilder().clearRetiring().build());
   }
 
+  void clearWithdrawal(VersionKey key) {
+    assignments.put(key, getAssignment(key).toBuilder().clearWithdrawalGeneration().build());
+  }
+
   void removeVersion(VersionKey key) {
     applyChange(VersionChangeKind.VERSION_RETIRED, key, getAssignment(key).toBuilder());
     assignments.remove(key);
@@ -326,6 +330,8 @@ final class DeploymentEditor {
         .setRelease(release.getRelease())
         .addAllWithdrawnReleases(replaced.getWithdrawnReleasesList())
         .addAllUnverifiedReleases(replaced.getUnverifiedReleasesList())
+        .setWithdrawalGeneration(replaced.getWithdrawalGeneration())
+        .addAllWithdrawnWriters(replaced.getWithdrawnWritersList())
         .addAllDeferredFinalizations(replaced.getDeferredFinalizationsList());
   }
 

@@ -11,9 +11,11 @@ import io.pinlog.api.v1.ReplayJob;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.api.v1.VersionChange;
 import io.pinlog.api.v1.VersionChangeKind;
 import io.pinlog.api.v1.VersionRelease;
 import io.pinlog.worker.deploy.plan.DeploymentEditor.VersionKey;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -26,11 +28,7 @@ final class QueryChecks {
    * Returns the planned deployment with the fields that {@code request} lets its takeover change.
    */
   static Deployment addChecks(Plan plan, RolloutRequest request, long nowMs) {
-    Set<VersionKey> takeovers =
-        plan.changes().stream()
-            .filter(change -> change.getKind() == VersionChangeKind.VERSION_TAKEN_OVER)
-            .map(change -> new VersionKey(change.getStreamType(), change.getLogicVersion()))
-            .collect(Collectors.toSet());
+    Set<VersionKey> takeovers = listTakeovers(plan.changes());
     if (takeovers.isEmpty() || request.getDeploy().getSkipShadow()) {
       return plan.deployment();
     }
@@ -53,25 +51,45 @@ final class QueryChecks {
   /** Makes {@code job} compare each target with the release that it replaces or has replaced. */
   static ReplayJob.Builder addBaselines(ReplayJob job, ApplicationState state) {
     ReplayJob.Builder compared = job.toBuilder();
-    Set<String> acceptedFields =
-        new TreeSet<>(state.getRollout().getRequest().getAcceptedFieldsList());
+    RolloutRequest request = state.getRollout().getRequest();
+    Set<VersionKey> takeovers = listTakeovers(state.getRollout().getChangesList());
+    Set<String> acceptedFields = new TreeSet<>(request.getAcceptedFieldsList());
     for (VersionRelease target : job.getTargetsList()) {
+      VersionKey key = new VersionKey(target.getStreamType(), target.getLogicVersion());
       VersionAssignment assignment =
           requireNonNull(
               Deployments.findReplayAssignment(
-                  state.getDeployment(), target.getStreamType(), target.getLogicVersion()));
+                  state.getDeployment(), key.streamType(), key.logicVersion()));
       if (!assignment.getRelease().equals(target.getRelease())) {
         compared.addBaselines(target.toBuilder().setRelease(assignment.getRelease()));
       } else {
         if (assignment.hasQueryCheck()) {
           compared.addBaselines(target.toBuilder().setRelease(assignment.getShadowRelease()));
         }
-        Deployments.listShadows(assignment)
+        Deployments.listPendingFinalizations(assignment)
             .forEach(
-                shadow ->
-                    acceptedFields.addAll(Deployments.listAcceptedFields(assignment, shadow)));
+                pending -> acceptedFields.addAll(pending.getQueryCheck().getAcceptedFieldsList()));
       }
+      // A takeover also ends the shadows of other versions, for which it names no field.
+      compared
+          .addTargetChecksBuilder()
+          .setStreamType(key.streamType())
+          .setLogicVersion(key.logicVersion())
+          .addAllAcceptedFields(
+              takeovers.isEmpty() || takeovers.contains(key)
+                  ? request.getAcceptedFieldsList()
+                  : List.of());
     }
-    return compared.addAllAcceptedFields(acceptedFields);
+    return compared
+        .addAllAcceptedFields(acceptedFields)
+        .setSkipUncompared(
+            request.getSkipUnreplayable() || request.getDeploy().getSkipUnreplayable());
+  }
+
+  private static Set<VersionKey> listTakeovers(List<VersionChange> changes) {
+    return changes.stream()
+        .filter(change -> change.getKind() == VersionChangeKind.VERSION_TAKEN_OVER)
+        .map(change -> new VersionKey(change.getStreamType(), change.getLogicVersion()))
+        .collect(Collectors.toSet());
   }
 }

@@ -19,6 +19,7 @@ import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionChangeKind;
+import io.pinlog.worker.logic.Baselines;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -278,7 +279,10 @@ public final class RolloutTransitions {
         preparing
             ? "\nFix the release, or give new behavior a new logic version. If no release can replay this stream, cancel it."
             : "\nIf no release can replay this stream, cancel it and run `pinlog finalize --skip-unreplayable`.";
-    if (!preparing && !request.hasFinalizeTakeover()) {
+    if (cause.getReason().equals(Baselines.NOT_COMPARED)) {
+      advice =
+          "\nRepeat the command. If that release never replays this stream within the limits, pass --skip-unreplayable, which lists the streams that are not compared.";
+    } else if (!preparing && !request.hasFinalizeTakeover()) {
       summary += "Run `pinlog rollback` before the next takeover. ";
     }
     boolean isAboutHistory = cause.getCode() != ErrorCode.RELEASE_REFUSED;

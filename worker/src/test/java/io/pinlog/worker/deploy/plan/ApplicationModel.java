@@ -88,6 +88,15 @@ final class ApplicationModel implements SchemaCheck.Environment {
     return startDeploy(release, DeployOptions.newBuilder().setTakeover(true));
   }
 
+  ApplicationModel startTakeover(ReleaseManifest.Builder release, List<String> acceptedFields) {
+    manifests.put(release.getRelease(), release.build());
+    DeployOptions deploy =
+        DeployOptions.newBuilder().setTakeover(true).setRelease(release.getRelease()).build();
+    return startRollout(
+        RolloutRequest.newBuilder().setDeploy(deploy).addAllAcceptedFields(acceptedFields),
+        DeployPlanner.planDeploy(state, deploy, manifests::get));
+  }
+
   ApplicationModel startRollback(long generation, boolean park) {
     return startRollback(
         RollbackOptions.newBuilder()

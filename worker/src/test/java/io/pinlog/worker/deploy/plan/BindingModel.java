@@ -231,7 +231,13 @@ final class BindingModel {
         || command.equals("mismatch")) {
       isLinear = false;
     }
+    Binding running = configuration.kind() == Kind.CONVERTER ? findBinding(1, 0) : null;
     String notes = runner.runCommand(command);
+    if (running != null && command.contains("--ramp") && !command.contains("--bind")) {
+      assertThat(findBinding(1, 0).getRelease())
+          .as("the converter of the streams outside the ramp")
+          .isEqualTo(running.getRelease());
+    }
     long generation = runner.getDeployment().getGeneration();
     if (generation == accounts.size()) {
       checkTable();

@@ -2,11 +2,14 @@ package io.pinlog.worker.deploy.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.FieldChanges;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.DeferredFinalization;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.VersionAssignment;
@@ -17,9 +20,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs the planners with releases that differ in their decisions and their results, and follows the
@@ -33,14 +39,18 @@ class ClosedResultModelTest {
 
   private static final int STEP_COUNT = 14;
 
-  /** What a release does with the only input. A closed history is a decision. */
-  private record Behavior(int decision, int result) {}
+  private static final List<String> FIELDS = List.of("total", "fee");
 
-  @Test
-  void onlyARollbackChangesAResultAndItRestoresThatOfItsTarget() {
+  /** What a release does with the only input. A closed history is a decision. */
+  private record Behavior(int decision, Map<String, Integer> result) {}
+
+  /** With {@code changesFields}, releases also add and remove a field, and takeovers name some. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void onlyARollbackChangesAResultAndItRestoresThatOfItsTarget(boolean changesFields) {
     for (int seed :
         IntStream.concat(IntStream.range(0, SEED_COUNT), IntStream.of(RARE_SEED)).toArray()) {
-      Simulation simulation = new Simulation(seed);
+      Simulation simulation = new Simulation(seed, changesFields);
       try {
         for (int stepIndex = 0; stepIndex < STEP_COUNT; stepIndex++) {
           simulation.runStep();
@@ -53,17 +63,20 @@ class ClosedResultModelTest {
 
   private static final class Simulation {
     private final Random random;
+    private final boolean changesFields;
     private final ApplicationModel model = new ApplicationModel();
     private final Map<ByteString, Behavior> behaviors = new HashMap<>();
     private final Map<Integer, StreamRecord> steps = new HashMap<>();
     private final List<String> trace = new ArrayList<>();
 
     /** The result of each history that had not diverged, at the end of each generation. */
-    private final Map<Long, Map<Integer, Integer>> resultsByGeneration = new HashMap<>();
+    private final Map<Long, Map<Integer, Map<String, Integer>>> resultsByGeneration =
+        new HashMap<>();
 
-    private Map<Integer, Integer> results = new HashMap<>();
+    private Map<Integer, Map<String, Integer>> results = new HashMap<>();
 
-    Simulation(long seed) {
+    Simulation(long seed, boolean changesFields) {
+      this.changesFields = changesFields;
       random = new Random(seed);
       model.startDeploy(createRelease()).completeJobs();
     }
@@ -72,12 +85,30 @@ class ClosedResultModelTest {
       model.timeMs++;
       long generation = model.state.getDeployment().getGeneration();
       resultsByGeneration.put(generation, Map.copyOf(Maps.filterKeys(results, this::isCurrent)));
-      Map<Integer, Integer> expected = new HashMap<>(results);
+      Map<Integer, Map<String, Integer>> expected = new HashMap<>(results);
       switch (random.nextInt(8)) {
-        case 0, 1, 2 -> model.startTakeover(createRelease()).completeJobs();
+        case 0, 1, 2 -> {
+          List<String> named =
+              FIELDS.stream().filter(_ -> changesFields && random.nextInt(4) == 0).toList();
+          expected.replaceAll(
+              (decision, result) -> {
+                List<String> unapplied = listUnappliedFields(decision);
+                return Maps.filterKeys(
+                    result, key -> !named.contains(key) && !unapplied.contains(key));
+              });
+          model.startTakeover(createRelease(), named).completeJobs();
+          trace.add("named " + named);
+        }
         case 3 -> {
           long target = 1 + random.nextLong(generation);
           trace.add("rollback --to " + target);
+          if (changesFields) {
+            // The rollback also takes back what the unfinalized takeovers have added or named.
+            List<String> named = listNamedFields(0);
+            expected.replaceAll(
+                (_, result) ->
+                    Maps.filterKeys(result, key -> !key.equals("fee") && !named.contains(key)));
+          }
           model.startRollback(target, false).completeJobs();
           // A history that is diverged afterwards keeps its result.
           expected.keySet().removeIf(this::isCurrent);
@@ -91,19 +122,38 @@ class ClosedResultModelTest {
         }
         case 5 -> {
           trace.add("mismatch");
+          long takeover = model.state.getTakeoverGeneration();
           model.reportMismatch(generation).completeJobs();
+          if (changesFields && takeover != 0) {
+            // A reversal also takes back the fields that its takeover has added or named.
+            expected.clear();
+            expected.putAll(resultsByGeneration.get(takeover - 1));
+          }
         }
         default -> closeStream();
       }
-      Map<Integer, Integer> found = new HashMap<>();
+      Map<Integer, Map<String, Integer>> found = new HashMap<>();
       results.keySet().forEach(decision -> found.put(decision, computeResult(decision)));
-      assertThat(found.entrySet()).containsAll(expected.entrySet());
+      expected.forEach(
+          (decision, result) -> {
+            if (changesFields) {
+              assertThat(found.get(decision).entrySet()).containsAll(result.entrySet());
+            } else {
+              assertThat(found.get(decision)).isEqualTo(result);
+            }
+          });
+      found.forEach(this::checkTimeouts);
       results = found;
     }
 
     private ReleaseManifest.Builder createRelease() {
       String name = "r" + behaviors.size();
-      Behavior behavior = new Behavior(random.nextInt(3) / 2, random.nextInt(3) / 2);
+      int decision = random.nextInt(3) / 2;
+      Map<String, Integer> result = new TreeMap<>(Map.of("total", random.nextInt(3) / 2));
+      if (changesFields && random.nextBoolean()) {
+        result.put("fee", random.nextInt(3) / 2);
+      }
+      Behavior behavior = new Behavior(decision, result);
       behaviors.put(ByteString.copyFromUtf8(name), behavior);
       trace.add("deploy " + name + " " + behavior);
       return ApplicationModel.createRelease(name, Map.of(1, name));
@@ -119,8 +169,10 @@ class ClosedResultModelTest {
         steps.put(decision, StreamRecord.newBuilder().setTimeMs(model.timeMs).build());
         results.put(
             decision,
-            findResult(Deployments.listShadows(assignment), decision)
-                .orElse(behaviors.get(assignment.getRelease()).result()));
+            changesFields
+                ? computeResult(decision)
+                : findResult(Deployments.listShadows(assignment), decision)
+                    .orElse(behaviors.get(assignment.getRelease()).result()));
       }
     }
 
@@ -132,30 +184,101 @@ class ClosedResultModelTest {
           || Deployments.listShadows(assignment).contains(release);
     }
 
-    private int computeResult(int decision) {
+    /** A takeover's fields may still change while the stream has the result from before it. */
+    private List<String> listUnappliedFields(int decision) {
+      VersionAssignment assignment = getAssignment();
+      ByteString release = selectRelease(decision);
+      return release.equals(assignment.getRelease())
+          ? List.of()
+          : listNamedFields(Math.max(0, Deployments.listShadows(assignment).indexOf(release)));
+    }
+
+    private List<String> listNamedFields(int firstTakeoverIndex) {
+      return Deployments.listPendingFinalizations(getAssignment()).stream()
+          .skip(firstTakeoverIndex)
+          .flatMap(pending -> pending.getQueryCheck().getAcceptedFieldsList().stream())
+          .toList();
+    }
+
+    private Map<String, Integer> computeResult(int decision) {
       return behaviors.get(selectRelease(decision)).result();
     }
 
-    /** Mirrors {@code ShadowQueries}, and fails if no release replays the history. */
+    /** A baseline that times out may fail the query, but must not change its result. */
+    private void checkTimeouts(int decision, Map<String, Integer> expected) {
+      for (ByteString release : createBaselines(decision).listCandidates()) {
+        try {
+          assertThat(behaviors.get(selectRelease(decision, release)).result()).isEqualTo(expected);
+        } catch (PinlogException e) {
+          assertThat(Baselines.isUncompared(e)).isTrue();
+        }
+      }
+    }
+
     private ByteString selectRelease(int decision) {
+      return selectRelease(decision, ByteString.EMPTY);
+    }
+
+    /** Mirrors {@code ShadowQueries}, and fails if no release replays the history. */
+    private ByteString selectRelease(int decision, ByteString slowRelease) {
       VersionAssignment assignment = getAssignment();
-      return Stream.of(
-              Lists.newArrayList(
-                  Baselines.listBaselines(
-                      assignment, /* isOpen= */ false, () -> Stream.of(steps.get(decision)))),
-              List.of(assignment.getRelease()),
-              Baselines.listWithdrawn(assignment, () -> Stream.of(steps.get(decision))))
-          .flatMap(List::stream)
+      ByteString serving = assignment.getRelease();
+      Baselines.Baseline<ByteString> baseline = selectBaseline(decision, slowRelease);
+      if (baseline != null) {
+        List<FieldChange> changes = compareResults(baseline.release(), serving);
+        return canReplay(serving, decision)
+                && FieldChanges.listUnaccepted(changes, baseline.acceptedFields()).isEmpty()
+            ? serving
+            : baseline.release();
+      }
+      return Stream.concat(
+              Stream.of(serving),
+              Baselines.listWithdrawn(assignment, () -> Stream.of(steps.get(decision))).stream())
           .filter(release -> canReplay(release, decision))
           .findFirst()
           .orElseThrow();
+    }
+
+    private Baselines.@Nullable Baseline<ByteString> selectBaseline(
+        int decision, ByteString slowRelease) {
+      return createBaselines(decision)
+          .selectBaseline(
+              "claim/a",
+              release -> {
+                if (release.equals(slowRelease)) {
+                  throw new PinlogException(
+                      ErrorCode.LOGIC_FAILED, "timeout", new InterruptedException());
+                } else if (!canReplay(release, decision)) {
+                  throw new PinlogException(ErrorCode.DIGEST_MISMATCH, "another decision");
+                }
+                return release;
+              },
+              this::compareResults);
+    }
+
+    private Baselines createBaselines(int decision) {
+      return Baselines.fromAssignment(
+          getAssignment(), /* isOpen= */ false, () -> Stream.of(steps.get(decision)));
+    }
+
+    private List<FieldChange> compareResults(ByteString older, ByteString newer) {
+      Map<String, Integer> newResult = behaviors.get(newer).result();
+      return behaviors.get(older).result().entrySet().stream()
+          .filter(field -> !field.getValue().equals(newResult.get(field.getKey())))
+          .map(field -> FieldChange.newBuilder().setPath(field.getKey()).build())
+          .toList();
     }
 
     /** Mirrors {@code ReplayTask} and {@code DivergenceCheck}. */
     private boolean passesFinalization(int decision) {
       VersionAssignment assignment = getAssignment();
       if (canReplay(assignment.getRelease(), decision)) {
-        return computeResult(decision) == behaviors.get(assignment.getRelease()).result();
+        return selectRelease(decision).equals(assignment.getRelease());
+      }
+      Baselines.Baseline<ByteString> baseline = selectBaseline(decision, ByteString.EMPTY);
+      if (baseline != null
+          && !compareResults(baseline.release(), baseline.firstRelease()).isEmpty()) {
+        return false;
       }
       return Stream.concat(
               Stream.of(assignment.getShadowRelease()).filter(shadow -> !shadow.isEmpty()),
@@ -165,7 +288,7 @@ class ClosedResultModelTest {
           .noneMatch(shadow -> canReplay(shadow, decision));
     }
 
-    private Optional<Integer> findResult(List<ByteString> releases, int decision) {
+    private Optional<Map<String, Integer>> findResult(List<ByteString> releases, int decision) {
       return releases.stream()
           .filter(release -> canReplay(release, decision))
           .findFirst()

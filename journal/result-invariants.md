@@ -1,0 +1,39 @@
+# Results across takeovers and rollbacks
+
+Closed results had changed in about a dozen ways, each fixed by one more condition. Five more were found in 0.4.0, with three causes: four copies of the comparison, an absent baseline that meant both "nothing to keep" and "could not tell", and stored states that no replay checks.
+
+## One chain of baselines
+
+`Baselines.selectBaseline` is now the only selection. It starts at the first release that replays the stream, and moves to each later shadow that keeps the result. A new takeover only extends that sequence, so it cannot change an earlier step of it.
+
+| Option | Outcome |
+|---|---|
+| Compare each field with the oldest shadow that has it | Needs a result that is merged from several releases, and an archive names one release |
+| Compare with every shadow | A faulty shadow would block the takeover that fixes it |
+| Store each closed stream's verified release | Not built. It needs a write for each closed stream in every finalization |
+| Follow the chain | Chosen. It stores nothing |
+
+`ClosedResultModelTest` now also adds, removes and names fields, and lets each baseline time out. What it found in the new code:
+
+- A finalization changed a diverged stream's result from that of a restored shadow to that of its predecessor (seed 454). It now compares the two.
+- A field that a takeover named may still change under a later one, if the stream has kept its result from before the first (seed 6). That is accepted: the fix of a faulty takeover must not need its flags again.
+- A rollback takes back the fields that unfinalized takeovers added or named, also in streams that have diverged (seed 28). Accepted.
+- Open, and first seen at seed 28,372 (the test runs 5,000): a rollback to a generation whose release reproduced a diverged stream keeps the stream's current result instead of restoring the target's, if a release that was finalized since has added a field.
+
+Record times still order a diverged history and a takeover.
+
+## Stored states
+
+| Option | Outcome |
+|---|---|
+| Compare the query results of both releases at the record | Without a view, both show the stored number, so they agree although the unit differs. It would also park every stream after the rollback of a changed view |
+| Compare with the previous release when the state is stored | Covers only that release, and would refuse a migration that a takeover has fixed |
+| Park every such stream | A rollback after a bulk migration would park them all |
+| Check inside the replay | The previous release builds snapshots before the rollback, and they hide the record |
+| Compute the reset or migration again when the state is used | Chosen. It is the comparison that a shadow makes before the record is stored |
+
+The withdrawn releases do not identify the writers: a release that had a shadow is withdrawn as that shadow, and one between two finalized takeovers is not listed at all. The rollback therefore records them, which needs feature level 5.
+
+Equal states are more than is needed. The transfer simulation's releases store their unit beside the balance, and read each other's states correctly, but such streams now park. Comparing only what the restored release shows for both states would let them run, and would miss a field outside the view.
+
+A later release passes if the restored one does, because its takeover compared the two. The restored release's JAR is kept for that, also after its retirement, until the withdrawn release is retired.

@@ -1,0 +1,126 @@
+package io.pinlog.worker.deploy.plan;
+
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.Iterables;
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.GenerationRecord;
+import io.pinlog.api.v1.RollbackOptions;
+import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.api.v1.VersionChangeKind;
+import io.pinlog.api.v1.WithdrawnWriter;
+import io.pinlog.worker.deploy.plan.DeploymentEditor.VersionKey;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Records what a rollback withdraws, from feature level 5: the logic versions that its target
+ * lacks, and each {@link WithdrawnWriter}.
+ */
+public final class Withdrawals {
+  private Withdrawals() {}
+
+  /**
+   * Completes the plan of a rollback. A version that returns to its shadow needs no writer, because
+   * that shadow has compared every stored state.
+   *
+   * @param generations every generation of the application, from 1
+   */
+  public static Plan recordWithdrawals(
+      ApplicationState state,
+      RollbackOptions options,
+      List<GenerationRecord> generations,
+      Plan plan) {
+    long generation = plan.deployment().getGeneration();
+    if (generation == state.getDeployment().getGeneration()) {
+      return plan;
+    }
+    Set<VersionKey> restoredVersions = listVersions(plan, VersionChangeKind.VERSION_RESTORED);
+    Set<VersionKey> withdrawnVersions = listVersions(plan, VersionChangeKind.VERSION_WITHDRAWN);
+    long target =
+        options.getToGeneration() == 0 ? state.getParentGeneration() : options.getToGeneration();
+    List<GenerationRecord> undone =
+        generations.subList(Math.toIntExact(target), generations.size());
+    Deployment.Builder deployment = plan.deployment().toBuilder();
+    for (StreamTypeDeployment.Builder type : deployment.getStreamTypesBuilderList()) {
+      for (VersionAssignment.Builder assignment :
+          Iterables.concat(type.getVersionsBuilderList(), type.getSuspendedVersionsBuilderList())) {
+        VersionKey key = new VersionKey(type.getStreamType(), assignment.getLogicVersion());
+        if (withdrawnVersions.contains(key)) {
+          if (assignment.getWithdrawalGeneration() == 0) {
+            assignment.setWithdrawalGeneration(generation);
+          }
+        } else if (assignment.getWithdrawalGeneration() > target) {
+          assignment.clearWithdrawalGeneration();
+        }
+        if (restoredVersions.contains(key)) {
+          VersionAssignment current =
+              requireNonNull(
+                  Deployments.findReplayAssignment(
+                      state.getDeployment(), key.streamType(), key.logicVersion()));
+          if (!current.getRelease().equals(assignment.getRelease())) {
+            addWriters(assignment, current, listWriters(key, current, undone));
+          }
+        }
+      }
+    }
+    return new Plan(deployment.build(), plan.parentGeneration(), plan.changes(), plan.notes());
+  }
+
+  private static Set<VersionKey> listVersions(Plan plan, VersionChangeKind kind) {
+    return plan.changes().stream()
+        .filter(change -> change.getKind() == kind)
+        .map(change -> new VersionKey(change.getStreamType(), change.getLogicVersion()))
+        .collect(Collectors.toSet());
+  }
+
+  private static Set<ByteString> listWriters(
+      VersionKey key, VersionAssignment current, List<GenerationRecord> undone) {
+    Set<ByteString> writers = new LinkedHashSet<>();
+    undone.stream()
+        .flatMap(generation -> generation.getPreviousReleasesList().stream())
+        .filter(
+            previous ->
+                key.equals(new VersionKey(previous.getStreamType(), previous.getLogicVersion())))
+        .forEach(previous -> writers.add(previous.getRelease()));
+    writers.add(current.getRelease());
+    writers.remove(ByteString.EMPTY);
+    return writers;
+  }
+
+  private static void addWriters(
+      VersionAssignment.Builder restored, VersionAssignment current, Set<ByteString> writers) {
+    ByteString withdrawn =
+        current.getShadowRelease().isEmpty() ? current.getRelease() : current.getShadowRelease();
+    Map<ByteString, WithdrawnWriter> entries = new LinkedHashMap<>();
+    for (WithdrawnWriter entry : Deployments.listWithdrawnWriters(current)) {
+      entries.put(entry.getRelease(), entry);
+    }
+    // A release that was deployed again has read the states of its own entries.
+    for (WithdrawnWriter entry : current.getWithdrawnWritersList()) {
+      if (writers.contains(entry.getWithdrawnRelease())) {
+        writers.add(entry.getRelease());
+      }
+    }
+    for (ByteString writer : writers) {
+      WithdrawnWriter.Builder entry =
+          WithdrawnWriter.newBuilder().setRelease(writer).setWithdrawnRelease(withdrawn);
+      // An earlier rollback has already withdrawn this writer, or a release that reads its states.
+      WithdrawnWriter earlier = entries.get(writer);
+      if (earlier != null && !writer.equals(current.getRelease())) {
+        entry.setWithdrawnRelease(earlier.getWithdrawnRelease());
+      }
+      entries.put(writer, entry.setRestoredRelease(restored.getRelease()).build());
+    }
+    entries.remove(restored.getRelease());
+    restored.clearWithdrawnWriters().addAllWithdrawnWriters(entries.values());
+  }
+}

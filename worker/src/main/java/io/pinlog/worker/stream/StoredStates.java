@@ -1,0 +1,257 @@
+package io.pinlog.worker.stream;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
+import io.pinlog.api.Hashes;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.WorkflowRequests;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.ResetWorkflowRequest;
+import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.api.v1.WithdrawnWriter;
+import io.pinlog.client.Futures;
+import io.pinlog.engine.StepResult;
+import io.pinlog.engine.WorkflowDefinition;
+import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.engine.reset.ResetPlanner;
+import io.pinlog.engine.reset.ResetTarget;
+import io.pinlog.worker.logic.Baselines;
+import io.pinlog.worker.logic.HistoryReplayer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps a release from reading a state that a reset or migration stored under a release which a
+ * rollback has since withdrawn. No replay computes such a state, and an equal field may have
+ * another meaning, so neither digests nor query results can tell whether it is read correctly. The
+ * reset or migration is therefore computed again, as a shadow would have done before it was stored.
+ * Blocks.
+ */
+final class StoredStates {
+  /** The outcomes of a step's tasks may follow it. */
+  private static final int TAIL_RECORD_COUNT = 16;
+
+  private record Check(long pinPosition, ByteString release) {}
+
+  private final StreamServices services;
+  private final Deployment deployment;
+
+  /** A stored state may derive from an earlier one. The instance serves one stream. */
+  private final Map<Check, Boolean> outcomes = new HashMap<>();
+
+  StoredStates(StreamServices services, Deployment deployment) {
+    this.services = services;
+    this.deployment = deployment;
+  }
+
+  /** Reads nothing. */
+  static boolean mayNeedCheck(Deployment deployment, StreamHead head) {
+    return head.getPinPosition() > 0
+        && !Deployments.listWithdrawnWriters(getAssignment(deployment, head)).isEmpty();
+  }
+
+  /**
+   * Throws {@code DIGEST_MISMATCH}, as for any divergence, if {@code release} must not read the
+   * state with which the segment at {@code head} begins.
+   */
+  void checkState(StreamHead head, ByteString release) {
+    if (!canReadState(head, release)) {
+      StreamRecord start = readRecord(head.getStreamId(), head.getPinPosition());
+      throw new PinlogException(
+          ErrorCode.DIGEST_MISMATCH,
+          "Stream %s at position %d: expected a %s record whose state release %.12s computes too, found another from release %.12s. A reset to an earlier position discards it"
+              .formatted(
+                  head.getStreamId(),
+                  start.getPosition(),
+                  start.getKind(),
+                  Hashes.formatHex(release),
+                  Hashes.formatHex(start.getRelease())));
+    }
+  }
+
+  private boolean canReadState(StreamHead head, ByteString release) {
+    if (!mayNeedCheck(deployment, head)) {
+      return true;
+    }
+    List<WithdrawnWriter> writers =
+        Deployments.listWithdrawnWriters(getAssignment(deployment, head));
+    StreamRecord start = readRecord(head.getStreamId(), head.getPinPosition());
+    WithdrawnWriter writer = findWriter(writers, start);
+    // A takeover has compared each successor of the restored release with that release.
+    return writer == null
+        || release.equals(writer.getRelease())
+        || release.equals(writer.getWithdrawnRelease())
+        || hasLaterStep(head, writers)
+        || computesState(head.getStreamId(), start, release)
+        || (!release.equals(writer.getRestoredRelease())
+            && computesState(head.getStreamId(), start, writer.getRestoredRelease()));
+  }
+
+  /** A release that has executed a step since the rollback has passed this check. */
+  private boolean hasLaterStep(StreamHead head, List<WithdrawnWriter> writers) {
+    long position = Math.max(head.getPinPosition(), head.getNextPosition() - TAIL_RECORD_COUNT);
+    return services
+        .store()
+        .scanRecords(head.getStreamId(), position)
+        .limit(head.getNextPosition() - position)
+        .anyMatch(
+            record ->
+                (record.getKind() == RecordKind.SIGNAL
+                        || record.getKind() == RecordKind.TIMER_FIRED
+                        || record.hasCompletion())
+                    && findWriter(writers, record) == null);
+  }
+
+  private boolean computesState(String streamId, StreamRecord start, ByteString release) {
+    Check check = new Check(start.getPosition(), release);
+    Boolean outcome = outcomes.get(check);
+    if (outcome == null) {
+      outcome = compareState(streamId, start, release);
+      outcomes.put(check, outcome);
+    }
+    return outcome;
+  }
+
+  private boolean compareState(String streamId, StreamRecord start, ByteString release) {
+    try {
+      Payload expected =
+          start.getKind() == RecordKind.RESET
+              ? computeReset(streamId, start, release)
+              : computeMigration(streamId, start, release);
+      if (expected == null || expected.equals(start.getPayload())) {
+        return expected != null;
+      }
+      // The record may have a field that the release lacks, or another schema version.
+      long position = start.getPosition();
+      WorkflowInstance found =
+          replayPrefix(
+              HistoryReplayer.createHead(streamId, start.getPin(), position, position + 1),
+              release);
+      return expected.equals(services.watchdog().runLogic(found::encodeState));
+    } catch (PinlogException e) {
+      boolean isRefusal =
+          switch (e.getCode()) {
+            case CONFLICT, REJECTED, INVALID_ARGUMENT, LIMIT_EXCEEDED, NOT_FOUND -> true;
+            default -> HistoryReplayer.isDivergence(e);
+          };
+      if (!isRefusal) {
+        throw e;
+      }
+      return false;
+    }
+  }
+
+  /** Returns null if the record does not say how to repeat the reset. */
+  private @Nullable Payload computeReset(String streamId, StreamRecord start, ByteString release) {
+    ResetWorkflowRequest.Builder operation =
+        WorkflowRequests.parseReset(start.getReset().getOperation());
+    if (operation == null) {
+      return null;
+    }
+    ResetWorkflowRequest request =
+        operation.setStreamId(streamId).setRequestId(start.getRequestId()).setDryRun(true).build();
+    ResetTarget target =
+        ResetTarget.findTarget(request, scanPrefix(streamId, start.getPosition()).iterator());
+    if (target.position() != start.getReset().getTargetPosition()) {
+      return null;
+    }
+    ResetPlanner planner =
+        new ResetPlanner(
+            request,
+            target,
+            replaySource(createHead(streamId, target), release),
+            new ResetInputs(services, streamId, deployment));
+    scanPrefix(streamId, start.getPosition()).forEach(planner::addRecord);
+    return services
+        .watchdog()
+        .runLogic(() -> planner.createRecord(null, start.getTimeMs()))
+        .getPayload();
+  }
+
+  /** Returns null if no release replays the source, or {@code release} refuses the migration. */
+  private @Nullable Payload computeMigration(
+      String streamId, StreamRecord start, ByteString release) {
+    ResetWorkflowRequest previous =
+        ResetWorkflowRequest.newBuilder().setToPosition(start.getPosition() - 1).build();
+    StreamHead sourceHead =
+        createHead(
+            streamId,
+            ResetTarget.findTarget(previous, scanPrefix(streamId, start.getPosition()).iterator()));
+    VersionAssignment assignment = getAssignment(deployment, sourceHead);
+    // The migration may have repaired a diverged stream.
+    List<ByteString> sourceReleases =
+        Stream.concat(
+                Stream.of(assignment.getRelease()),
+                Baselines.listWithdrawn(assignment, () -> scanPrefix(streamId, start.getPosition()))
+                    .stream())
+            .filter(candidate -> !candidate.isEmpty())
+            .toList();
+    WorkflowInstance replayed =
+        HistoryReplayer.findFirstReplay(
+            sourceReleases, candidate -> replaySource(sourceHead, candidate));
+    if (replayed == null) {
+      return null;
+    }
+    WorkflowInstance source =
+        replayed.restoreTimerOrder(position -> readRecord(streamId, position));
+    WorkflowDefinition target =
+        services
+            .releases()
+            .getRelease(release)
+            .getWorkflow(StreamIds.getType(streamId), start.getPin().getLogicVersion());
+    StepResult result =
+        services
+            .watchdog()
+            .runLogic(
+                () ->
+                    source.migrateTo(
+                        target, start.getPin(), start.getRequestId(), start.getTimeMs()));
+    return result instanceof StepResult.Accepted accepted ? accepted.record().getPayload() : null;
+  }
+
+  private WorkflowInstance replaySource(StreamHead head, ByteString release) {
+    checkState(head, release);
+    return replayPrefix(head, release);
+  }
+
+  private WorkflowInstance replayPrefix(StreamHead head, ByteString release) {
+    return services.replayer().startPrefix(head, release).replayToHead().getInstance();
+  }
+
+  private StreamRecord readRecord(String streamId, long position) {
+    return Futures.await(services.store().readRecord(streamId, position));
+  }
+
+  private Stream<StreamRecord> scanPrefix(String streamId, long nextPosition) {
+    return services.store().scanRecords(streamId, 0).limit(nextPosition);
+  }
+
+  static StreamHead createHead(String streamId, ResetTarget target) {
+    return HistoryReplayer.createHead(
+        streamId, target.pin(), target.pinPosition(), target.position() + 1);
+  }
+
+  private static VersionAssignment getAssignment(Deployment deployment, StreamHead head) {
+    VersionAssignment assignment =
+        Deployments.findReplayAssignment(
+            deployment, StreamIds.getType(head.getStreamId()), head.getPin().getLogicVersion());
+    return assignment == null ? VersionAssignment.getDefaultInstance() : assignment;
+  }
+
+  private static @Nullable WithdrawnWriter findWriter(
+      List<WithdrawnWriter> writers, StreamRecord record) {
+    return writers.stream()
+        .filter(writer -> writer.getRelease().equals(record.getRelease()))
+        .findAny()
+        .orElse(null);
+  }
+}

@@ -1,0 +1,367 @@
+package io.pinlog.worker;
+
+import static io.pinlog.worker.WorkerTestBase.OTHER_STREAM;
+import static io.pinlog.worker.WorkerTestBase.STREAM;
+import static io.pinlog.worker.WorkerTestBase.assertFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.protobuf.ByteString;
+import io.pinlog.api.v1.DeployOptions;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.JobProgress;
+import io.pinlog.api.v1.JobRequest;
+import io.pinlog.api.v1.MigrationJob;
+import io.pinlog.api.v1.ResetWorkflowRequest;
+import io.pinlog.api.v1.Rollout;
+import io.pinlog.api.v1.RolloutPhase;
+import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.client.Futures;
+import java.util.Map;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A result changes only in a named field, and a withdrawn release decides nothing. */
+@Timeout(180)
+class RolloutResultTest {
+  private static final String SOURCE =
+      """
+      package account;
+      import io.pinlog.sdk.*;
+      public final class Account {
+        public record State(long units) {}
+        public record Plain(long balance) {}
+        public record WithFee(long balance, long fee) {}
+        public sealed interface Event {}
+        public record Deposit(long amount) implements Event {}
+        public record Annotate(String text) implements Event {}
+        public record Close() implements Event {}
+        @Workflow(type = "account", version = $VERSION, startsOn = Deposit.class)
+        public static final class AccountLogic implements Logic<State, Event> {
+          @Migration(from = 1) static State migrateState(State old) { return new State($UNIT * old.units()); }
+          public State createInitialState() { return new State(0); }
+          public State applyEvent(State state, Event event, Context context) {
+            $STEP
+            if (event instanceof Deposit deposit) return new State(state.units() + $UNIT * deposit.amount());
+            return event instanceof Close ? context.completeWorkflow(state) : state;
+          }
+          public Object createView(State state) { long cents = state.units() / $UNIT; return $VIEW; }
+        }
+      }
+      """;
+
+  private static final String PLAIN = "new Plain(cents)";
+  private static final String NEGATED = "new Plain(-cents)";
+
+  /** Fails like a step that the watchdog interrupts, without waiting for it. */
+  private static final String TIMEOUT =
+      "if (event != null) throw new IllegalStateException(new InterruptedException());";
+
+  private static final String OTHER_CODE = "context.getTime();";
+
+  private static final Map<String, ByteString> RELEASES = new ConcurrentHashMap<>();
+
+  enum Operation {
+    RESET,
+    /** The second one restores the state of the first, which every release encodes alike. */
+    TWO_RESETS,
+    MIGRATION
+  }
+
+  private final TestPartition partition = new TestPartition();
+  private final TestWorker worker = partition.startWorker();
+  private final TestRollouts rollouts = new TestRollouts(partition, worker);
+
+  @AfterEach
+  void stopWorker() {
+    rollouts.close();
+    partition.close();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "RESET, false, false",
+    "RESET, true, false",
+    "RESET, false, true",
+    "TWO_RESETS, false, false",
+    "MIGRATION, false, false",
+    "MIGRATION, true, true"
+  })
+  void restoredReleaseDoesNotReadAStateInAnotherUnit(
+      Operation operation, boolean showsUnits, boolean writerHasShadow) {
+    int version = startStream(operation);
+    long generation = rollouts.getGeneration();
+    String view = showsUnits ? "new Plain(state.units())" : PLAIN;
+    assertCompleted(rollouts.deployRelease(compileRelease(version, 10, view, ""), "balance"));
+    assertCompleted(rollouts.finalizeTakeover());
+    if (writerHasShadow) {
+      assertCompleted(rollouts.deployRelease(compileRelease(version, 10, view, OTHER_CODE)));
+    }
+    storeState(operation);
+    // The restored release then has a snapshot that hides the record.
+    for (int index = 0; index < 300; index++) {
+      worker.sendDeposit(STREAM, 0);
+    }
+
+    Rollout rollback = assertCompleted(rollouts.rollBack(generation));
+    assertThat(rollback.getParking().getDivergedStreamIdsList()).containsExactly(STREAM);
+    assertFailure(worker.startDeposit(STREAM, "r", 1), ErrorCode.STREAM_PARKED);
+    assertThat(worker.getBalance(STREAM)).isEqualTo(showsUnits ? 1000 : 100);
+
+    // The stream blocks no later takeover, which does not resume it either.
+    assertCompleted(
+        rollouts.deployRelease(compileRelease(version, 1, PLAIN, OTHER_CODE), "balance"));
+    assertCompleted(rollouts.finalizeTakeover());
+    assertFailure(worker.startDeposit(STREAM, "r", 1), ErrorCode.STREAM_PARKED);
+    assertThatThrownBy(() -> resetStream(10)).hasMessageContaining("computes too");
+
+    resetStream(0);
+    worker.sendDeposit(STREAM, 1);
+    assertThat(worker.getBalance(STREAM)).isEqualTo(101);
+  }
+
+  @ParameterizedTest
+  @EnumSource(Operation.class)
+  void restoredReleaseContinuesFromAStateThatItComputesToo(Operation operation) {
+    int version = startStream(operation);
+    assertCompleted(rollouts.deployRelease(compileRelease(version, 1, NEGATED, ""), "balance"));
+    assertCompleted(rollouts.finalizeTakeover());
+    storeState(operation);
+
+    assertThat(assertCompleted(rollouts.rollBack(0)).getParking().getDivergedCount()).isZero();
+    assertThat(worker.getBalance(STREAM)).isEqualTo(100);
+
+    // This release computes another state, but its takeover has compared it.
+    assertCompleted(rollouts.deployRelease(compileRelease(version, 10, PLAIN, ""), "balance"));
+    assertCompleted(rollouts.finalizeTakeover());
+    assertThat(worker.sendDeposit(STREAM, 1).getPosition()).isPositive();
+  }
+
+  @Test
+  void secondTakeoverKeepsAFieldThatTheFirstHasAdded() {
+    rollouts.deployRelease(compileRelease(1, PLAIN));
+    closeStream(STREAM);
+    assertCompleted(rollouts.deployRelease(compileRelease(1, "new WithFee(cents, 13)")));
+    assertCompleted(rollouts.deployRelease(compileRelease(1, "new WithFee(cents, 0)")));
+
+    assertThat(queryState(STREAM)).contains("\"fee\":13");
+    assertRefused(rollouts.finalizeTakeover(), "fee (13 -> 0)");
+    assertCompleted(
+        rollouts.finalizeTakeover(RolloutRequest.newBuilder().addAcceptedFields("fee")));
+    assertThat(queryState(STREAM)).contains("\"fee\":0");
+  }
+
+  @Test
+  void acceptedFieldDoesNotCoverTheNextTakeover() {
+    rollouts.deployRelease(compileRelease(1, PLAIN));
+    closeStream(STREAM);
+    assertCompleted(rollouts.deployRelease(compileRelease(1, NEGATED), "balance"));
+    assertCompleted(rollouts.deployRelease(compileRelease(1, "new Plain(0)")));
+
+    assertThat(worker.getBalance(STREAM)).isEqualTo(-100);
+    assertRefused(rollouts.finalizeTakeover(), "balance (-100 -> 0)");
+  }
+
+  @Test
+  void acceptedFieldDoesNotCoverAnotherVersion() {
+    rollouts.deployRelease(compileRelease(1, PLAIN));
+    closeStream(STREAM);
+    rollouts.deployRelease(compileRelease(2, PLAIN));
+    assertCompleted(rollouts.deployRelease(compileRelease(2, NEGATED), "balance"));
+    assertCompleted(rollouts.deployRelease(compileRelease(1, NEGATED)));
+
+    assertRefused(rollouts.finalizeTakeover(), STREAM, "balance (100 -> -100)");
+  }
+
+  @Test
+  void acceptedFieldDoesNotEndTheShadowOfAnotherVersion() {
+    rollouts.deployRelease(compileRelease(1, PLAIN));
+    assertCompleted(rollouts.deployRelease(compileRelease(1, NEGATED)));
+    worker.sendDeposit(STREAM, 100);
+    rollouts.deployRelease(compileRelease(2, PLAIN));
+
+    assertRefused(
+        rollouts.deployRelease(compileRelease(2, NEGATED), "balance"), "balance (100 -> -100)");
+  }
+
+  @Test
+  void finalizationComparesTheResultBeforeAMigration() {
+    startStream(Operation.MIGRATION);
+    storeState(Operation.MIGRATION);
+    assertCompleted(rollouts.deployRelease(compileRelease(1, NEGATED)));
+
+    assertRefused(rollouts.finalizeTakeover(), "position 1", "balance (100 -> -100)");
+  }
+
+  @Test
+  void streamWhoseBaselineTimesOutHasNotPassed() {
+    rollouts.deployRelease(compileRelease(1, PLAIN));
+    closeStream(STREAM);
+    worker.sendDeposit(OTHER_STREAM, 100);
+    assertCompleted(
+        rollouts.deployRelease(
+            DeployOptions.newBuilder()
+                .setRelease(compileRelease(1, 1, PLAIN, TIMEOUT))
+                .setSkipPreparation(true)
+                .setSkipShadow(true)));
+    DeployOptions.Builder fix = DeployOptions.newBuilder().setRelease(compileRelease(1, NEGATED));
+
+    assertRefused(rollouts.deployRelease(fix), OTHER_STREAM, "--skip-unreplayable");
+    assertThat(
+            assertCompleted(rollouts.deployRelease(fix.setSkipUnreplayable(true)))
+                .getPreparation()
+                .getUnreplayableStreamIdsList())
+        .containsExactly(OTHER_STREAM);
+    assertFailure(worker.client.getWorkflow(STREAM), ErrorCode.LOGIC_FAILED);
+    assertRefused(rollouts.finalizeTakeover(), "--skip-unreplayable");
+    assertThat(
+            assertCompleted(
+                    rollouts.finalizeTakeover(
+                        RolloutRequest.newBuilder().setSkipUnreplayable(true)))
+                .getVerification()
+                .getUnreplayableStreamIdsList())
+        .containsExactlyInAnyOrder(STREAM, OTHER_STREAM);
+  }
+
+  @Test
+  void resetBetweenTheTwoReplaysDoesNotSkipTheComparison() {
+    ByteString original = compileRelease(1, PLAIN);
+    rollouts.deployRelease(original);
+    worker.sendDeposit(STREAM, 100);
+    // The baseline of a history with several pages is read separately.
+    for (int index = 0; index < 4; index++) {
+      worker.sendSignal(STREAM, "Annotate", "{'text':'%s'}".formatted("x".repeat(300_000)));
+    }
+    worker.interceptNext(
+        request ->
+            request.getStoreQuery().getReadHistories().getStartsList().stream()
+                .anyMatch(start -> start.getRelease().equals(original)),
+        request ->
+            CompletableFuture.runAsync(() -> resetStream(0), Thread::startVirtualThread)
+                .thenCompose(_ -> partition.execute(request)));
+
+    assertRefused(rollouts.deployRelease(compileRelease(1, NEGATED)), "balance (100 -> -100)");
+    assertThat(partition.getHead(STREAM).getPinPosition()).isEqualTo(5);
+  }
+
+  @Test
+  void noStreamMigratesToAWithdrawnVersion() {
+    startStream(Operation.MIGRATION);
+    assertCompleted(rollouts.rollBack(0));
+
+    assertThatThrownBy(() -> storeState(Operation.MIGRATION)).hasMessageContaining("withdrawn");
+    assertThatThrownBy(this::runMigrationJob).hasMessageContaining("withdrawn");
+
+    assertCompleted(
+        rollouts.deployRelease(
+            DeployOptions.newBuilder().setRelease(compileRelease(2, PLAIN)).setRampPercent(0)));
+    assertThat(runMigrationJob().getRecordCount()).isOne();
+  }
+
+  @Test
+  void versionStaysWithdrawnAfterALaterOneIsDeployed() {
+    startStream(Operation.MIGRATION);
+    assertCompleted(rollouts.rollBack(0));
+    assertCompleted(rollouts.deployRelease(compileRelease(3, PLAIN)));
+    assertCompleted(rollouts.deployRelease(compileRelease(4, PLAIN)));
+    assertCompleted(rollouts.rollBack(0));
+    assertThatThrownBy(() -> storeState(Operation.MIGRATION)).hasMessageContaining("withdrawn");
+
+    assertCompleted(rollouts.deployRelease(compileRelease(2, PLAIN)));
+    assertThat(runMigrationJob().getRecordCount()).isOne();
+  }
+
+  private JobProgress runMigrationJob() {
+    return rollouts.runJob(
+        JobRequest.newBuilder()
+            .setJobId(UUID.randomUUID().toString())
+            .setMigration(
+                MigrationJob.newBuilder()
+                    .setStreamType("account")
+                    .setMinSourceVersion(1)
+                    .setMaxSourceVersion(1)
+                    .setTargetVersion(2))
+            .build());
+  }
+
+  /** Returns the logic version on which {@code operation} stores a state. */
+  private int startStream(Operation operation) {
+    rollouts.deployRelease(compileRelease(1, PLAIN));
+    worker.sendDeposit(STREAM, 100);
+    worker.sendDeposit(STREAM, operation == Operation.MIGRATION ? 0 : 7);
+    if (operation != Operation.MIGRATION) {
+      return 1;
+    }
+    rollouts.deployRelease(compileRelease(2, PLAIN));
+    return 2;
+  }
+
+  /** Stores a state of 100 cents. */
+  private void storeState(Operation operation) {
+    if (operation == Operation.MIGRATION) {
+      worker
+          .runtime
+          .getContext()
+          .migrateStream(STREAM, UUID.randomUUID().toString(), Set.of(1), 2, false, _ -> {});
+      return;
+    }
+    Futures.await(worker.client.resetWorkflow(createReset().setUndoSignal("Deposit").build()));
+    if (operation == Operation.TWO_RESETS) {
+      resetStream(2);
+    }
+  }
+
+  private void resetStream(long position) {
+    Futures.await(worker.client.resetWorkflow(createReset().setToPosition(position).build()));
+  }
+
+  private static ResetWorkflowRequest.Builder createReset() {
+    return ResetWorkflowRequest.newBuilder()
+        .setStreamId(STREAM)
+        .setRequestId(UUID.randomUUID().toString());
+  }
+
+  private void closeStream(String streamId) {
+    worker.sendDeposit(streamId, 100);
+    worker.sendSignal(streamId, "Close", "{}");
+  }
+
+  private String queryState(String streamId) {
+    return Futures.await(worker.client.getWorkflow(streamId)).getState().toStringUtf8();
+  }
+
+  private static Rollout assertCompleted(Rollout rollout) {
+    assertThat(rollout.getPhase())
+        .as(rollout.getFailure().getMessage())
+        .isEqualTo(RolloutPhase.ROLLOUT_COMPLETED);
+    return rollout;
+  }
+
+  private static void assertRefused(Rollout rollout, String... messageParts) {
+    assertThat(rollout.getPhase()).isEqualTo(RolloutPhase.ROLLOUT_FAILED);
+    assertThat(rollout.getFailure().getMessage()).contains(messageParts);
+  }
+
+  private static ByteString compileRelease(int version, String view) {
+    return compileRelease(version, 1, view, "");
+  }
+
+  private static ByteString compileRelease(int version, int unit, String view, String step) {
+    return RELEASES.computeIfAbsent(
+        SOURCE
+            .replace("@Migration(from = 1)", version == 1 ? "" : "@Migration(from = 1)")
+            .replace("$VERSION", Integer.toString(version))
+            .replace("$UNIT", Integer.toString(unit))
+            .replace("$VIEW", view)
+            .replace("$STEP", step),
+        AccountReleases::compileRelease);
+  }
+}
