@@ -465,7 +465,7 @@ public final class WorkflowTester implements AutoCloseable {
           }
           List<Payload> inputs =
               converter.listAppliedInputs(
-                  record, writer, event -> projection.consumesName(event.getType()));
+                  record, writer, event -> converter.mayConsumeEvent(projection, event));
           if (record.hasReset()) {
             record = StateChanges.addPreviousStatus(record, getHistory(streamId).stream());
           }

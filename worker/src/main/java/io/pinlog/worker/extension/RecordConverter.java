@@ -70,6 +70,7 @@ public final class RecordConverter {
 
   private final class DeployedConverters implements EventConverter.Environment {
     private final Map<ConverterKey, Optional<Release>> releasesByConverter = new HashMap<>();
+    private final Map<SchemaKey, List<Payload>> unavailableTargetsBySource = new HashMap<>();
 
     @Override
     public Optional<Release> findConverterRelease(boolean isUpcaster, Payload schema) {
@@ -79,6 +80,15 @@ public final class RecordConverter {
               new Bindings(deployment, id -> context.getRelease(id).getManifest())
                   .findConverter(isUpcaster, streamType, key.source())
                   .map(context::getRelease));
+    }
+
+    @Override
+    public List<Payload> listUnavailableTargets(Payload schema) {
+      return unavailableTargetsBySource.computeIfAbsent(
+          new SchemaKey(schema),
+          source ->
+              new Bindings(deployment, id -> context.getRelease(id).getManifest())
+                  .listUnavailableTargets(streamType, source));
     }
 
     @Override
@@ -131,7 +141,7 @@ public final class RecordConverter {
     List<Payload> inputs =
         listAppliedInputs(
             change,
-            event -> projectors.boundProjectors().apply(event).consumesName(event.getType()));
+            event -> converter.mayConsumeEvent(projectors.boundProjectors().apply(event), event));
     ProjectionStep step =
         projectors.createProjectionStep(
             converter, change.getStreamId(), change.getRecord(), inputs);
