@@ -24,7 +24,7 @@ public final class EngineVersions {
 
   /** Returns the version that the new segments of a logic version pin. */
   public static int getVersion(VersionAssignment assignment) {
-    return FIRST_VERSION;
+    return Math.max(FIRST_VERSION, assignment.getEngineVersion());
   }
 
   public static boolean isKnownVersion(int engineVersion) {

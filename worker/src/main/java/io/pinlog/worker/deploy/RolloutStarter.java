@@ -23,6 +23,7 @@ import io.pinlog.client.ClusterClient;
 import io.pinlog.client.VersionCounts;
 import io.pinlog.worker.deploy.builds.BuildPlanner;
 import io.pinlog.worker.deploy.plan.DeployPlanner;
+import io.pinlog.worker.deploy.plan.EngineSelection;
 import io.pinlog.worker.deploy.plan.Plan;
 import io.pinlog.worker.deploy.plan.PlanChecker;
 import io.pinlog.worker.deploy.plan.ProjectorBindings;
@@ -223,6 +224,10 @@ final class RolloutStarter {
       throw new PinlogException(
           ErrorCode.NOT_FOUND, "Application " + application + " is not deployed");
     }
+    EngineSelection engines =
+        new EngineSelection(
+            state.getDeployment(),
+            request.hasDeploy() ? readActiveLevel() : FeatureLevels.FOURTH_LEVEL);
     List<String> warnings = catalog.checkDeterminism(request, state.getDeployment());
     return switch (request.getOperationCase()) {
       case DEPLOY -> {
@@ -230,7 +235,7 @@ final class RolloutStarter {
         // Refuses another application's names before any replay. Only the commit reserves names.
         repository.createReservations(plan.deployment());
         yield new Plan(
-            plan.deployment(),
+            engines.assignVersions(plan.deployment()),
             plan.parentGeneration(),
             plan.changes(),
             Stream.concat(plan.notes().stream(), warnings.stream()).toList());

@@ -327,6 +327,7 @@ final class DeploymentEditor {
     return VersionAssignment.newBuilder()
         .setLogicVersion(key.logicVersion())
         .setSchemaVersion(getLogic(key, release).getSchemaVersion())
+        .setEngineVersion(replaced.getEngineVersion())
         .setRelease(release.getRelease())
         .addAllWithdrawnReleases(replaced.getWithdrawnReleasesList())
         .addAllUnverifiedReleases(replaced.getUnverifiedReleasesList())
