@@ -21,6 +21,7 @@ import io.pinlog.api.v1.VersionChange;
 import io.pinlog.api.v1.VersionChangeKind;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.VersionCounts;
+import io.pinlog.engine.check.Bindings;
 import io.pinlog.worker.deploy.builds.BuildPlanner;
 import io.pinlog.worker.deploy.plan.DeployPlanner;
 import io.pinlog.worker.deploy.plan.EngineSelection;
@@ -134,6 +135,15 @@ final class RolloutStarter {
       Plan plan = planBuilds(state, request, checked.plan());
       if (request.hasRollback() && readActiveLevel() >= FeatureLevels.FIFTH_LEVEL) {
         plan = Withdrawals.recordWithdrawals(state, request.getRollback(), generations.get(), plan);
+      }
+      if (plan.deployment().getBindingTable().getUnboundConvertersCount() > 0
+          && readActiveLevel() < FeatureLevels.FIFTH_LEVEL) {
+        plan =
+            new Plan(
+                Bindings.clearUnboundConverters(plan.deployment()),
+                plan.parentGeneration(),
+                plan.changes(),
+                plan.notes());
       }
       RolloutConditions.checkPlan(state, request, plan, generations);
       Transition transition =

@@ -162,7 +162,9 @@ public final class PlanChecker {
 
   private Deployment planDeployment(Deployment planned) {
     Deployment stored = state.getDeployment();
-    Deployment next = ProjectorBindings.pruneProjectors(bindings.planBindings(planned));
+    Deployment next =
+        UnboundConverters.recordConverters(
+            current, ProjectorBindings.pruneProjectors(bindings.planBindings(planned)), code);
     // Only a commit retires a release, or moves on to the next target of a rollback.
     boolean needsCommit =
         (request.hasRetirement() && planned.getGeneration() > stored.getGeneration())
