@@ -47,8 +47,8 @@ final class MetadataFence {
    * promoted cluster decides the request's outcome.
    */
   static void checkWrite(HistoryReader reader, MetadataCommand command) {
-    Optional<String> standbyId = findValue(reader, STANDBY_ID_KEY);
-    if (standbyId.isEmpty()) {
+    Optional<PinlogException> refusal = findRefusal(reader);
+    if (refusal.isEmpty()) {
       return;
     }
     List<String> keys = command.getEntriesList().stream().map(MetadataEntry::getKey).toList();
@@ -57,11 +57,18 @@ final class MetadataFence {
             && keys.stream().anyMatch(key -> key.contains(Protocol.REVOCATION_KEY_INFIX));
     if (!isRevocation
         && !keys.stream().allMatch(key -> key.startsWith(Protocol.CLUSTER_KEY_PREFIX))) {
-      throw new PinlogException(
-          ErrorCode.UNAVAILABLE,
-          "The cluster is fenced, because its standby %s was promoted; use that cluster"
-              .formatted(standbyId.get()));
+      throw refusal.get();
     }
+  }
+
+  static Optional<PinlogException> findRefusal(HistoryReader reader) {
+    return findValue(reader, STANDBY_ID_KEY)
+        .map(
+            standbyId ->
+                new PinlogException(
+                    ErrorCode.UNAVAILABLE,
+                    "The cluster is fenced, because its standby %s was promoted; use that cluster"
+                        .formatted(standbyId)));
   }
 
   private static Optional<String> findValue(HistoryReader reader, ByteString key) {

@@ -56,6 +56,13 @@ public final class MetadataStateMachine extends HistoryStateMachine {
     return Set.of();
   }
 
+  /** Returns the refusal of writes, if a promotion has fenced the group. Thread-safe. */
+  public Optional<PinlogException> findFenceRefusal() {
+    try (HistoryView view = openView()) {
+      return MetadataFence.findRefusal(view);
+    }
+  }
+
   /** Returns the location in which the leader looks for a promotion's fence. Thread-safe. */
   public Optional<String> findWatchedFenceUrl() {
     try (HistoryView view = openView()) {

@@ -31,6 +31,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -296,7 +297,9 @@ public final class Dispatcher {
       Response passiveRefusal =
           request.hasDeploy() && node.findStandbyUrl().isPresent()
               ? STANDBY_DEPLOY_RESPONSE
-              : group.findPassiveRefusal();
+              : request.getDeploy().hasRollout()
+                  ? group.findRolloutRefusal()
+                  : group.findPassiveRefusal();
       if (passiveRefusal != null && group.isLeader()) {
         sendResponse(request, passiveRefusal);
         return;
@@ -305,6 +308,13 @@ public final class Dispatcher {
       String revocationKey =
           request.hasWorkflow() ? null : access.findRevocationKey(caller, request);
       if (revocationKey != null) {
+        // A wait can end with data that was written after the token's revocation.
+        Consumer<Response> checked =
+            request.hasAwait()
+                ? response ->
+                    callback.accept(
+                        Objects.requireNonNullElse(group.findTokenRefusal(revocationKey), response))
+                : callback;
         // The worker of a deposed leader could execute such a request through other leaders.
         group
             .confirmToken(revocationKey)
@@ -314,7 +324,7 @@ public final class Dispatcher {
                         callback,
                         () ->
                             workerLink.forwardCalls(
-                                List.of(new WorkerCall(request, startNanos, callback)))));
+                                List.of(new WorkerCall(request, startNanos, checked)))));
       } else if (acceptToken(group, request)) {
         calls.add(new WorkerCall(request, startNanos, fenceAttempt(group, request, callback)));
       }
@@ -347,12 +357,28 @@ public final class Dispatcher {
             switch (request.getOperationCase()) {
               case CLUSTER -> node.handleRequest(request.getCluster());
               case TOKEN -> access.handleTokenRequest(request.getToken());
-              case BACKUP_REQUEST -> node.handleBackupRequest(request);
+              case BACKUP_REQUEST -> executeBackupRequest(request);
               case FAN_OUT -> relay.handleRequest(request.getFanOut());
               default -> releases.handleRequest(request.getBlob());
             };
         answerAdmittedRequest(request, response, callback);
       }
+    }
+
+    /** Only staging runs on followers. It fills a group that is not restored yet. */
+    private CompletableFuture<Response> executeBackupRequest(Request request) {
+      String revocationKey = access.findRevocationKey(caller, request);
+      LocalGroup group = node.findGroup(request.getGroupId());
+      if (revocationKey == null || group == null || request.getBackupRequest().hasStage()) {
+        return node.handleBackupRequest(request);
+      }
+      return group
+          .confirmToken(revocationKey)
+          .thenCompose(
+              refusal ->
+                  refusal
+                      .map(CompletableFuture::completedFuture)
+                      .orElseGet(() -> node.handleBackupRequest(request)));
     }
 
     void relayRequest(int formatVersion, Request request) {

@@ -16,6 +16,7 @@ import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.CommitWatches;
 import io.pinlog.core.GroupStateMachine;
 import io.pinlog.core.history.StoredMessages;
+import io.pinlog.core.metadata.MetadataStateMachine;
 import io.pinlog.core.partition.PartitionStateMachine;
 import io.pinlog.core.partition.PassivePartitions;
 import io.pinlog.core.replica.CorruptDataException;
@@ -244,6 +245,13 @@ public final class GroupRuntime implements LocalGroup {
             ? PassivePartitions.findRefusal(partition.getCatalog())
             : null;
     return refusal == null ? null : refusal.toResponse();
+  }
+
+  @Override
+  public @Nullable Response findRolloutRefusal() {
+    return stateMachine instanceof MetadataStateMachine metadata
+        ? metadata.findFenceRefusal().map(PinlogException::toResponse).orElse(null)
+        : findPassiveRefusal();
   }
 
   @Override

@@ -90,6 +90,9 @@ public interface LocalGroup {
   /** Returns why a partition has no worker, if it is a standby's or is fenced, or else null. */
   @Nullable Response findPassiveRefusal();
 
+  /** Returns the refusal of a rollout, which a fenced group could not store, or else null. */
+  @Nullable Response findRolloutRefusal();
+
   /** Returns the application that owns a stream type, or an empty string. */
   String findApplication(String streamType);
 

@@ -15,6 +15,7 @@ import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.AppendRequest;
 import io.pinlog.api.v1.ControlRequest;
 import io.pinlog.api.v1.Empty;
@@ -23,6 +24,7 @@ import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Credentials;
@@ -32,6 +34,7 @@ import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.ReleaseClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.TokenClient;
+import io.pinlog.client.WorkflowClient;
 import io.pinlog.client.internal.MetadataClient;
 import io.pinlog.importer.state.ImportRegistry;
 import io.pinlog.local.cluster.CliProcess;
@@ -52,6 +55,7 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -300,6 +304,40 @@ class SecuredClusterTest {
       assertThat(getOutcome(new ProjectionClient(client).getStatus("claim-totals")))
           .isEqualTo("UNAUTHENTICATED");
       assertThat(getOutcome(new ClusterClient(client).getNodeStatus())).isEqualTo("OK");
+    }
+  }
+
+  @Test
+  void waitReturnsNothingThatFollowsTheRevocationOfItsToken() {
+    CLUSTER.deployExample("freight-v1");
+    String streamId = "claim/awaited";
+    WorkflowClient workflows = new WorkflowClient(EXTENSION.getClient());
+    String data = "{\"shipmentId\":\"s\",\"claimant\":\"c\",\"amountCents\":5}";
+    await(
+        workflows.sendSignal(
+            streamId,
+            "start",
+            Payload.newBuilder()
+                .setType("Filed")
+                .setSchemaVersion(1)
+                .setData(ByteString.copyFromUtf8(data))
+                .build()));
+    try (PinlogClient client = CLUSTER.connectClient(CLUSTER.createToken("waiting", ROLE_READ))) {
+      Request.Builder request = Request.newBuilder().setSlot(Slots.computeSlot(streamId));
+      request.getAwaitBuilder().setStreamId(streamId);
+      await(client.execute(request.build()));
+      request.getAwaitBuilder().setWaitMs(60_000);
+      CompletableFuture<Response> wait = client.execute(request.build());
+
+      await(new TokenClient(EXTENSION.getClient()).revokeToken("waiting"));
+      await(workflows.cancelWorkflow(streamId, "cancel", "test"));
+
+      // On a slow machine, the wait may have timed out before the revocation.
+      assertThat(
+              getOutcome(wait).equals("OK")
+                  ? wait.join().getAwait().getHead().getStatus().name()
+                  : getOutcome(wait))
+          .isIn("UNAUTHENTICATED", "STREAM_OPEN");
     }
   }
 
