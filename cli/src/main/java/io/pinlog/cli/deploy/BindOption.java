@@ -10,6 +10,6 @@ final class BindOption {
       names = "--bind",
       paramLabel = "KEY[@VERSIONS]=RELEASE",
       description =
-          "Run a handler, converter or projector from this release. KEY is one that `pinlog release list` shows, a prefix of it, or `all` for every conflict. RELEASE may be `keep` or `none`. Repeatable.")
+          "Run a handler, converter or projector from this release. KEY is one that `pinlog release list` shows, a prefix of it, or `all` for every conflict. RELEASE may be `keep` or `none`. In a deploy, library/FILE.jar accepts a library that was replaced. Repeatable.")
   List<String> values = new ArrayList<>();
 }

@@ -16,7 +16,17 @@ abstract class ProgressCommand extends ClientCommand {
 
   final void printRolloutProgress(Rollout rollout) {
     switch (rollout.getPhase()) {
-      case ROLLOUT_PREPARING -> printJobProgress("Preparing", rollout.getPreparation());
+      case ROLLOUT_PREPARING -> {
+        JobProgress progress = rollout.getPreparation();
+        // Only a patch is reported before it has a plan.
+        if (rollout.getGeneration() == 0) {
+          printThrottled(
+              "Checking the patch: %,d of %,d releases"
+                  .formatted(progress.getScannedCount(), progress.getEstimatedScanCount()));
+        } else {
+          printJobProgress("Preparing", progress);
+        }
+      }
       case ROLLOUT_VERIFYING -> printJobProgress("Verifying", rollout.getVerification());
       case ROLLOUT_HANDING_OFF -> {
         if (rollout.getParking().getEstimatedScanCount() > 0) {

@@ -15,8 +15,12 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.LocalDateTime;
+import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Queue;
+import java.util.Set;
 import java.util.UUID;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -80,7 +84,13 @@ final class ReleasePatchCommand extends ProgressCommand {
     Path originalJar = Files.createTempFile("pinlog-original-", ".jar");
     Path patchedJar = Files.createTempFile("pinlog-patched-", ".jar");
     try {
-      for (ByteString release : listReleases(client)) {
+      Set<ByteString> listedReleases = new HashSet<>();
+      Queue<ByteString> pendingReleases = new ArrayDeque<>();
+      // Copying can take minutes, during which a pipeline may deploy further releases.
+      while (!pendingReleases.isEmpty()
+          || pendingReleases.addAll(
+              listReleases(client).stream().filter(listedReleases::add).toList())) {
+        ByteString release = pendingReleases.remove();
         await(new ReleaseClient(client).downloadRelease(release, originalJar));
         if (replaceLibrary(release, originalJar, patchedJar)) {
           ByteString patched = await(deploys.uploadRelease(patchedJar)).getRelease();

@@ -33,12 +33,11 @@ final class ManifestCatalog {
 
   private final ApplicationRepository repository;
   private final Function<ByteString, Release> releases;
-  private final Cache<ByteString, ReleaseManifest> cache =
-      Caffeine.newBuilder()
-          .executor(Runnable::run)
-          .maximumWeight(MAX_CACHED_BYTES)
-          .<ByteString, ReleaseManifest>weigher((release, manifest) -> manifest.getSerializedSize())
-          .build();
+  private final Cache<ByteString, ReleaseManifest> cache = createManifestCache();
+
+  private final Cache<ByteString, ReleaseManifest> analyzedManifests = createManifestCache();
+  private final Cache<PatchOptions.Replacement, Boolean> scannedReplacements =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_CACHED_RELEASE_COUNT).build();
 
   /** Most releases of an application have equal libraries, and share one map. */
   private final Interner<Map<String, ByteString>> libraryInterner = Interners.newWeakInterner();
@@ -51,6 +50,14 @@ final class ManifestCatalog {
     this.releases = releases;
   }
 
+  private static Cache<ByteString, ReleaseManifest> createManifestCache() {
+    return Caffeine.newBuilder()
+        .executor(Runnable::run)
+        .maximumWeight(MAX_CACHED_BYTES)
+        .<ByteString, ReleaseManifest>weigher((release, manifest) -> manifest.getSerializedSize())
+        .build();
+  }
+
   ReleaseManifest getManifest(ByteString release) {
     ReleaseManifest manifest = cache.getIfPresent(release);
     if (manifest == null) {
@@ -60,7 +67,7 @@ final class ManifestCatalog {
     return manifest;
   }
 
-  /** Returns none for a JAR that this build cannot load, which must not block a rollout. */
+  /** Returns none for a JAR that is lost or refused, which must not block its replacement. */
   Map<String, ByteString> getLibraryHashes(ByteString release) {
     Map<String, ByteString> hashes = libraryHashes.getIfPresent(release);
     if (hashes == null) {
@@ -68,7 +75,9 @@ final class ManifestCatalog {
         hashes =
             libraryInterner.intern(releases.apply(release).getArchive().computeLibraryHashes());
       } catch (PinlogException e) {
-        if (e.isRetryable()) {
+        if (e.isRetryable()
+            && !(e.getCause() instanceof PinlogException cause
+                && cause.getCode() == ErrorCode.NOT_FOUND)) {
           throw e;
         }
         return Map.of();
@@ -112,7 +121,13 @@ final class ManifestCatalog {
    */
   ReleaseManifest analyzeRelease(ByteString release) {
     try {
-      return ReleaseChecks.createManifest(releases.apply(release), /* includesPermits= */ false);
+      ReleaseManifest manifest = analyzedManifests.getIfPresent(release);
+      if (manifest == null) {
+        manifest =
+            ReleaseChecks.createManifest(releases.apply(release), /* includesPermits= */ false);
+        analyzedManifests.put(release, manifest);
+      }
+      return manifest;
     } catch (PinlogException e) {
       if (e.isRetryable()) {
         throw e;
@@ -139,10 +154,32 @@ final class ManifestCatalog {
       ReleaseChecks.checkDeclarations(releases.apply(release));
       ReleaseChecks.checkDeterminism(releases.apply(release));
     }
-    for (PatchOptions.Replacement replacement : request.getPatch().getReplacementsList()) {
+    request.getPatch().getReplacementsList().forEach(this::scanReplacement);
+    return List.of();
+  }
+
+  /** Scans a patched release, and caches all that a plan needs of it and of its original. */
+  void prepareReplacement(PatchOptions.Replacement replacement) {
+    scanReplacement(replacement);
+    ReleaseManifest original = getManifest(replacement.getOriginal());
+    ReleaseManifest patched = getManifest(replacement.getPatched());
+    // A plan analyzes a release only if a handler or projector has another fingerprint.
+    boolean needsAnalysis =
+        !original.getEffectsList().equals(patched.getEffectsList())
+            || !original.getProjectorsList().equals(patched.getProjectorsList());
+    for (ByteString release : List.of(replacement.getOriginal(), replacement.getPatched())) {
+      getLibraryHashes(release);
+      if (needsAnalysis) {
+        analyzeRelease(release);
+      }
+    }
+  }
+
+  private void scanReplacement(PatchOptions.Replacement replacement) {
+    if (scannedReplacements.getIfPresent(replacement) == null) {
       ReleaseChecks.checkPatch(
           releases.apply(replacement.getOriginal()), releases.apply(replacement.getPatched()));
+      scannedReplacements.put(replacement, true);
     }
-    return List.of();
   }
 }

@@ -16,6 +16,7 @@ import io.pinlog.worker.environment.WorkerEnvironment;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 
 /** Accepts rollouts and drives them, for as long as this node leads the metadata group. */
 final class RolloutCoordinator implements AutoCloseable {
@@ -72,6 +73,10 @@ final class RolloutCoordinator implements AutoCloseable {
   Rollout pollRollout(RolloutRequest request) {
     StreamIds.validateName("application", request.getApplication());
     StreamIds.validateName("rollout request ID", request.getRequestId());
+    Optional<Rollout> preparation = starter.preparePatch(request);
+    if (preparation.isPresent()) {
+      return preparation.get();
+    }
     Rollout rollout = request.getDryRun() ? pollDryRun(request) : pollStoredRollout(request);
     if (rollout.hasFailure() && !request.getDryRun() && isOutcomeFinal()) {
       return rollout.toBuilder().setFailure(Outcomes.markFinal(rollout.getFailure())).build();

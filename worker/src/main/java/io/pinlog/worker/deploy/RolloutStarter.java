@@ -2,7 +2,10 @@ package io.pinlog.worker.deploy;
 
 import static io.pinlog.client.Futures.await;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
@@ -15,6 +18,7 @@ import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.PatchOptions;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Rollout;
+import io.pinlog.api.v1.RolloutPhase;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.ShadowMismatch;
 import io.pinlog.api.v1.VersionChange;
@@ -35,17 +39,23 @@ import io.pinlog.worker.deploy.plan.RolloutTransitions;
 import io.pinlog.worker.deploy.plan.Transition;
 import io.pinlog.worker.deploy.plan.Withdrawals;
 import io.pinlog.worker.environment.WorkerEnvironment;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Gathers the inputs of a rollout's plan, and stores its start. Thread-safe; blocks. */
 final class RolloutStarter {
+  private static final int MAX_PREPARATION_COUNT = 64;
+
   private final WorkerEnvironment environment;
   private final RequestExecutor executor;
   private final ApplicationRepository repository;
   private final ManifestCatalog catalog;
+  private final Cache<RolloutRequest, PatchPreparation> preparations;
 
   RolloutStarter(
       WorkerEnvironment environment,
@@ -56,17 +66,82 @@ final class RolloutStarter {
     this.executor = executor;
     this.repository = repository;
     this.catalog = catalog;
+    preparations =
+        Caffeine.newBuilder()
+            .maximumSize(MAX_PREPARATION_COUNT)
+            .expireAfterAccess(Duration.ofMinutes(5))
+            .ticker(environment::getNanoTime)
+            .executor(Runnable::run)
+            .build();
+  }
+
+  /** Prepares a part of a patch that has not started. Returns its progress, unless it can start. */
+  Optional<Rollout> preparePatch(RolloutRequest request) {
+    if (!request.hasPatch()) {
+      return Optional.empty();
+    }
+    ApplicationState state = repository.readState(request.getApplication()).state();
+    if ((!request.getDryRun() && findRollout(state, request).isPresent())
+        || state.getDeployment().getGeneration() == 0
+        || readFeatureLevel(state) < FeatureLevels.FOURTH_LEVEL) {
+      return Optional.empty();
+    }
+    PatchPreparation preparation = getPreparation(state, request);
+    int completedCount;
+    try {
+      completedCount = preparation.runSteps();
+    } catch (PinlogException e) {
+      if (e.isRetryable()) {
+        throw e;
+      }
+      // The plan repeats that step, and stores its refusal.
+      return Optional.empty();
+    }
+    Rollout.Builder progress =
+        Rollout.newBuilder().setRequest(request).setPhase(RolloutPhase.ROLLOUT_PREPARING);
+    progress
+        .getPreparationBuilder()
+        .setScannedCount(completedCount)
+        .setEstimatedScanCount(preparation.getStepCount());
+    return completedCount < preparation.getStepCount()
+        ? Optional.of(progress.build())
+        : Optional.empty();
+  }
+
+  private PatchPreparation getPreparation(ApplicationState state, RolloutRequest request) {
+    return preparations.get(
+        request,
+        _ -> new PatchPreparation(listPreparationSteps(state, request), environment::getNanoTime));
+  }
+
+  private List<Runnable> listPreparationSteps(ApplicationState state, RolloutRequest request) {
+    List<Runnable> steps = new ArrayList<>();
+    Set<ByteString> skippedReleases = Deployments.getReferencedReleases(state.getDeployment());
+    for (PatchOptions.Replacement replacement : request.getPatch().getReplacementsList()) {
+      skippedReleases.remove(replacement.getOriginal());
+      steps.add(
+          () -> {
+            catalog.prepareReplacement(replacement);
+            if (!request.getDryRun()) {
+              storeRelease(replacement.getPatched());
+            }
+          });
+    }
+    skippedReleases.forEach(release -> steps.add(() -> catalog.getLibraryHashes(release)));
+    return steps;
+  }
+
+  private Optional<Rollout> findRollout(ApplicationState state, RolloutRequest request) {
+    return state.getRollout().getRequest().getRequestId().equals(request.getRequestId())
+        ? Optional.of(state.getRollout())
+        : repository.findFinishedRollout(request);
   }
 
   /** Returns the stored rollout of {@code request}, after starting it if there is none. */
   Rollout findOrStartRollout(RolloutRequest request) {
     while (true) {
       ApplicationRepository.StoredState stored = repository.readState(request.getApplication());
-      Rollout active = stored.state().getRollout();
-      Optional<Rollout> existing =
-          active.getRequest().getRequestId().equals(request.getRequestId())
-              ? Optional.of(active)
-              : repository.findFinishedRollout(request);
+      Optional<Rollout> existing = findRollout(stored.state(), request);
       if (existing.isPresent()) {
         return existing.get();
       }
@@ -148,8 +223,8 @@ final class RolloutStarter {
       RolloutConditions.checkPlan(state, request, plan, generations);
       Transition transition =
           RolloutTransitions.startRollout(checked.state(), request, plan, environment.getTimeMs());
-      if (!request.getDryRun()) {
-        listNewReleases(request).forEach(this::storeRelease);
+      if (request.hasDeploy() && !request.getDryRun()) {
+        storeRelease(request.getDeploy().getRelease());
       }
       return transition;
     } catch (PinlogException e) {
@@ -188,14 +263,6 @@ final class RolloutStarter {
                         .setReplicate(Empty.getDefaultInstance()))
                 .build()));
     repository.storeManifest(catalog.getManifest(release));
-  }
-
-  private static List<ByteString> listNewReleases(RolloutRequest request) {
-    return request.hasDeploy()
-        ? List.of(request.getDeploy().getRelease())
-        : request.getPatch().getReplacementsList().stream()
-            .map(PatchOptions.Replacement::getPatched)
-            .toList();
   }
 
   private PlanChecker.CheckedPlan createCheckedPlan(
@@ -238,6 +305,9 @@ final class RolloutStarter {
         new EngineSelection(
             state.getDeployment(),
             request.hasDeploy() ? readActiveLevel() : FeatureLevels.FOURTH_LEVEL);
+    if (request.hasPatch()) {
+      getPreparation(state, request).runRemainingSteps();
+    }
     List<String> warnings = catalog.checkDeterminism(request, state.getDeployment());
     return switch (request.getOperationCase()) {
       case DEPLOY -> {

@@ -10,6 +10,7 @@ import io.pinlog.worker.deploy.plan.BindingEditor.Cell;
 import io.pinlog.worker.deploy.plan.BindingEditor.Entry;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -24,6 +25,8 @@ import java.util.regex.Pattern;
 final class BindFlags {
   /** Locks an entry against every JAR. */
   static final int PINNED = 1;
+
+  static final String LIBRARY_PREFIX = "library/";
 
   private static final String ALL_CONFLICTS = "all";
   private static final Pattern SYNTAX =
@@ -47,6 +50,7 @@ final class BindFlags {
   }
 
   private final List<Flag> flags = new ArrayList<>();
+  private final Set<Flag> libraryFlags = new HashSet<>();
   private final ReleaseCode code;
 
   /** Throws {@code INVALID_ARGUMENT} unless each flag names one of {@code releases}. */
@@ -61,6 +65,29 @@ final class BindFlags {
 
   static String formatFlag(String target, String value) {
     return "--bind " + target + "=" + value;
+  }
+
+  /**
+   * Returns the libraries of {@code jar} that the flags accept even if they were replaced. {@link
+   * #matchCells} then ignores the flags that name a library.
+   */
+  Set<String> matchLibraries(ByteString jar) {
+    Set<String> acceptedNames = new HashSet<>();
+    for (Flag flag : flags) {
+      boolean acceptsJar = flag.release().equals(jar) && flag.minVersion() == 0;
+      if (flag.path().equals(ALL_CONFLICTS) && acceptsJar) {
+        acceptedNames.addAll(code.getLibraryHashes(jar).keySet());
+      } else if (flag.path().startsWith(LIBRARY_PREFIX)) {
+        String name = flag.path().substring(LIBRARY_PREFIX.length());
+        if (!acceptsJar || !code.getLibraryHashes(jar).containsKey(name)) {
+          throw createError(
+              flag.text(), "a file under lib/ in the deployed JAR, and that JAR's release");
+        }
+        libraryFlags.add(flag);
+        acceptedNames.add(name);
+      }
+    }
+    return acceptedNames;
   }
 
   /**
@@ -81,6 +108,8 @@ final class BindFlags {
     for (Flag flag : flags) {
       if (flag.path().equals(ALL_CONFLICTS)) {
         conflicts.stream().filter(flag::matches).forEach(cell -> matches.putIfAbsent(cell, flag));
+        continue;
+      } else if (libraryFlags.contains(flag)) {
         continue;
       }
       List<Cell> cells =

@@ -85,8 +85,9 @@ final class BindingPlanner {
         TableConversion.replaceSuppliers(plannedVersions, current.getBindingTable());
     Deployment bound;
     if (request.hasDeploy()) {
-      DeployBinder binder =
-          new DeployBinder(new DeployDraft(current, planned, request.getDeploy(), code, histories));
+      DeployDraft draft = new DeployDraft(current, planned, request.getDeploy(), code, histories);
+      new LibraryCheck(draft).checkLibraries(flags);
+      DeployBinder binder = new DeployBinder(draft);
       bound = binder.bindRelease(flags);
       warnings.addAll(binder.listWarnings());
     } else if (request.hasRollback()) {
@@ -266,7 +267,15 @@ final class BindingPlanner {
     options
         .getReplacementsList()
         .forEach(pair -> copies.put(pair.getOriginal(), pair.getPatched()));
+    options
+        .getReplacementsList()
+        .forEach(pair -> histories.recordPatch(pair.getOriginal(), pair.getPatched()));
     BindingEditor table = new BindingEditor(planned, planned.getBindingTable());
+    ByteString rampCopy = copies.get(table.getRampRelease());
+    if (rampCopy != null) {
+      histories.recordPatchedRamp(table.getRampRelease(), rampCopy);
+      table.setRampRelease(rampCopy);
+    }
     table
         .listEntries()
         .forEach(

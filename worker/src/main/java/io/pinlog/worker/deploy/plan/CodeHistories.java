@@ -8,11 +8,13 @@ import io.pinlog.api.v1.CodeHistory;
 import io.pinlog.api.v1.CodeHistory.Succession;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 
 /**
  * Which code has succeeded which. New code is taken to include what it replaces. Code that was
@@ -27,7 +29,21 @@ final class CodeHistories {
   record Predecessor(ByteString release, boolean isReplaced, boolean isConcurrent) {}
 
   private static final int MAX_SUCCESSION_COUNT = 64;
+  private static final int MAX_PATCH_COUNT = 1_024;
+
+  /** The fingerprints of all libraries together. */
   private static final String LIBRARIES = "libraries";
+
+  /** Followed by a file's name without its version: the content hashes of that library. */
+  private static final String LIBRARY_PREFIX = "library/";
+
+  /** The content hashes that patches have replaced. No number of deploys displaces them. */
+  private static final String PATCHED_LIBRARIES = "patched-libraries";
+
+  /** The IDs of ramping releases and of their patched copies. */
+  private static final String PATCHED_RAMPS = "patched-ramps";
+
+  private static final Pattern VERSION_SUFFIX = Pattern.compile("(-\\d[^/]*)?\\.jar$");
 
   private final ReleaseCode code;
   private final Map<String, List<Succession>> histories = new TreeMap<>();
@@ -76,7 +92,95 @@ final class CodeHistories {
   boolean hasOlderLibraries(ByteString release, ByteString bound, BindingKey key) {
     long own = getLibraries(release, key);
     long other = getLibraries(bound, key);
-    return own != other && precedes(histories.getOrDefault(LIBRARIES, List.of()), own, other, true);
+    return (own != other && precedes(getHistory(LIBRARIES), own, other, true))
+        || !listReplacedLibraries(release, bound, /* includesDeploys= */ true).isEmpty();
+  }
+
+  /**
+   * Returns the libraries of {@code release} that {@code other} lacks, and that a patch replaced.
+   *
+   * @param includesDeploys also returns those that deploys replaced by a library of {@code other}
+   */
+  List<String> listReplacedLibraries(
+      ByteString release, ByteString other, boolean includesDeploys) {
+    List<String> names = new ArrayList<>();
+    listOwnLibraries(release, other)
+        .forEach(
+            (name, hash) -> {
+              String historyName = getLibraryHistoryName(name);
+              List<Succession> history = getHistory(historyName);
+              if (getHistory(PATCHED_LIBRARIES).stream().anyMatch(step -> step.getEarlier() == hash)
+                  || (includesDeploys
+                      && listOwnLibraries(other, release).values().stream()
+                          .anyMatch(later -> precedes(history, hash, later, true)))) {
+                names.add(name);
+              }
+            });
+    return names;
+  }
+
+  /** Records the libraries of {@code replaced} of which {@code release} has another version. */
+  void recordLibraries(ByteString replaced, ByteString release) {
+    Map<String, Long> additions = new HashMap<>();
+    listOwnLibraries(release, replaced)
+        .forEach((name, hash) -> additions.put(getLibraryHistoryName(name), hash));
+    listOwnLibraries(replaced, release)
+        .forEach(
+            (name, earlier) -> {
+              String historyName = getLibraryHistoryName(name);
+              Long later = additions.get(historyName);
+              // After a deliberate downgrade, the next upgrade needs no flag.
+              if (later != null
+                  && !precedes(
+                      getHistory(historyName), /* earlier= */ later, /* later= */ earlier, true)) {
+                append(historyName, earlier, later, false);
+              }
+            });
+  }
+
+  void recordPatch(ByteString original, ByteString patched) {
+    recordLibraries(original, patched);
+    Map<String, Long> additions = listOwnLibraries(patched, original);
+    listOwnLibraries(original, patched)
+        .forEach(
+            (name, earlier) -> {
+              long later = additions.getOrDefault(name, 0L);
+              List<Succession> history =
+                  histories.computeIfAbsent(PATCHED_LIBRARIES, _ -> new ArrayList<>());
+              history.removeIf(step -> step.getEarlier() == earlier || step.getEarlier() == later);
+              history.add(Succession.newBuilder().setEarlier(earlier).setLater(later).build());
+              history.subList(0, Math.max(0, history.size() - MAX_PATCH_COUNT)).clear();
+            });
+  }
+
+  void recordPatchedRamp(ByteString original, ByteString patched) {
+    append(PATCHED_RAMPS, shorten(original), shorten(patched), false);
+  }
+
+  /** Returns whether {@code rampRelease} is {@code release}, or its copy after some patches. */
+  boolean isSameRamp(ByteString release, ByteString rampRelease) {
+    return release.equals(rampRelease)
+        || precedes(getHistory(PATCHED_RAMPS), shorten(release), shorten(rampRelease), true);
+  }
+
+  /** Returns the hashes, by file name, of the libraries that {@code other} has under no name. */
+  private Map<String, Long> listOwnLibraries(ByteString release, ByteString other) {
+    Map<String, Long> libraries = new TreeMap<>();
+    if (!code.haveSameLibraries(release, other)) {
+      Set<ByteString> otherHashes = Set.copyOf(code.getLibraryHashes(other).values());
+      code.getLibraryHashes(release)
+          .forEach(
+              (name, hash) -> {
+                if (!otherHashes.contains(hash)) {
+                  libraries.put(name, shorten(hash));
+                }
+              });
+    }
+    return libraries;
+  }
+
+  private static String getLibraryHistoryName(String fileName) {
+    return LIBRARY_PREFIX + VERSION_SUFFIX.matcher(fileName).replaceFirst("");
   }
 
   /** Records that {@code release} is bound to {@code key}. */
@@ -153,7 +257,11 @@ final class CodeHistories {
   }
 
   private List<Succession> getHistory(BindingKey key) {
-    return histories.getOrDefault(getName(key), List.of());
+    return getHistory(getName(key));
+  }
+
+  private List<Succession> getHistory(String name) {
+    return histories.getOrDefault(name, List.of());
   }
 
   private long getClasses(ByteString release, BindingKey key) {

@@ -68,6 +68,14 @@ final class Conflicts {
 
   private final Map<Cell, Conflict> conflicts = new TreeMap<>(Cell.ORDER);
 
+  /** By file name: a release that lacks the JAR's copy of that library. */
+  private final Map<String, ByteString> libraryConflicts = new TreeMap<>();
+
+  /** The logic of a JAR always runs with its own libraries, so there is nothing to keep. */
+  void addLibraryConflict(String fileName, ByteString otherRelease) {
+    libraryConflicts.putIfAbsent(fileName, otherRelease);
+  }
+
   void addConflict(Cell cell, Reason reason, ByteString otherRelease) {
     conflicts.putIfAbsent(cell, new Conflict(reason, otherRelease));
   }
@@ -91,21 +99,30 @@ final class Conflicts {
                 .accept(cell.version());
           }
         });
-    if (versionsByLine.isEmpty()) {
+    if (versionsByLine.isEmpty() && libraryConflicts.isEmpty()) {
       return;
     }
     List<String> lines = new ArrayList<>();
+    libraryConflicts.forEach(
+        (name, other) ->
+            lines.add(
+                "%s: a later deploy or patch replaced the JAR's copy, which release %s lacks, as in a branch that lacks a fix. Build the JAR with the new library, or pass %s to run the JAR's logic and additions with its copy."
+                    .formatted(
+                        BindFlags.LIBRARY_PREFIX + name,
+                        ReleaseCode.formatRelease(other),
+                        BindFlags.formatFlag(
+                            BindFlags.LIBRARY_PREFIX + name, ReleaseCode.formatRelease(release)))));
     versionsByLine.forEach((line, versions) -> lines.add(formatLine(line, versions, release)));
     StringJoiner message = new StringJoiner("\n  ");
     message.add("The deploy could lose a fix, so nothing has changed:");
     lines.stream().limit(MAX_LISTED_COUNT).forEach(message::add);
     if (lines.size() > 1) {
       message.add(
-          "To decide all %d alike, pass %s or %s."
+          "To decide all %d alike, pass %s%s."
               .formatted(
                   lines.size(),
                   BindFlags.formatFlag("all", ReleaseCode.formatRelease(release)),
-                  BindFlags.formatFlag("all", "keep")));
+                  libraryConflicts.isEmpty() ? " or " + BindFlags.formatFlag("all", "keep") : ""));
     }
     throw new PinlogException(ErrorCode.RELEASE_REFUSED, message.toString());
   }

@@ -123,7 +123,7 @@ final class DeployBinder {
 
   /** A change of the percentage, and above all a pause, neither binds nor conflicts. */
   private boolean isRunningRamp() {
-    return table.getRampRelease().equals(release)
+    return draft.histories.isSameRamp(release, table.getRampRelease())
         && planned.getStreamTypesList().stream()
             .allMatch(
                 type ->

@@ -190,6 +190,9 @@ final class DeployDraft {
           }
         });
     histories.recordDeploy(release, key, predecessors);
+    predecessors.stream()
+        .filter(other -> !other.isConcurrent())
+        .forEach(other -> histories.recordLibraries(other.release(), release));
   }
 
   private boolean isBoundToJar(Cell cell) {

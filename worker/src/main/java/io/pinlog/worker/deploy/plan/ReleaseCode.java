@@ -35,13 +35,6 @@ final class ReleaseCode {
   private final Map<ByteString, Map<BindingKey, ByteString>> declarations = new HashMap<>();
   private final Map<ByteString, ReleaseManifest> analyzedManifests = new HashMap<>();
 
-  /** For releases without libraries. */
-  ReleaseCode(
-      Function<ByteString, ReleaseManifest> manifests,
-      Function<ByteString, ReleaseManifest> analyzer) {
-    this(manifests, analyzer, _ -> Map.of());
-  }
-
   /** {@code analyzer} loads a JAR, for fingerprints that a new signal type does not change. */
   ReleaseCode(
       Function<ByteString, ReleaseManifest> manifests,
@@ -116,6 +109,12 @@ final class ReleaseCode {
   /** Is empty for a converter, whose own fingerprint covers the library code that it calls. */
   ByteString getLibraryFingerprint(ByteString release, BindingKey key) {
     return isConverter(key) ? ByteString.EMPTY : getManifest(release).getLibraryFingerprint();
+  }
+
+  boolean haveSameLibraries(ByteString left, ByteString right) {
+    return getManifest(left)
+        .getLibraryFingerprint()
+        .equals(getManifest(right).getLibraryFingerprint());
   }
 
   /** Returns the content hash of each nested library, by file name. It may load the JAR. */

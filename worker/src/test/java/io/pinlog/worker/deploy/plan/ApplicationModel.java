@@ -1,5 +1,7 @@
 package io.pinlog.worker.deploy.plan;
 
+import com.google.common.base.Splitter;
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Failures;
 import io.pinlog.api.v1.ApplicationState;
@@ -210,6 +212,16 @@ final class ApplicationModel implements SchemaCheck.Environment {
   @Override
   public ReleaseManifest getManifest(ByteString release) {
     return Objects.requireNonNull(manifests.get(release));
+  }
+
+  /** Reads a library fingerprint of the form {@code FILE:HASH,FILE:HASH}. */
+  @Override
+  public Map<String, ByteString> getLibraryHashes(ByteString release) {
+    String libraries = getManifest(release).getLibraryFingerprint().toStringUtf8();
+    return libraries.contains(":")
+        ? Maps.transformValues(
+            Splitter.on(',').withKeyValueSeparator(':').split(libraries), ByteString::copyFromUtf8)
+        : Map.of();
   }
 
   @Override

@@ -367,7 +367,10 @@ final class BindingModel {
   private void checkTable() {
     Set<ByteString> retained = Deployments.getRetainedReleases(runner.application.state);
     ReleaseCode code =
-        new ReleaseCode(runner.application::getManifest, runner.application::getManifest);
+        new ReleaseCode(
+            runner.application::getManifest,
+            runner.application::getManifest,
+            runner.application::getLibraryHashes);
     for (Binding binding : runner.getDeployment().getBindingTable().getBindingsList()) {
       assertThat(retained).contains(binding.getRelease());
       // The pending code of a projector may have another projection version.

@@ -24,7 +24,7 @@ import java.util.Set;
  * handler=         the code of effect pay, with requests= (Pay1), results= (Done1), handler-type=
  * up=In1>In2:CODE  upcasters; down= are downcasters
  * projector=       the code of projection totals, with events= (Done1), rows= and projection= (1)
- * libs=            the nested libraries
+ * libs=            the nested libraries; as FILE:HASH,FILE:HASH they have files
  * </pre>
  */
 final class JarSpecs {

@@ -3,18 +3,10 @@ package io.pinlog.worker.deploy.plan;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
-import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
-import io.pinlog.api.v1.Deployment;
-import io.pinlog.api.v1.LogicManifest;
-import io.pinlog.api.v1.PatchOptions;
-import io.pinlog.api.v1.ReleaseManifest;
-import io.pinlog.api.v1.RolloutRequest;
-import io.pinlog.api.v1.VersionCount;
-import io.pinlog.engine.check.SchemaCheck;
-import java.util.List;
+import java.util.LinkedHashMap;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -24,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class PatchCoverageTest {
   private final CommandRunner runner = new CommandRunner();
   private final ApplicationModel application = runner.application;
-  private final PatchOptions.Builder patch = PatchOptions.newBuilder();
+  private final Map<ByteString, ByteString> copies = new LinkedHashMap<>();
 
   @BeforeEach
   void listReleases() {
@@ -43,7 +35,7 @@ class PatchCoverageTest {
                 .setRelease(copy)
                 .setLibraryFingerprint(ByteString.copyFromUtf8("bank.jar:2"))
                 .build());
-        patch.addReplacementsBuilder().setOriginal(original).setPatched(copy);
+        copies.put(original, copy);
       }
     }
   }
@@ -85,41 +77,6 @@ class PatchCoverageTest {
   }
 
   private void planPatch() {
-    PlanChecker.checkPlan(
-        application.state,
-        RolloutRequest.newBuilder().setPatch(patch).build(),
-        DeployPlanner.planPatch(application.state, patch.build(), application::getManifest),
-        application.generations,
-        new LibraryEnvironment(application),
-        application::getManifest);
-  }
-
-  private record LibraryEnvironment(ApplicationModel model) implements SchemaCheck.Environment {
-    @Override
-    public Map<String, ByteString> getLibraryHashes(ByteString release) {
-      String libraries = getManifest(release).getLibraryFingerprint().toStringUtf8();
-      return Maps.transformValues(
-          Splitter.on(',').withKeyValueSeparator(':').split(libraries), ByteString::copyFromUtf8);
-    }
-
-    @Override
-    public ReleaseManifest getManifest(ByteString release) {
-      return model.getManifest(release);
-    }
-
-    @Override
-    public VersionCount getStreamCounts(String streamType, int logicVersion) {
-      return model.getStreamCounts(streamType, logicVersion);
-    }
-
-    @Override
-    public List<LogicManifest> listForeignLogic() {
-      return List.of();
-    }
-
-    @Override
-    public List<Deployment> listForeignDeployments() {
-      return List.of();
-    }
+    application.startPatch(copies);
   }
 }
