@@ -320,8 +320,11 @@ public final class ImportPlanner {
   }
 
   private static int selectFormatVersion(int featureLevel) {
-    return featureLevel < FeatureLevels.FOURTH_LEVEL
-        ? ImportRegistry.THIRD_LEVEL_FORMAT_VERSION
+    if (featureLevel < FeatureLevels.FOURTH_LEVEL) {
+      return ImportRegistry.THIRD_LEVEL_FORMAT_VERSION;
+    }
+    return featureLevel < FeatureLevels.FIFTH_LEVEL
+        ? ImportRegistry.FOURTH_LEVEL_FORMAT_VERSION
         : ImportRegistry.FORMAT_VERSION;
   }
 

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Change logs whose positions or table names are not unique. */
-final class ChangeLogIdentityTest extends ChangeLogTestBase {
+class ChangeLogIdentityTest extends ChangeLogTestBase {
   /** A change is its transaction's number, the note before and the note after; "-" is no row. */
   @ParameterizedTest
   @CsvSource(
@@ -156,7 +156,7 @@ final class ChangeLogIdentityTest extends ChangeLogTestBase {
     assertThat(readNotes()).isEqualTo("a-a");
   }
 
-  private String readNotes() throws IOException {
+  String readNotes() throws IOException {
     return readField("1", "/after/note").stream()
         .map(note -> note.isEmpty() ? "-" : note)
         .collect(joining());
@@ -169,7 +169,7 @@ final class ChangeLogIdentityTest extends ChangeLogTestBase {
         .collect(joining());
   }
 
-  private static String formatChanges(String changes, long processingTimeMs) {
+  static String formatChanges(String changes, long processingTimeMs) {
     return formatChanges(changes).replace("\"op\"", "\"ts_ms\":" + processingTimeMs + ",\"op\"");
   }
 

@@ -26,7 +26,10 @@ public final class ImportRegistry {
   /** Is written at feature level 3, where the importer of release 0.3.0 may resume an import. */
   public static final int THIRD_LEVEL_FORMAT_VERSION = 2;
 
-  public static final int FORMAT_VERSION = 3;
+  /** Is written at feature level 4, where the importer of release 0.4.0 may resume an import. */
+  public static final int FOURTH_LEVEL_FORMAT_VERSION = 3;
+
+  public static final int FORMAT_VERSION = 4;
 
   private static final String DEFINITION_PREFIX = Protocol.IMPORT_KEY_PREFIX + "definition/";
   private static final String PROGRESS_PREFIX = Protocol.IMPORT_PROGRESS_KEY_PREFIX;

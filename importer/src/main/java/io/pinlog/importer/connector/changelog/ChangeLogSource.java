@@ -57,10 +57,14 @@ public final class ChangeLogSource implements ChangeSource, Fence.Manual {
   @Override
   public CheckReport checkPreconditions(SourceSetup setup) {
     List<String> warnings = new ArrayList<>();
-    LogState state = new LogState(file, Map.of(), warnings::add);
     LogFormat format =
-        new LogFormat(/* hasRowChecksums= */ true, setup.exemptions().excludedColumns());
-    LogReader reader = new LogReader(file, new EnvelopeDecoder(mapping, format), 0);
+        new LogFormat(
+            /* hasRowChecksums= */ true,
+            /* identifiesByGtid= */ true,
+            setup.exemptions().excludedColumns());
+    EnvelopeDecoder decoder = new EnvelopeDecoder(mapping, format);
+    LogState state = new LogState(file, decoder, Map.of(), warnings::add);
+    LogReader reader = new LogReader(file, decoder, 0);
     Map<Long, Long> totals = new HashMap<>();
     LogEvent.Marker finalMarker = null;
     try {

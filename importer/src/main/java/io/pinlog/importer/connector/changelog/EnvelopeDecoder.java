@@ -30,8 +30,12 @@ import java.util.stream.Stream;
  * Decodes Debezium's JSON change events, with or without the {@code schema} wrapper. Thread-safe.
  */
 final class EnvelopeDecoder {
-  private static final LogEvent IGNORED = new LogEvent.Ignored(null);
-  private static final LogEvent TRANSACTION_BOUNDARY = new LogEvent.Ignored("");
+  private static final LogEvent IGNORED = new LogEvent.Ignored(null, null);
+
+  /** A connector that resumes within a transaction logs its start again. */
+  private static final LogEvent TRANSACTION_START = new LogEvent.Ignored("", null);
+
+  private static final LogEvent TRANSACTION_BOUNDARY = new LogEvent.Ignored("", "");
   private static final Pattern ROW_DELETING_DDL =
       Pattern.compile(
           "(?i)^\\s*(DROP\\s+TABLE|TRUNCATE)\\b|\\b(DROP|TRUNCATE|EXCHANGE)\\s+PARTITION\\b");
@@ -78,7 +82,9 @@ final class EnvelopeDecoder {
     if (operation.isEmpty()
         && event.has("id")
         && event.path("status").asText().matches("BEGIN|END")) {
-      return TRANSACTION_BOUNDARY;
+      return event.path("status").asText().equals("BEGIN")
+          ? TRANSACTION_START
+          : TRANSACTION_BOUNDARY;
     }
     if (operation.isEmpty()
         && event.path("source").isObject()
@@ -96,7 +102,8 @@ final class EnvelopeDecoder {
     LoggedTable origin = TableNames.readOrigin(event.path("source"));
     Optional<ImportMapping.Table> table = findTable(origin);
     return table.isEmpty()
-        ? new LogEvent.Unmapped(origin, getPositionGroup(event.path("source")))
+        ? new LogEvent.Unmapped(
+            origin, getPositionGroup(event.path("source")), getGtid(event.path("source")))
         : decodeChange(table.get(), origin, envelope.schema(), event, line.offset());
   }
 
@@ -193,6 +200,7 @@ final class EnvelopeDecoder {
                   isFromBinlog(source),
                   hasPosition(source))));
     }
+    String gtid = snapshotRow ? "" : getGtid(source);
     return new LogEvent.Change(
         change,
         parts,
@@ -201,8 +209,19 @@ final class EnvelopeDecoder {
         snapshotRow ? "" : getTransactionKey(event),
         getTimeMs(event),
         getProcessingTimeMicros(event),
-        computeRequestId(change, source, offset),
-        snapshotRow ? "" : getPositionGroup(source));
+        computeRequestId(change, source, offset, /* includesPosition= */ gtid.isEmpty()),
+        snapshotRow ? "" : getPositionGroup(source),
+        gtid,
+        gtid.isEmpty()
+            ? null
+            : new LogEvent.BinlogPosition(
+                source.get("file").asText(),
+                source.get("pos").asLong(),
+                source.path("row").asLong()));
+  }
+
+  private String getGtid(JsonNode source) {
+    return format.identifiesByGtid() && isFromBinlog(source) ? source.path("gtid").asText("") : "";
   }
 
   private static boolean hasPosition(JsonNode source) {
@@ -245,11 +264,18 @@ final class EnvelopeDecoder {
         : "";
   }
 
-  /** Includes the content, because different changes can share a log position. */
-  private static String computeRequestId(RowChange change, JsonNode source, long offset) {
+  /**
+   * Includes the content, because different changes can share a log position.
+   *
+   * @param includesPosition false for a GTID, whose position differs between servers
+   */
+  private static String computeRequestId(
+      RowChange change, JsonNode source, long offset, boolean includesPosition) {
     StringJoiner identity =
         new StringJoiner("\n").add(change.table()).add(change.operation().name());
-    POSITION_FIELDS.forEach(field -> identity.add(source.path(field).asText("")));
+    if (includesPosition) {
+      POSITION_FIELDS.forEach(field -> identity.add(source.path(field).asText("")));
+    }
     // A snapshot row needs no position, and feature level 3 accepts a change without one.
     identity.add(hasPosition(source) ? source.path("txId").asText("") : "offset " + offset);
     identity.add(change.before() == null ? "" : change.before().json().toStringUtf8());

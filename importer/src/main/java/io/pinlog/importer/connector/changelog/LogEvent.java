@@ -18,12 +18,24 @@ sealed interface LogEvent {
   }
 
   /**
+   * Returns the GTID that identifies the event's transaction in request IDs. It is empty if there
+   * is none, and null if the line may lie within any transaction.
+   */
+  default @Nullable String gtid() {
+    return null;
+  }
+
+  /** The location of a row in the binlog of one server. */
+  record BinlogPosition(String file, long offset, long rowIndex) {}
+
+  /**
    * A row change.
    *
    * @param parts one per affected stream
    * @param transactionKey equal for the changes of one source transaction; empty if unknown
    * @param processingTimeMicros when the connector produced the event; 0 if unknown
    * @param requestId equal for a change and its redelivery
+   * @param position null unless {@code requestId} has the GTID instead of it
    */
   record Change(
       RowChange change,
@@ -34,8 +46,15 @@ sealed interface LogEvent {
       long timeMs,
       long processingTimeMicros,
       String requestId,
-      String positionGroup)
-      implements LogEvent {}
+      String positionGroup,
+      String gtid,
+      @Nullable BinlogPosition position)
+      implements LogEvent {
+    /** Returns a value that is equal for a change and its redelivery by the same server. */
+    String formatPositionId() {
+      return position == null ? requestId : requestId + position;
+    }
+  }
 
   /** {@code checks} holds the fingerprints and totals by which a missing line is detected. */
   record StreamChange(RowChange change, FeedRecord checks) {}
@@ -51,8 +70,8 @@ sealed interface LogEvent {
       implements LogEvent {}
 
   /** A row change in a table that is not imported. */
-  record Unmapped(LoggedTable origin, String positionGroup) implements LogEvent {}
+  record Unmapped(LoggedTable origin, String positionGroup, String gtid) implements LogEvent {}
 
   /** An empty line, a tombstone, a heartbeat, a schema change or transaction metadata. */
-  record Ignored(@Nullable String positionGroup) implements LogEvent {}
+  record Ignored(@Nullable String positionGroup, @Nullable String gtid) implements LogEvent {}
 }

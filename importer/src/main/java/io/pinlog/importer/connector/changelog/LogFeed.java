@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -64,11 +63,9 @@ final class LogFeed {
 
   /** Emits the changes in the lines that start below {@code endOffset} in the file. */
   void readChanges(long endOffset) throws InterruptedException {
-    LogState state = new LogState(file, Map.of(), _ -> {});
-    LogReader reader = new LogReader(file, decoder, startOffset);
-    for (LogReader.Entry entry = reader.readEntry();
-        entry != null;
-        entry = readEntryBelow(reader, entry, endOffset)) {
+    LogState state = restoreGroupState(startOffset);
+    LogReader reader = new LogReader(file, decoder, startOffset, endOffset);
+    for (LogReader.Entry entry = reader.readEntry(); entry != null; entry = reader.readEntry()) {
       int occurrence = state.applyEntry(entry);
       if (entry.event() instanceof LogEvent.Change change) {
         emitChange(entry.offset(), change, occurrence);
@@ -145,27 +142,43 @@ final class LogFeed {
 
   /** Reads the whole log again if the importer that stored the checkpoint recorded no origins. */
   private LogState restoreState(ImportProgress progress) {
-    LogState state = new LogState(file, progress.getChangeLog().getOriginsMap(), LOG::warn);
-    visitEarlierEntries(progress.hasChangeLog() ? findPositionGroupStart() : 0, state::applyEntry);
+    LogState state =
+        new LogState(file, decoder, progress.getChangeLog().getOriginsMap(), LOG::warn);
+    LogReader.visitEntries(
+        file,
+        decoder,
+        progress.hasChangeLog() ? findGroupStart(startOffset) : 0,
+        startOffset,
+        state::applyEntry);
     return state;
   }
 
-  /** Searches backwards for the first line of the position group that the checkpoint is in. */
-  private long findPositionGroupStart() {
-    for (long distance = MIN_SEARCH_BYTES; distance < startOffset; distance *= 2) {
-      LogFile.Line partialLine = file.openCursor(startOffset - distance).readLine();
+  /** Returns a state that numbers the equal changes from {@code offset} on. */
+  private LogState restoreGroupState(long offset) {
+    LogState state = new LogState(file, decoder, Map.of(), _ -> {});
+    LogReader.visitEntries(file, decoder, findGroupStart(offset), offset, state::applyEntry);
+    return state;
+  }
+
+  /** Searches backwards for the first line of the group that {@code offset} is in. */
+  private long findGroupStart(long offset) {
+    for (long distance = MIN_SEARCH_BYTES; distance < offset; distance *= 2) {
+      LogFile.Line partialLine = file.openCursor(offset - distance).readLine();
       if (partialLine == null) {
         continue;
       }
       List<LogReader.Entry> groupStarts = new ArrayList<>();
-      visitEarlierEntries(
+      LogReader.visitEntries(
+          file,
+          decoder,
           partialLine.offset() + partialLine.content().size(),
+          offset,
           entry -> {
-            String group = entry.event().positionGroup();
+            String group = getGroup(entry.event());
             if (group != null
                 && (group.isEmpty()
                     || groupStarts.isEmpty()
-                    || !group.equals(groupStarts.getLast().event().positionGroup()))) {
+                    || !group.equals(getGroup(groupStarts.getLast().event())))) {
               groupStarts.add(entry);
             }
           });
@@ -177,20 +190,10 @@ final class LogFeed {
     return 0;
   }
 
-  private void visitEarlierEntries(long offset, Consumer<LogReader.Entry> visitor) {
-    if (offset < startOffset) {
-      LogReader reader = new LogReader(file, decoder, offset);
-      for (LogReader.Entry entry = reader.readEntry();
-          entry != null;
-          entry = readEntryBelow(reader, entry, startOffset)) {
-        visitor.accept(entry);
-      }
-    }
-  }
-
-  private static LogReader.@Nullable Entry readEntryBelow(
-      LogReader reader, LogReader.Entry previous, long endOffset) {
-    return previous.endOffset() < endOffset ? reader.readEntry() : null;
+  /** A transaction with a GTID comprises its position groups. */
+  private static @Nullable String getGroup(LogEvent event) {
+    String gtid = event.gtid();
+    return gtid != null && gtid.isEmpty() ? event.positionGroup() : gtid;
   }
 
   private void emitChange(long offset, LogEvent.Change change, int occurrence)
@@ -262,10 +265,10 @@ final class LogFeed {
         passStart + entry.offset(),
         marker,
         new LogReader(file, decoder, entry.endOffset()),
-        change ->
+        restoreGroupState(entry.offset()),
+        (change, occurrence) ->
             target.containsChange(
-                change.parts().getFirst().change().getKey(),
-                formatRequestId(change, /* occurrence= */ 0)),
+                change.parts().getFirst().change().getKey(), formatRequestId(change, occurrence)),
         () -> {
           try {
             check.verifyMarker(marker);

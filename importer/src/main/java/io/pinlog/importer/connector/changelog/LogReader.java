@@ -9,6 +9,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,17 +29,33 @@ final class LogReader {
   private final LogFile file;
   private final EnvelopeDecoder decoder;
   private final LogFile.Cursor cursor;
+  private final long endOffset;
   private final Deque<CompletableFuture<Batch>> pendingBatches = new ArrayDeque<>();
   private Batch currentBatch = new Batch(Collections.emptyIterator(), null);
   private long returnedOffset;
   private long readOffset;
 
   LogReader(LogFile file, EnvelopeDecoder decoder, long offset) {
+    this(file, decoder, offset, Long.MAX_VALUE);
+  }
+
+  /** Treats the first line that starts at or above {@code endOffset} as the end of the file. */
+  LogReader(LogFile file, EnvelopeDecoder decoder, long offset, long endOffset) {
+    this.endOffset = endOffset;
     this.file = file;
     this.decoder = decoder;
     this.cursor = file.openCursor(offset);
     this.returnedOffset = offset;
     this.readOffset = offset;
+  }
+
+  /** Visits the lines from {@code offset} that start below {@code endOffset}. */
+  static void visitEntries(
+      LogFile file, EnvelopeDecoder decoder, long offset, long endOffset, Consumer<Entry> visitor) {
+    LogReader reader = new LogReader(file, decoder, offset, endOffset);
+    for (Entry entry = reader.readEntry(); entry != null; entry = reader.readEntry()) {
+      visitor.accept(entry);
+    }
   }
 
   /** Returns null if this call has found the end of the file. */
@@ -66,7 +83,7 @@ final class LogReader {
     while (readOffset - returnedOffset < MAX_READ_AHEAD_BYTES) {
       List<LogFile.Line> lines = new ArrayList<>();
       for (long batchEnd = readOffset + BATCH_BYTES; readOffset < batchEnd; ) {
-        LogFile.Line line = cursor.readLine();
+        LogFile.Line line = readOffset < endOffset ? cursor.readLine() : null;
         if (line == null) {
           // A reader that keeps up with the log does not wait for another thread.
           if (!lines.isEmpty()) {

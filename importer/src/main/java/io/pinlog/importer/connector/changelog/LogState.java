@@ -8,19 +8,27 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** What the meaning of a line depends on among the earlier lines. Not thread-safe. */
 final class LogState {
   private final LogFile file;
+  private final EnvelopeDecoder decoder;
   private final Map<String, LoggedTable> originsByTable;
   private final Consumer<String> warningListener;
   private final Set<LoggedTable> unmappedTables = new HashSet<>();
   private String positionGroup = "";
-  private RepeatedChanges repeatedChanges = new RepeatedChanges();
+  private RepeatedChanges repeatedChanges = RepeatedChanges.createForPosition();
+  private String gtid = "";
+  private @Nullable TransactionChanges transactionChanges;
 
   LogState(
-      LogFile file, Map<String, LoggedTable> originsByTable, Consumer<String> warningListener) {
+      LogFile file,
+      EnvelopeDecoder decoder,
+      Map<String, LoggedTable> originsByTable,
+      Consumer<String> warningListener) {
     this.file = file;
+    this.decoder = decoder;
     this.originsByTable = new HashMap<>(originsByTable);
     this.warningListener = warningListener;
   }
@@ -30,18 +38,26 @@ final class LogState {
     return originsByTable;
   }
 
-  /** Returns the number of earlier changes with the position and the content of {@code entry}. */
+  /** Returns the number of earlier changes with the request ID of {@code entry}. */
   int applyEntry(LogReader.Entry entry) {
     try {
       String group = entry.event().positionGroup();
       if (group != null && !group.equals(positionGroup)) {
         repeatedChanges.requireCompleteRedelivery();
-        repeatedChanges = new RepeatedChanges();
+        repeatedChanges = RepeatedChanges.createForPosition();
         positionGroup = group;
+      }
+      String entryGtid = entry.event().gtid();
+      if (entryGtid != null && !entryGtid.equals(gtid)) {
+        startTransaction(entryGtid, entry.offset());
       }
       if (entry.event() instanceof LogEvent.Change change) {
         requireOneOrigin(change.change().table(), change.origin());
-        return positionGroup.isEmpty() ? 0 : repeatedChanges.countEarlierOccurrences(change);
+        int occurrence =
+            positionGroup.isEmpty() ? 0 : repeatedChanges.countEarlierOccurrences(change);
+        return transactionChanges == null
+            ? occurrence
+            : transactionChanges.countEarlierOccurrences(entry.offset(), change, occurrence);
       }
       if (entry.event() instanceof LogEvent.Unmapped unmapped
           && unmappedTables.add(unmapped.origin())) {
@@ -54,6 +70,28 @@ final class LogState {
     } catch (PinlogException e) {
       throw file.locateError(entry.offset(), e);
     }
+  }
+
+  private void startTransaction(String nextGtid, long startOffset) {
+    if (transactionChanges != null) {
+      transactionChanges.requireCompleteRedelivery();
+    }
+    gtid = nextGtid;
+    transactionChanges =
+        gtid.isEmpty()
+            ? null
+            : new TransactionChanges(
+                (endOffset, visitor) ->
+                    LogReader.visitEntries(
+                        file,
+                        decoder,
+                        startOffset,
+                        endOffset,
+                        entry -> {
+                          if (entry.event() instanceof LogEvent.Change change) {
+                            visitor.accept(change);
+                          }
+                        }));
   }
 
   private void requireOneOrigin(String table, LoggedTable origin) {

@@ -5,8 +5,8 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.importer.config.ImportMapping;
 import io.pinlog.importer.source.FeedListener;
 import io.pinlog.importer.source.FeedTarget;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Predicate;
 
 /** Decides whether a fence marker cuts the import over. */
 final class MarkerCheck {
@@ -28,7 +28,8 @@ final class MarkerCheck {
    * Returns false if the marker is void, or if a later marker supersedes it.
    *
    * @param followingLines starts after the marker
-   * @param isRedelivery tests whether a change is already stored
+   * @param state the one at the marker
+   * @param isRedelivery tests whether an occurrence of a change is already stored
    * @param verification runs once, before the approval is requested
    * @param partialLineListener learns whether the log ends in an incomplete line
    */
@@ -36,7 +37,8 @@ final class MarkerCheck {
       long feedOffset,
       LogEvent.Marker marker,
       LogReader followingLines,
-      Predicate<LogEvent.Change> isRedelivery,
+      LogState state,
+      BiPredicate<LogEvent.Change, Integer> isRedelivery,
       Runnable verification,
       Consumer<Boolean> partialLineListener,
       FeedListener listener)
@@ -46,6 +48,7 @@ final class MarkerCheck {
       boolean isApproved = isHeld && listener.requestMarkerApproval(feedOffset);
       long readTimeMs = System.currentTimeMillis();
       LogReader.Entry entry = followingLines.readEntry();
+      int occurrence = entry == null ? 0 : state.applyEntry(entry);
       if (entry == null) {
         listener.onHeartbeat(readTimeMs);
         // An incomplete line may become a change.
@@ -70,7 +73,7 @@ final class MarkerCheck {
         while (!target.hasAppliedBelow(feedOffset)) {
           Thread.sleep(POLL_INTERVAL_MS);
         }
-        if (!isRedelivery.test(change)) {
+        if (!isRedelivery.test(change, occurrence)) {
           // Once the change is stored, the next session would take it for a redelivery.
           voidMarker(feedOffset, isHeld);
           return false;

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  * Tells a repeated change from a redelivery among the consecutive events of one position group,
  * such as a compressed MySQL transaction. A change can recur only after its row has returned to the
  * state before it. Otherwise the connector has restarted, and delivers the group's changes again in
- * order.
+ * order. {@link TransactionChanges} applies the same rule to a transaction across a failover.
  */
 final class RepeatedChanges {
   /** A connector needs longer than this to reconnect and to recover its schema history. */
@@ -50,6 +50,7 @@ final class RepeatedChanges {
    */
   private record PossibleRedelivery(int nextIndex, int endIndex) {}
 
+  private final String ambiguityMessage;
   private final List<Delivery> deliveries = new ArrayList<>();
   private final Map<Long, Occurrences> occurrencesByRequestId = new HashMap<>();
   private final Map<Long, Row> rowsByImage = new HashMap<>();
@@ -74,6 +75,25 @@ final class RepeatedChanges {
 
   private List<PossibleRedelivery> possibleRedeliveries = List.of();
 
+  private RepeatedChanges(String ambiguityMessage) {
+    this.ambiguityMessage = ambiguityMessage;
+  }
+
+  static RepeatedChanges createForPosition() {
+    return new RepeatedChanges(
+        "the preceding lines share a log position and some of them recur, so repeated changes cannot be told from redeliveries; remove the lines that were delivered twice or, if none was, give each line a distinct source.row, and run pinlog import resync if the import has started");
+  }
+
+  static RepeatedChanges createForTransaction() {
+    return new RepeatedChanges(
+        "the preceding lines share a GTID and some of them recur at other positions, so repeated changes cannot be told from redeliveries after a failover; remove the lines that were delivered twice or, if none was, remove source.gtid from the transaction's lines, and run pinlog import resync if the import has started");
+  }
+
+  /** Returns whether the connector may have restarted while its clock moved by this amount. */
+  static boolean allowsRestart(long elapsedMicros) {
+    return elapsedMicros < 0 || elapsedMicros >= MIN_RESTART_MICROS;
+  }
+
   /** Returns the number of earlier changes in the group that are equal to {@code event}. */
   int countEarlierOccurrences(LogEvent.Change event) {
     long elapsedMicros = event.processingTimeMicros() - lastProcessingTimeMicros;
@@ -81,8 +101,28 @@ final class RepeatedChanges {
     if (elapsedMicros != 0) {
       clockChangeIndex = nextIndex;
     }
-    RowChange change = event.change();
-    long fingerprint = RowSet.computeFingerprint(event.requestId());
+    return countOccurrences(
+        event.change(),
+        event.formatPositionId(),
+        /* mayStartRedelivery= */ true,
+        allowsRestart(elapsedMicros) ? 0 : clockChangeIndex);
+  }
+
+  /** Like {@link #countEarlierOccurrences}, for a line whose position has not occurred yet. */
+  int countInTransaction(LogEvent.Change event, boolean mayFollowFailover) {
+    return countOccurrences(
+        event.change(),
+        event.requestId(),
+        mayFollowFailover || nextIndex < deliveries.size(),
+        mayFollowFailover ? 0 : deliveries.size());
+  }
+
+  /**
+   * @param minIndex the first delivery at which a redelivery of cancelling changes may start
+   */
+  private int countOccurrences(
+      RowChange change, String changeId, boolean mayStartRedelivery, int minIndex) {
+    long fingerprint = RowSet.computeFingerprint(changeId);
     Occurrences occurrences =
         occurrencesByRequestId.computeIfAbsent(
             fingerprint, _ -> new Occurrences(deliveries.size()));
@@ -96,7 +136,7 @@ final class RepeatedChanges {
     }
     requireCompleteRedelivery();
     droppedPossibleRepeat = false;
-    if (occurrences.count > 0 && !canRecur) {
+    if (mayStartRedelivery && occurrences.count > 0 && !canRecur) {
       if (lastLineRepeated) {
         requireRedeliveryStart(occurrences);
       }
@@ -105,14 +145,14 @@ final class RepeatedChanges {
       clockChangeIndex = Math.min(clockChangeIndex, occurrences.firstIndex);
       return 0;
     }
-    lastLineRepeated = occurrences.count > 0;
+    lastLineRepeated = mayStartRedelivery && occurrences.count > 0;
     Delivery delivery =
         new Delivery(
             occurrences,
             occurrences.count,
             Objects.requireNonNullElse(
                 lastIndexesByStateAndChange.put(stateHash + fingerprint, deliveries.size()), -1));
-    requireNoCancellingRedelivery(delivery, elapsedMicros);
+    requireNoCancellingRedelivery(delivery, minIndex);
     occurrences.lastRow = applyChange(change);
     deliveries.add(delivery);
     nextIndex = deliveries.size();
@@ -141,11 +181,10 @@ final class RepeatedChanges {
    * jumps forward if the connector restarts. If its consumer does, the clock's values repeat. A log
    * without a clock has the value 0 throughout.
    */
-  private void requireNoCancellingRedelivery(Delivery delivery, long elapsedMicros) {
+  private void requireNoCancellingRedelivery(Delivery delivery, int minIndex) {
     if (delivery.previousIndex() < 0 && possibleRedeliveries.isEmpty()) {
       return;
     }
-    int minIndex = elapsedMicros < 0 || elapsedMicros >= MIN_RESTART_MICROS ? 0 : clockChangeIndex;
     possibleRedeliveries =
         Stream.concat(
                 possibleRedeliveries.stream(),
@@ -188,9 +227,7 @@ final class RepeatedChanges {
     return RowSet.computeFingerprint(change.table() + image.json().toStringUtf8());
   }
 
-  private static PinlogException createAmbiguityError() {
-    return new PinlogException(
-        ErrorCode.IMPORT_GAP,
-        "the preceding lines share a log position and some of them recur, so repeated changes cannot be told from redeliveries; remove the lines that were delivered twice or, if none was, give each line a distinct source.row, and run pinlog import resync if the import has started");
+  private PinlogException createAmbiguityError() {
+    return new PinlogException(ErrorCode.IMPORT_GAP, ambiguityMessage);
   }
 }

@@ -30,7 +30,7 @@ public final class EnvelopeTarget implements FuzzTarget {
   @Override
   public boolean checkInput(byte[] input) throws IOException {
     boolean accepted = checkFormat(input, LogFormat.THIRD_LEVEL);
-    return checkFormat(input, new LogFormat(true, Map.of())) || accepted;
+    return checkFormat(input, new LogFormat(true, true, Map.of())) || accepted;
   }
 
   private static boolean checkFormat(byte[] input, LogFormat format) throws IOException {
