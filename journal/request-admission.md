@@ -14,6 +14,7 @@ A signal without `waitMs` reserves nothing. It allocates the scope with two futu
 | Cancel the calls of a disconnected batch | Not done: a closed connection looks like a half-closed one, whose client expects its results. The reservation lasts until the calls end |
 | Queue every batch for up to 10 s | Tried: memory was bounded, but all 5,399 attempts of callers with a timeout of 1 s timed out. A queue older than 0.5 s now refuses new batches |
 | Continue a short page of rows with further reads | Rejected: a partition's rows would have several watermarks. The listing starts again with a higher count |
+| Raise the count of every partition when a page of rows is short | Tried: with keys that start with a stream ID, 10,000 rows over 512 partitions still took 22 s. Only the partitions whose reads end first get a higher count |
 | Ask each partition of a search only for its even share | Not enough: equal values are ordered by slot, so a page comes from few partitions. Those are read again with the whole limit |
 | Catch `OutOfMemoryError` in the forwarder | Rejected: `CompletableFuture` can fail while it stores the error. The JVM's option exits first |
 

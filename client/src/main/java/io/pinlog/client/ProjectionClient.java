@@ -31,9 +31,9 @@ import io.pinlog.api.v1.RolloutPhase;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.SubscriptionCursor;
-import io.pinlog.client.internal.PartitionPages;
 import io.pinlog.client.internal.Partitions;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -350,11 +350,13 @@ public final class ProjectionClient {
     return new ClusterClient(executor)
         .listPartitions()
         .thenCompose(
-            partitions -> {
-              int rowCount = PartitionPages.computeItemCount(maxRowCount, partitions.size());
-              return readWindows(
-                  request, partitions, 0, new RowAccumulator(maxRowCount, rowCount), checker);
-            })
+            partitions ->
+                readWindows(
+                    request,
+                    partitions,
+                    0,
+                    new RowAccumulator(maxRowCount, partitions.size()),
+                    checker))
         .exceptionallyCompose(
             error -> {
               PinlogException failure = PinlogException.from(error);
@@ -380,15 +382,23 @@ public final class ProjectionClient {
       int startIndex,
       RowAccumulator rows,
       Consumer<List<ProjectionResponse>> checker) {
-    int endIndex = Math.min(partitions.size(), startIndex + rows.computeWindowSize());
-    ProjectionRequest.Builder read = request.toBuilder();
-    if (request.hasListRows()) {
-      read.getListRowsBuilder().setMaxRowCount(rows.partitionRowCount);
+    int endIndex = rows.computeWindowEnd(startIndex);
+    List<CompletableFuture<List<ProjectionResponse>>> reads = new ArrayList<>();
+    for (int index = startIndex; index < endIndex; index++) {
+      ProjectionRequest.Builder read = request.toBuilder();
+      if (request.hasListRows()) {
+        read.getListRowsBuilder().setMaxRowCount(rows.getRowCount(index));
+      }
+      reads.add(readPages(read.build(), List.of(partitions.get(index))));
     }
-    return readPages(read.build(), partitions.subList(startIndex, endIndex))
+    return Futures.collectResults(reads)
         .thenCompose(
-            pages -> {
-              pages.forEach(rows::addPage);
+            results -> {
+              for (int index = startIndex; index < endIndex; index++) {
+                for (ProjectionResponse page : results.get(index - startIndex)) {
+                  rows.addPage(index, page);
+                }
+              }
               boolean isLast = endIndex == partitions.size();
               if (isLast && rows.isShort()) {
                 return readWindows(request, partitions, 0, rows.createLargerAccumulator(), checker);

@@ -5,11 +5,14 @@ import io.pinlog.api.v1.ProjectionResponse;
 import io.pinlog.api.v1.ProjectionRow;
 import io.pinlog.client.internal.PartitionPages;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,42 +35,67 @@ final class RowAccumulator {
   final List<ProjectionResponse> statuses = new ArrayList<>();
 
   final NavigableMap<ByteString, List<ProjectionRow>> sharesByKey = new TreeMap<>(KEY_ORDER);
-  final int maxRowCount;
+  private final int maxRowCount;
 
-  /** The rows that each partition is asked for. */
-  final int partitionRowCount;
+  /** The rows that each partition is asked for, by its index. */
+  private final int[] rowCounts;
+
+  /** Where a count below {@link #maxRowCount} has ended a partition's read, by its index. */
+  private final Map<Integer, ByteString> lastKeysByIndex = new HashMap<>();
+
+  /** The partitions whose counts the next attempt raises. */
+  private final int raisedPartitionCount;
 
   /** A later key may lack a share. Null if there may be none. */
   private @Nullable ByteString lastKey;
 
   private boolean isLimitedByPartitionRowCount;
-  private long largestResponseBytes = 1;
+  private long largestRowBytes;
 
-  RowAccumulator(int maxRowCount, int partitionRowCount) {
+  RowAccumulator(int maxRowCount, int partitionCount) {
+    this(maxRowCount, new int[partitionCount], PartitionPages.MIN_WINDOW_SIZE);
+    Arrays.fill(rowCounts, PartitionPages.computeItemCount(maxRowCount, partitionCount));
+  }
+
+  private RowAccumulator(int maxRowCount, int[] rowCounts, int raisedPartitionCount) {
     this.maxRowCount = maxRowCount;
-    this.partitionRowCount = partitionRowCount;
+    this.rowCounts = rowCounts;
+    this.raisedPartitionCount = raisedPartitionCount;
   }
 
-  /** Returns how many partitions to read next. Small responses allow more. */
-  int computeWindowSize() {
-    long windowBytes = PartitionPages.computeWindowBytes(PartitionPages.MIN_WINDOW_SIZE);
-    return (int)
-        Math.max(
-            PartitionPages.MIN_WINDOW_SIZE,
-            Math.min(
-                windowBytes / largestResponseBytes, (long) WINDOW_GROWTH_FACTOR * statuses.size()));
+  int getRowCount(int partitionIndex) {
+    return rowCounts[partitionIndex];
   }
 
-  void addPage(ProjectionResponse page) {
+  /** Returns the index after the partitions to read next. Small rows allow more of them. */
+  int computeWindowEnd(int startIndex) {
+    long remainingBytes = PartitionPages.computeWindowBytes(PartitionPages.MIN_WINDOW_SIZE);
+    int endIndex = startIndex;
+    for (; endIndex < rowCounts.length; endIndex++) {
+      remainingBytes -= rowCounts[endIndex] * largestRowBytes;
+      int size = endIndex - startIndex;
+      if (size >= PartitionPages.MIN_WINDOW_SIZE
+          && (remainingBytes < 0 || size >= WINDOW_GROWTH_FACTOR * startIndex)) {
+        break;
+      }
+    }
+    return endIndex;
+  }
+
+  void addPage(int partitionIndex, ProjectionResponse page) {
     statuses.add(page.toBuilder().clearRows().build());
-    largestResponseBytes =
+    largestRowBytes =
         Math.max(
-            largestResponseBytes,
-            page.getSerializedSize() + (long) page.getRowsCount() * ROW_OVERHEAD_BYTES);
+            largestRowBytes,
+            page.getSerializedSize() / Math.max(1, page.getRowsCount()) + ROW_OVERHEAD_BYTES);
     if (page.getHasMore()) {
-      truncateRows(
-          page.getRows(page.getRowsCount() - 1).getKeyBytes(),
-          page.getRowsCount() >= partitionRowCount);
+      ByteString key = page.getRows(page.getRowsCount() - 1).getKeyBytes();
+      int rowCount = rowCounts[partitionIndex];
+      boolean isAtRowCount = rowCount < maxRowCount && page.getRowsCount() >= rowCount;
+      if (isAtRowCount) {
+        lastKeysByIndex.merge(partitionIndex, key, BinaryOperator.minBy(KEY_ORDER));
+      }
+      truncateRows(key, isAtRowCount);
     }
     for (ProjectionRow row : page.getRowsList()) {
       if (lastKey == null || KEY_ORDER.compare(row.getKeyBytes(), lastKey) <= 0) {
@@ -101,17 +129,31 @@ final class RowAccumulator {
     }
   }
 
-  /** Returns whether a higher {@link #partitionRowCount} would add rows. */
+  /** Returns whether higher {@link #rowCounts} would add rows. */
   boolean isShort() {
-    return isLimitedByPartitionRowCount
-        && sharesByKey.size() < maxRowCount
-        && partitionRowCount < maxRowCount;
+    return isLimitedByPartitionRowCount && sharesByKey.size() < maxRowCount;
   }
 
-  /** Returns an empty accumulator that asks for enough rows, at the density of this one. */
+  /**
+   * Returns an empty accumulator that asks for more rows where the reads have ended first. Keys
+   * that start with a stream ID are consecutive in one partition, so a few can fill the page.
+   */
   RowAccumulator createLargerAccumulator() {
-    long rowCount = 2L * partitionRowCount * maxRowCount / Math.max(1, sharesByKey.size());
-    return new RowAccumulator(maxRowCount, (int) Math.min(maxRowCount, rowCount));
+    List<ByteString> lastKeys = lastKeysByIndex.values().stream().sorted(KEY_ORDER).toList();
+    ByteString maxKey = lastKeys.get(Math.min(raisedPartitionCount, lastKeys.size()) - 1);
+    long rowCount =
+        2L * Arrays.stream(rowCounts).max().orElseThrow() * maxRowCount / sharesByKey.size();
+    int[] nextCounts = rowCounts.clone();
+    lastKeysByIndex.forEach(
+        (index, key) -> {
+          if (KEY_ORDER.compare(key, maxKey) <= 0) {
+            nextCounts[index] = (int) Math.min(maxRowCount, rowCount);
+          }
+        });
+    return new RowAccumulator(
+        maxRowCount,
+        nextCounts,
+        Math.min(rowCounts.length, WINDOW_GROWTH_FACTOR * raisedPartitionCount));
   }
 
   boolean hasMore() {

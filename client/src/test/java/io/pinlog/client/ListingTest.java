@@ -29,6 +29,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** Compares row listings and searches with a model, and counts what they read. */
@@ -90,15 +91,17 @@ class ListingTest {
     }
   }
 
-  @Test
-  void itemsReadFollowThePage() {
-    createKeys(256, 200_000, Distribution.HASHED);
+  /** Asking every partition for the limit would read all 400,000. */
+  @ParameterizedTest
+  @CsvSource({"HASHED, 10000", "CONSECUTIVE, 50000"})
+  void itemsReadFollowThePage(Distribution distribution, int maxItemCount) {
+    createKeys(256, 400_000, distribution);
     assertThat(listRows(null, 2000).getRowsCount()).isEqualTo(2000);
-    assertThat(readItemCount).isLessThan(10_000);
+    assertThat(readItemCount).isLessThan(maxItemCount);
 
     readItemCount = 0;
     assertThat(searchWorkflows(ByteString.EMPTY, 2000).getHeadsCount()).isEqualTo(2000);
-    assertThat(readItemCount).isLessThan(10_000);
+    assertThat(readItemCount).isLessThan(maxItemCount);
   }
 
   @Test
