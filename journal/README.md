@@ -50,6 +50,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [The backlog of a failover](failover-backlog.md) | [step-path](step-path.md) replaces its recovery queue and limiter |
 | [Client routing and failover](client-routing.md) | Probing holds. [step-path](step-path.md) changes resending and overload |
 | [One port for gRPC, HTTP and peers](single-port.md) | Holds |
+| [What a request reserves, and what a wait holds](request-admission.md) | Holds |
 | [Security](security.md) | Holds |
 | [Console and metrics](monitoring.md) | Holds |
 | [Upgrading Pinlog itself](upgrades.md) | Holds |
@@ -320,6 +321,9 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [An effect ran again although its result should have been kept](bugs/kept-effect-result-is-discarded.md)
 - [A kept effect result outlives the fix of its request's `toString`](bugs/kept-result-outlives-request-fix.md)
 - [A new owner lacked a kept effect result above 30 KiB](bugs/large-effect-result-is-not-stored.md)
+- [Polls leased effects that no poller got](bugs/dropped-response-loses-leases.md)
+- [Valid requests exhausted the store's heap](bugs/requests-exhaust-store-heap.md)
+- [Waits stopped an idle node](bugs/waits-stop-idle-node.md)
 - [Large reads delayed another application's large signal](bugs/large-reads-fill-the-queue.md)
 - [Queries of a recursive view took gigabytes of native memory](bugs/large-stacks-exhaust-memory.md)
 - [One large state refused a rollback and every takeover](bugs/large-state-blocks-rollback.md)
