@@ -57,6 +57,7 @@ class ImportedStreamTest extends WorkerTestBase {
               "context.startTimer(\"review\", java.time.Duration.ofDays(30), new Deposit(1));"
                   + " return new State(state.balance() + 1000);"));
 
+  private String importName = "legacy";
   private long sequence;
 
   @BeforeEach
@@ -69,8 +70,8 @@ class ImportedStreamTest extends WorkerTestBase {
             .build();
     var namespace =
         ImportNamespace.newBuilder()
-            .setImportName("legacy")
-            .setStreamPrefix("account/legacy:")
+            .setImportName(importName)
+            .setStreamPrefix("account/" + importName + ":")
             .setBucketCount(1)
             .setPin(pin);
     sendCommand(
@@ -244,6 +245,26 @@ class ImportedStreamTest extends WorkerTestBase {
   }
 
   @Test
+  void parkedStreamOfARolledBackBucketDoesNotStopTheSweep() {
+    appendChange("1", "null");
+    activateBucket();
+    assertFailure(worker.startDeposit(FIRST, "r", 1), ErrorCode.STREAM_PARKED);
+    sendCommand(ImportCommand.newBuilder().setRollback(FenceAttempt.newBuilder().setAttempt(1)));
+    long generation = checkMapping(1).getGeneration();
+    partition.deployVersions(assignVersion(1, FIXED));
+    waitUntil(() -> checkMapping(1).getGeneration() > generation);
+
+    importName = "other";
+    sequence = 0;
+    importRows();
+    activateBucket();
+    sendCommand(ImportCommand.newBuilder().setComplete(Empty.getDefaultInstance()));
+
+    waitUntil(() -> partition.getHead("account/other:1").getNextPosition() == 2);
+    assertThat(partition.getHead(FIRST).hasParking()).isTrue();
+  }
+
+  @Test
   void quarantinedStreamResumesOnlyOnAnExplicitUnpark() {
     activateBucket();
     worker.sendDeposit(FIRST, 1);
@@ -337,7 +358,7 @@ class ImportedStreamTest extends WorkerTestBase {
   }
 
   private void sendCommand(ImportCommand.Builder command) {
-    command.setImportName("legacy").setImporterEpoch(1);
+    command.setImportName(importName).setImporterEpoch(1);
     Futures.await(
         partition.execute(Request.newBuilder().setSlot(0).setImportCommand(command).build()));
     partition.sendAssignment();

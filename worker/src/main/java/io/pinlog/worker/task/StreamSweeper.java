@@ -7,6 +7,7 @@ import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.BucketPhase;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.Empty;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.ImportQuery;
 import io.pinlog.api.v1.ImportResponse;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -160,12 +162,23 @@ public final class StreamSweeper {
         group.stream()
             .map(head -> streams.resumeStream(partition, head.getStreamId()))
             .toList()
-            .forEach(Futures::await);
+            .forEach(resumption -> awaitResumption(resumption, request.getParkedOnly()));
         partition.getEnvironment().sleepFor(DELAY_PER_STREAM.multipliedBy(group.size()));
       }
       partition.getEnvironment().sleepFor(DELAY_PER_STREAM);
       request.setCursor(page.getCursor());
     } while (!request.getCursor().isEmpty());
+  }
+
+  /** A parked stream whose bucket was rolled back resumes in the sweep of its import. */
+  private static void awaitResumption(CompletableFuture<Boolean> resumption, boolean isParked) {
+    try {
+      Futures.await(resumption);
+    } catch (PinlogException e) {
+      if (!isParked || e.getCode() != ErrorCode.NOT_CUT_OVER) {
+        throw e;
+      }
+    }
   }
 
   private boolean canResume(StreamHead head) {
