@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param watermark the source offset below which every change is durable in its stream
  * @param retainedSourceBytes the size of the WAL that the replication slot retains; null if unknown
  * @param verified every bucket's rows matched the source and its streams folded without error,
- *     before its cutover if it is live
+ *     before its cutover if it is live, and no change is quarantined
  * @param mappingFailure why a cutover would be refused
  * @param maxFenceMs the longest time for which any bucket was writable in neither system
  * @param cutoverId what the fence marker of the current cutover must contain; null outside a change
@@ -139,6 +139,8 @@ public record ImportStatus(
             : retainedBytesReader.get();
     boolean watched = progress.getSourceWatched() && phase != Phase.ABANDONED;
     VerificationProgress verification = progress.getVerification();
+    long quarantinedChangeCount =
+        buckets.stream().mapToLong(BucketState::getQuarantinedChangeCount).sum();
     return new ImportStatus(
         namespace.getImportName(),
         phase,
@@ -151,7 +153,7 @@ public record ImportStatus(
         current.stream().mapToLong(BucketState::getCopiedRowCount).sum(),
         current.stream().mapToLong(BucketState::getAppendedChangeCount).sum(),
         measuring ? progress.getSpooledChangeCount() : 0,
-        buckets.stream().mapToLong(BucketState::getQuarantinedChangeCount).sum(),
+        quarantinedChangeCount,
         feedEnded ? 0 : progress.getLagMs() + (reporting && !measuring ? reportAgeMs : 0),
         watermark,
         retainedBytes.orElse(null),
@@ -168,6 +170,7 @@ public record ImportStatus(
         verification.getVerifiedBucketCount() == namespace.getBucketCount()
             && !progress.hasFailure()
             && progress.getLostFenceCount() == 0
+            && quarantinedChangeCount == 0
             && !hasUncomparedColumns(definition)
             // Only its marker can show that a change log has all of the source's rows.
             && (namespace.getChunkCount() > 0 || progress.getMarkerVerified()),

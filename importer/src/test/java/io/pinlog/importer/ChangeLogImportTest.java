@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FeedRecord;
+import io.pinlog.importer.state.ImportRegistry;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
@@ -119,6 +120,11 @@ final class ChangeLogImportTest extends ChangeLogTestBase {
         administrator.cutOverImport(_ -> {})::requireNoQuarantine);
     assertThat(readEvents("1")).hasSize(4);
     assertFails(ErrorCode.STREAM_PARKED, "bypassed the fence", () -> appendEvent("1"));
+
+    // This marker has no totals. A verified one does not outweigh the quarantine either.
+    new ImportRegistry(cluster)
+        .updateProgress("test", progress -> progress.setMarkerVerified(true));
+    assertThat(administrator.getStatus().verified()).isFalse();
   }
 
   @ParameterizedTest
