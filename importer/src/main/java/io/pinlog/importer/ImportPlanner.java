@@ -105,7 +105,8 @@ public final class ImportPlanner {
    * Starts the next generation of an import that has a gap or was abandoned. The next importer
    * retracts the rows of every bucket that is not live, and copies it again. For a completed
    * import, it only restores the fences and the cleanup that the source has lost, and throws {@code
-   * CONFLICT} if it has lost neither.
+   * CONFLICT} if it has lost neither. An import whose buckets have all completed is completed
+   * first.
    */
   public void resynchronizeImport() {
     resynchronizeImport(/* continuesCutover= */ false);
@@ -120,6 +121,16 @@ public final class ImportPlanner {
     ImportDefinition previous = registry.getDefinition(mapping.name());
     ImportNamespace previousNamespace = previous.getNamespace();
     ImportPhase phase = registry.getProgress(mapping.name()).getPhase();
+    BucketClient buckets = new BucketClient(environment, executor, previousNamespace);
+    if (phase == ImportPhase.IMPORT_PHASE_CUTTING_OVER
+        && mapping.source() instanceof ImportMapping.Postgres
+        && ImportCompletion.areBucketsCompleted(buckets.listBuckets())) {
+      requireResynchronizable(previous, phase);
+      ImportCompletion.completeImport(
+          buckets, new ImportOwnership(registry, previousNamespace, environment.getTimeMs()));
+      closeLostFences(previous);
+      return;
+    }
     if (phase == ImportPhase.IMPORT_PHASE_COMPLETED && closeLostFences(previous)) {
       return;
     }
@@ -133,7 +144,6 @@ public final class ImportPlanner {
         createNamespace(setup).toBuilder()
             .setGeneration(previousNamespace.getGeneration() + 1)
             .build();
-    BucketClient buckets = new BucketClient(environment, executor, previousNamespace);
     try (ChangeSource source = environment.createSource(mapping)) {
       source.checkPreconditions(setup).requireNoErrors();
       long fencedEpoch = source.getFence() instanceof Fence.Manual ? fenceMarkers(buckets) : 0;

@@ -3,7 +3,6 @@ package io.pinlog.importer;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.AcquireBucketRequest;
-import io.pinlog.api.v1.BucketPhase;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ImportCommand;
@@ -19,7 +18,6 @@ import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.SourceOwner;
 import io.pinlog.importer.state.BucketClient;
 import io.pinlog.importer.state.ImportRegistry;
-import io.pinlog.importer.state.VerificationStore;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -199,29 +197,23 @@ public final class Importer {
             .stream()
             .map(response -> response.getBuckets(0))
             .toList();
-    if (states.stream().anyMatch(state -> state.getPhase() != BucketPhase.BUCKET_COMPLETED)) {
+    if (!ImportCompletion.areBucketsCompleted(states)) {
       try (ImportSession session =
           new ImportSession(
               configuration, definition, ownership, buckets, states, progress, stopsOnRefusal)) {
         session.runUntilCompleted();
         liveness.setWaitDescription("the cleanup after the cutover");
       }
+    } else if (progress.getCopiedChunkCount() < definition.getNamespace().getChunkCount()) {
+      // The completion overtook a resynchronization, which cleared the progress for a comparison.
+      ownership.updateProgress(builder -> builder.setLostFenceCount(states.size()));
     }
     try (ChangeSource source = environment.createSource(configuration.mapping())) {
       SourceOwner owner = buckets.readSourceOwner();
       source.removeFeed(owner);
       tablesRestored = source.restoreTables(owner);
     }
-    buckets.deleteFingerprints();
-    new VerificationStore(buckets).deleteState();
-    ownership.updateProgress(
-        builder ->
-            builder
-                .setPhase(ImportPhase.IMPORT_PHASE_COMPLETED)
-                .clearLagMs()
-                .clearSpooledChangeCount()
-                .clearRetainedSourceBytes()
-                .clearWaitingFor());
+    ImportCompletion.completeImport(buckets, ownership);
   }
 
   private void prepareMarkerSession(ImportProgress.Builder progress) {

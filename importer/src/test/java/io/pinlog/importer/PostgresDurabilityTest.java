@@ -3,6 +3,7 @@ package io.pinlog.importer;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.pinlog.api.Imports;
@@ -23,6 +24,7 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -406,6 +408,91 @@ final class PostgresDurabilityTest extends PostgresTestBase {
     assertThat(queryLong("SELECT count(*) FROM pg_replication_slots")).isZero();
     assertThat(queryLong("SELECT count(*) FROM pg_class WHERE relreplident = 'f'")).isZero();
     assertFails(ErrorCode.CONFLICT, "is completed", this::resynchronizeImport);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoreDuringTheCleanupIsCompared(boolean usesResync) throws Exception {
+    RunningImporter importer = startStreaming();
+    createSnapshot();
+    stopDuringCleanup(importer);
+    restoreSnapshot();
+    executeSql(formatUpdate(1, "unfenced"));
+
+    assertFails(ErrorCode.IMPORT_GAP, PREFIX + "1:", () -> repairSource(usesResync));
+
+    assertThat(queryLong(CLOSED_FENCE_COUNT)).isEqualTo(256);
+    assertThat(administrator.getStatus().lostFenceCount()).isPositive();
+  }
+
+  @Test
+  void resynchronizationDuringTheCleanupCompletesTheImport() throws Exception {
+    stopDuringCleanup(startStreaming());
+
+    resynchronizeImport();
+
+    assertThat(administrator.getStatus().phase()).isEqualTo(ImportStatus.Phase.COMPLETED);
+    assertThat(administrator.getStatus().verified()).isTrue();
+  }
+
+  /** The buckets complete after the resynchronization has read their phases. */
+  @Test
+  void resynchronizationThatTheCompletionOvertakesIsCompared() throws Exception {
+    stopDuringCleanup(startStreaming());
+    executeSql("UPDATE pinlog_test.fence SET closed = false");
+    executeSql(formatUpdate(1, "unfenced"));
+    executeSql("UPDATE pinlog_test.fence SET closed = true");
+    registry.updateProgress(
+        "test", progress -> progress.clearCopiedChunkCount().clearLostFenceCount());
+
+    assertFails(ErrorCode.IMPORT_GAP, PREFIX + "1:", () -> startImporter().awaitExit());
+  }
+
+  @Test
+  void resynchronizationEndsTheTransactionOfAPausedReader() throws Exception {
+    Importer.acquireImport(cluster, readConfiguration());
+    CompletableFuture<Boolean> paused = new CompletableFuture<>();
+    CompletableFuture<Boolean> resumed = new CompletableFuture<>();
+    Connection unrelated = openSession("BEGIN; SELECT FROM pg_class");
+    try (ExecutorService threads = Executors.newSingleThreadExecutor();
+        ChangeSource source = ChangeSources.createSource(readConfiguration().mapping())) {
+      Future<?> read =
+          threads.submit(
+              () ->
+                  source
+                      .openChunkReader(registry.getDefinition("test"))
+                      .readChunk(
+                          0,
+                          0,
+                          (_, _) -> {
+                            paused.complete(true);
+                            resumed.join();
+                          }));
+      paused.get();
+      try {
+        resynchronizeImport();
+      } finally {
+        resumed.complete(true);
+      }
+      assertThatThrownBy(read::get)
+          .cause()
+          .isInstanceOfSatisfying(
+              PinlogException.class, error -> assertThat(error.isRetryable()).isTrue());
+    }
+    executeSql(unrelated, "COMMIT");
+  }
+
+  /** Stops the importer after every bucket has completed, and before the import has. */
+  private void stopDuringCleanup(RunningImporter importer) {
+    cluster.commandInterceptor =
+        command -> {
+          if (command.hasDeleteFingerprints()) {
+            throw new PinlogException(ErrorCode.INVALID_ARGUMENT, "Injected failure");
+          }
+        };
+    administrator.requestCutover(256);
+    assertFails(ErrorCode.INVALID_ARGUMENT, "Injected failure", importer::awaitExit);
+    cluster.commandInterceptor = _ -> {};
   }
 
   private void repairSource(boolean usesResync) throws IOException {

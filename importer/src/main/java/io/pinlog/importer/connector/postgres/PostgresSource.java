@@ -276,6 +276,7 @@ public final class PostgresSource implements ChangeSource {
       return true;
     } catch (PinlogException e) {
       if (Database.isLockContention(e)) {
+        terminateStalledReaders();
         return false;
       }
       throw e;
@@ -319,9 +320,26 @@ public final class PostgresSource implements ChangeSource {
           throw e;
         }
         LOG.warn("Waiting for the transactions that use the mapped tables to end");
+        terminateStalledReaders();
         session.executeScript("SELECT pg_sleep(1)");
       }
     }
+  }
+
+  /** A paused or disconnected importer keeps the table locks of its chunk's transaction. */
+  private void terminateStalledReaders() {
+    // Selects Pinlog's transactions that have only read a fenced table, and await their client.
+    session.executeScript(
+        """
+      SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+      WHERE datname = current_database() AND usename = session_user
+        AND application_name = 'pinlog-import'
+        AND backend_type = 'client backend' AND backend_xid IS NULL
+        AND wait_event_type = 'Client' AND xact_start < now() - interval '2 s'
+        AND pid IN (SELECT pid FROM pg_locks JOIN pg_trigger ON tgrelid = relation
+          WHERE tgname = '%s_fence' AND granted)
+      """
+            .formatted(objectName));
   }
 
   private Preconditions inspectSource(SourceSetup setup) {
