@@ -11,17 +11,23 @@ import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.PatchOptions;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.check.ReleaseChecks;
+import io.pinlog.worker.deploy.plan.EngineSelection;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * The manifests of releases, with fingerprints. Those of deployed releases are stored, so that
@@ -137,22 +143,31 @@ final class ManifestCatalog {
   }
 
   /**
-   * Scans the releases that {@code request} adds, and returns warnings. A release that has a
-   * version in {@code current} may be older than a rule of the scan, and is deployed again to end
-   * its ramp or to resume its streams.
+   * Scans the releases that {@code request} adds, and returns warnings. A release that already has
+   * a version may be older than a rule of the scan. It is deployed again to end its ramp or to
+   * resume its streams, and its hotfix may keep what the rule finds.
    */
-  List<String> checkDeterminism(RolloutRequest request, Deployment current) {
+  List<String> checkDeterminism(RolloutRequest request, EngineSelection engines) {
     if (request.hasDeploy()) {
-      ByteString release = request.getDeploy().getRelease();
-      if (current.getStreamTypesList().stream()
+      Release release = releases.apply(request.getDeploy().getRelease());
+      Optional<String> finding;
+      if (engines.current().getStreamTypesList().stream()
           .flatMap(type -> Deployments.listAssignments(type).stream())
-          .anyMatch(assignment -> assignment.getRelease().equals(release))) {
-        return ReleaseChecks.findNondeterminism(releases.apply(release)).stream()
-            .map(message -> "Warning: " + message)
-            .toList();
+          .anyMatch(assignment -> assignment.getRelease().equals(release.getId()))) {
+        finding = ReleaseChecks.findNondeterminism(release, engines::selectVersion);
+      } else {
+        ReleaseChecks.checkDeclarations(release);
+        finding =
+            ReleaseChecks.checkDeterminism(
+                release,
+                engines::selectVersion,
+                () -> listReplacedReleases(release, engines.current()));
       }
-      ReleaseChecks.checkDeclarations(releases.apply(release));
-      ReleaseChecks.checkDeterminism(releases.apply(release));
+      return Stream.concat(
+              finding.stream(),
+              ReleaseChecks.listCollectionWarnings(release, engines::selectVersion).stream())
+          .map(message -> "Warning: " + message)
+          .toList();
     }
     request.getPatch().getReplacementsList().forEach(this::scanReplacement);
     return List.of();
@@ -181,5 +196,19 @@ final class ManifestCatalog {
           releases.apply(replacement.getOriginal()), releases.apply(replacement.getPatched()));
       scannedReplacements.put(replacement, true);
     }
+  }
+
+  /** Returns the releases whose versions {@code release} has, or none if it adds a version. */
+  private List<Release> listReplacedReleases(Release release, Deployment current) {
+    Set<ByteString> replaced = new LinkedHashSet<>();
+    for (LogicManifest logic : release.getManifest().getLogicList()) {
+      VersionAssignment assignment =
+          Deployments.findReplayAssignment(current, logic.getStreamType(), logic.getLogicVersion());
+      if (assignment == null) {
+        return List.of();
+      }
+      replaced.add(assignment.getRelease());
+    }
+    return replaced.stream().map(releases).toList();
   }
 }

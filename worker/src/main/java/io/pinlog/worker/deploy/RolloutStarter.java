@@ -308,7 +308,7 @@ final class RolloutStarter {
     if (request.hasPatch()) {
       getPreparation(state, request).runRemainingSteps();
     }
-    List<String> warnings = catalog.checkDeterminism(request, state.getDeployment());
+    List<String> warnings = catalog.checkDeterminism(request, engines);
     return switch (request.getOperationCase()) {
       case DEPLOY -> {
         Plan plan = DeployPlanner.planDeploy(state, request.getDeploy(), catalog::getManifest);

@@ -1,18 +1,29 @@
 package io.pinlog.worker.deploy;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
+import com.google.protobuf.ByteString;
+import io.pinlog.api.EngineVersions;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.check.ReleaseChecks;
 import io.pinlog.testkit.ReleaseCompiler;
+import io.pinlog.worker.deploy.plan.DeployPlanner;
+import io.pinlog.worker.deploy.plan.EngineSelection;
+import io.pinlog.worker.deploy.plan.Plan;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -69,14 +80,103 @@ class ManifestCatalogTest {
       request.getDeployBuilder().setRelease(release.getId());
       Deployment.Builder deployment = Deployment.newBuilder();
 
-      assertThatThrownBy(() -> catalog.checkDeterminism(request.build(), deployment.build()))
+      assertThatThrownBy(
+              () ->
+                  catalog.checkDeterminism(
+                      request.build(),
+                      new EngineSelection(deployment.build(), FeatureLevels.FIFTH_LEVEL)))
           .hasMessageContaining("is not deterministic");
       deployment.addStreamTypesBuilder().addSuspendedVersionsBuilder().setRelease(release.getId());
-      assertThat(catalog.checkDeterminism(request.build(), deployment.build()))
+      assertThat(
+              catalog.checkDeterminism(
+                  request.build(),
+                  new EngineSelection(deployment.build(), FeatureLevels.FIFTH_LEVEL)))
           .singleElement()
           .asString()
           .contains("Warning", "use equals");
     }
+  }
+
+  @Test
+  void hotfixKeepsItsEngineVersionAndTheFindingsOfItsPredecessor() {
+    String source =
+        SOURCE.replace(
+            "record Rename(String name)",
+            "class Tag {} record Rename(String name, java.util.Set<Tag> tags)");
+    try (Release original = Release.load(ReleaseCompiler.compileRelease(source));
+        Release hotfix =
+            Release.load(
+                ReleaseCompiler.compileRelease(source.replace("? state", "? state.trim()")));
+        Release successor =
+            Release.load(
+                ReleaseCompiler.compileRelease(source.replace("version = 1", "version = 2")))) {
+      Map<ByteString, Release> releases =
+          Map.of(original.getId(), original, hotfix.getId(), hotfix, successor.getId(), successor);
+      var catalog =
+          new ManifestCatalog(
+              new ApplicationRepository(_ -> new CompletableFuture<>()),
+              id -> requireNonNull(releases.get(id)));
+      ApplicationState state =
+          planDeploy(
+              ApplicationState.newBuilder()
+                  .setDeployment(Deployment.newBuilder().setApplication("sample"))
+                  .build(),
+              original,
+              FeatureLevels.FOURTH_LEVEL,
+              releases);
+      EngineSelection engines =
+          new EngineSelection(state.getDeployment(), FeatureLevels.FIFTH_LEVEL);
+
+      assertThat(catalog.checkDeterminism(createDeploy(hotfix), engines))
+          .satisfiesExactly(
+              finding -> assertThat(finding).contains("use equals"),
+              warning ->
+                  assertThat(warning)
+                      .contains("version 1 of sample runs on engine version 1", "Set<Tag>"));
+      assertThatThrownBy(() -> catalog.checkDeterminism(createDeploy(successor), engines))
+          .hasMessageContaining("is not deterministic");
+      state = planDeploy(state, hotfix, FeatureLevels.FIFTH_LEVEL, releases);
+      state = planDeploy(state, successor, FeatureLevels.FIFTH_LEVEL, releases);
+      assertThat(state.getDeployment().getStreamTypes(0).getVersionsList())
+          .extracting(VersionAssignment::getEngineVersion)
+          .containsExactly(0, EngineVersions.SECOND_VERSION);
+
+      state =
+          planDeploy(
+              ApplicationState.newBuilder()
+                  .setDeployment(Deployment.newBuilder().setApplication("sample"))
+                  .build(),
+              original,
+              FeatureLevels.FIFTH_LEVEL,
+              releases);
+      state = planDeploy(state, hotfix, FeatureLevels.FIFTH_LEVEL, releases);
+      assertThat(state.getDeployment().getStreamTypes(0).getVersionsList())
+          .extracting(VersionAssignment::getRelease, VersionAssignment::getEngineVersion)
+          .containsExactly(tuple(hotfix.getId(), EngineVersions.SECOND_VERSION));
+    }
+  }
+
+  private static RolloutRequest createDeploy(Release release) {
+    RolloutRequest.Builder request = RolloutRequest.newBuilder();
+    request.getDeployBuilder().setRelease(release.getId()).setTakeover(true);
+    return request.build();
+  }
+
+  private static ApplicationState planDeploy(
+      ApplicationState state,
+      Release release,
+      int featureLevel,
+      Map<ByteString, Release> releases) {
+    Plan plan =
+        DeployPlanner.planDeploy(
+            state,
+            createDeploy(release).getDeploy(),
+            id -> ReleaseChecks.createManifest(requireNonNull(releases.get(id))));
+    return state.toBuilder()
+        .setDeployment(
+            new EngineSelection(state.getDeployment(), featureLevel)
+                .assignVersions(plan.deployment()))
+        .build();
   }
 
   @Test
