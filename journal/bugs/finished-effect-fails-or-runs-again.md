@@ -14,7 +14,7 @@ Each path failed between the handler's end and the write that stores it. An enco
 
 `TaskMachine` stores the end of every attempt. An invalid result is kept as a payload that no schema reads, and parks the stream. A final failure without an event is stored with its message. Neither needs a feature level. A shadow's refusal has a reason of its own, and keeps the result.
 
-Retrying an invalid result under the handler's policy was rejected: it repeats finished work, and the last attempt would still end as a failure.
+Retrying an invalid result under the handler's policy was rejected: it repeats finished work, and the last attempt would still end as a failure. A model tester found that the parking stopped the other tasks of a completed workflow, so a closed workflow's effect ends without an event.
 
 ## Cost
 

@@ -398,6 +398,11 @@ final class MemoryTasks {
     }
 
     @Override
+    public boolean isWorkflowClosed() {
+      return streams.getInstance(task.getStreamId()).getStatus() != StreamStatus.STREAM_OPEN;
+    }
+
+    @Override
     public Handler findHandler() {
       return this;
     }

@@ -145,6 +145,18 @@ class AttemptOutcomeTest extends WorkerTestBase {
     assertThat(countRuns()).isEqualTo(2);
   }
 
+  @Test
+  void invalidResultDoesNotParkAClosedWorkflow() throws IOException {
+    startAttempt(Fault.INVALID_RESULT);
+    await(worker.client.cancelWorkflow(STREAM, "cancel", ""));
+
+    Files.createFile(directory.resolve("unblock"));
+
+    waitUntil(this::isParkedOrFinished);
+    assertThat(partition.getHead(STREAM).hasParking()).isFalse();
+    assertThat(countRuns()).isOne();
+  }
+
   private ByteString startAttempt(Fault fault) {
     ByteString release =
         RELEASES.computeIfAbsent(fault, _ -> AccountReleases.compileRelease(fault.source));

@@ -49,6 +49,9 @@ public interface TaskHost {
   /** Returns whether the workflow has accepted a cancellation request since it decided the task. */
   boolean isCancellationRequested();
 
+  /** Returns whether the workflow is completed or cancelled now. */
+  boolean isWorkflowClosed();
+
   /** Creates the record that ends a child's link to its parent. */
   interface ResultReporter {
     /** {@code state} is the query result; empty if the history cannot be replayed. */

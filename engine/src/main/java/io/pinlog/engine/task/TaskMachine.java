@@ -219,14 +219,21 @@ public final class TaskMachine {
   private AttemptResult finishEffect(
       Optional<Payload> event, Function<Failure, TaskAttempts> keptResultFactory)
       throws InterruptedException {
-    if (event.filter(UnfinishedOutcomes::isInvalidResult).isPresent()) {
+    Payload invalidResult = event.filter(UnfinishedOutcomes::isInvalidResult).orElse(null);
+    if (invalidResult != null) {
       TaskAttempts kept =
           keptResultFactory.apply(
               Failures.createFailure(ErrorCode.LOGIC_FAILED, "The handler's result is invalid"));
       host.storeAttempts(kept);
-      host.parkStream(
-          UnfinishedOutcomes.describeInvalidResult(task, kept.getFailedCount(), event.get()));
-      return new AttemptResult.Skipped();
+      if (!host.isWorkflowClosed()) {
+        host.parkStream(
+            UnfinishedOutcomes.describeInvalidResult(task, kept.getFailedCount(), invalidResult));
+        return new AttemptResult.Skipped();
+      }
+      // No logic would receive the event, and a parking would stop the workflow's other tasks.
+      host.appendResult(
+          timeMs -> TaskRecords.createEffectFinished(task, null, timeMs), keptResultFactory);
+      return new AttemptResult.Finished();
     }
     host.appendResult(
         timeMs -> TaskRecords.createEffectFinished(task, event.orElse(null), timeMs),

@@ -21,6 +21,7 @@ import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordAttemptsRequest;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
 import io.pinlog.api.v1.TaskAttempts;
 import io.pinlog.client.Futures;
@@ -186,6 +187,12 @@ final class TaskRunner {
     @Override
     public boolean isCancellationRequested() {
       return context != null && context.isCancellationRequested();
+    }
+
+    @Override
+    public boolean isWorkflowClosed() {
+      return Futures.await(store.loadHead(task.getStreamId())).getHead().getStatus()
+          != StreamStatus.STREAM_OPEN;
     }
 
     @Override
