@@ -14,7 +14,7 @@ A heartbeat waited 20 s for a node. A retryable error of `complete` reached the 
 
 A request about a lease leaves a node after 1 s, which doubles. An outcome or an acknowledgement is repeated until it is stored or refused, or the loop stops. A timer reports a lease that has run out. A heartbeat omits invalid progress, and one precedes a failure.
 
-The timer starts when a heartbeat's response arrives. Starting it with the request would report a lease as lost that the last retry of a long outage had renewed.
+The timer starts when a heartbeat's response arrives. Starting it with the request would report a lease as lost that the last retry of a long outage had renewed. A model tester then found that it reported the lease of a parked workflow as lost, whose heartbeats succeed with 0 ms. So it also waits for 3 s without an answer.
 
 ## Cost
 

@@ -5,6 +5,8 @@ import type { Heartbeat } from "./types.js";
 
 const RETRY_DELAY_MS = 1_000;
 const MIN_DELAY_MS = 50;
+/** The lease of a parked workflow outlasts its time, so only an unanswered heartbeat ends one here. */
+const MIN_SILENCE_MS = 3_000;
 const MAX_TIMER_MS = 2 ** 31 - 1;
 const INVALID_CONTENT_CODES = ["INVALID_ARGUMENT", "LIMIT_EXCEEDED", "UNKNOWN_VERSION"];
 
@@ -40,7 +42,7 @@ export class Heartbeats {
     this.#sendRequest = sendRequest;
     this.#onError = onError;
     this.#scheduleExpiry(leaseMs);
-    void this.#sendHeartbeats(leaseMs / 3);
+    void this.#sendHeartbeats(computeDelayMs(leaseMs));
   }
 
   stop(): void {
@@ -74,7 +76,7 @@ export class Heartbeats {
     let delayMs = firstDelayMs;
     while (await sleepUnlessAborted(Math.max(MIN_DELAY_MS, delayMs), this.#stopped.signal)) {
       try {
-        delayMs = (await this.sendHeartbeat()) / 3;
+        delayMs = computeDelayMs(await this.sendHeartbeat());
       } catch (error) {
         if (isLeaseLost(error)) {
           return this.#leaseLost.abort(error);
@@ -90,7 +92,10 @@ export class Heartbeats {
     clearTimeout(this.#expiry);
     if (leaseMs <= MAX_TIMER_MS && !this.#stopped.signal.aborted) {
       const expire = () => this.#leaseLost.abort(new Error("The lease has run out"));
-      this.#expiry = setTimeout(expire, leaseMs);
+      this.#expiry = setTimeout(
+        expire,
+        Math.max(leaseMs, computeDelayMs(leaseMs) + MIN_SILENCE_MS),
+      );
     }
   }
 }
@@ -105,6 +110,10 @@ export function isLeaseLost(error: unknown): boolean {
 /** Any error other than a PinlogError comes from encoding the handler's value. */
 export function isInvalidContent(error: unknown): boolean {
   return !(error instanceof PinlogError) || INVALID_CONTENT_CODES.includes(error.code);
+}
+
+function computeDelayMs(leaseMs: number): number {
+  return leaseMs / 3 || RETRY_DELAY_MS;
 }
 
 function sleepUnlessAborted(delayMs: number, signal: AbortSignal): Promise<boolean> {

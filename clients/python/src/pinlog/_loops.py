@@ -18,6 +18,8 @@ from ._types import Batch, Effect, Event
 _LOG = logging.getLogger("pinlog")
 _RETRY_DELAY_SECONDS = 1.0
 _MIN_HEARTBEAT_DELAY_SECONDS = 0.05
+# The lease of a parked workflow outlasts its time, so only an unanswered heartbeat ends one here.
+_MIN_SILENCE_SECONDS = 3.0
 _MAX_MESSAGE_LENGTH = 4000
 _INVALID_CONTENT_CODES = ("INVALID_ARGUMENT", "LIMIT_EXCEEDED", "UNKNOWN_VERSION")
 
@@ -175,14 +177,16 @@ class _Attempt:
         lease_seconds: float | None = self.effect["leaseMs"] / 1000
         while lease_seconds is not None:
             deadline = time.monotonic() + lease_seconds
-            if self.ended.wait(max(_MIN_HEARTBEAT_DELAY_SECONDS, lease_seconds / 3)):
+            delay_seconds = lease_seconds / 3 or _RETRY_DELAY_SECONDS
+            if self.ended.wait(max(_MIN_HEARTBEAT_DELAY_SECONDS, delay_seconds)):
                 return
             # A heartbeat's retries can outlast the lease, so another thread watches the deadline.
-            expiry = threading.Timer(deadline - time.monotonic(), self.context.lease_lost.set)
+            silence_seconds = max(_MIN_SILENCE_SECONDS, deadline - time.monotonic())
+            expiry = threading.Timer(silence_seconds, self.context.lease_lost.set)
             expiry.daemon = True
             expiry.start()
             try:
-                lease_seconds = self._renew_lease(min(lease_seconds / 3, _RETRY_DELAY_SECONDS))
+                lease_seconds = self._renew_lease(min(delay_seconds, _RETRY_DELAY_SECONDS))
             finally:
                 expiry.cancel()
 
