@@ -15,9 +15,15 @@ class RequestLevelsTest {
   /** The fields that were added after release 0.3.0 have numbers from this one. */
   private static final int FIRST_NEW_FIELD_NUMBER = 700;
 
-  /** An earlier node refuses an operation that it does not know. */
-  private static final Set<String> NEW_OPERATIONS =
-      Set.of("RolloutRequest.change_build", "RolloutRequest.stop_previous_release");
+  /**
+   * An earlier node refuses an operation that it does not know. It always skips the comparisons
+   * that skip_unreplayable names.
+   */
+  private static final Set<String> EXEMPT_FIELDS =
+      Set.of(
+          "DeployOptions.skip_unreplayable",
+          "RolloutRequest.change_build",
+          "RolloutRequest.stop_previous_release");
 
   @Test
   void everyNewOptionOfARolloutOrARetryHasALevel() {
@@ -46,7 +52,7 @@ class RequestLevelsTest {
         if (field.getJavaType() == FieldDescriptor.JavaType.MESSAGE && !field.isRepeated()) {
           checkFields(selector.andThen(parent -> parent.getFieldBuilder(field)), options);
         }
-      } else if (!NEW_OPERATIONS.contains(option)) {
+      } else if (!EXEMPT_FIELDS.contains(option)) {
         Request.Builder request = Request.newBuilder();
         setField(selector.apply(request), field);
         assertThat(RequestLevels.findRequirement(request.build()))
