@@ -216,20 +216,38 @@ public final class Forwarder {
 
   /** Does not block. The wait for a reply ends as {@code PENDING} once the request is cancelled. */
   public CompletableFuture<SignalResponse> startSignal(SignalRequest request) {
-    WorkflowClient client =
-        request.getWaitMs() > 0
-            ? new WorkflowClient(createWaitExecutor(findStreamType(request.getStreamId())))
-            : workflows;
-    return client
+    CompletableFuture<SignalResponse> result =
+        request.getWaitMs() > 0 ? sendWaitingSignal(request) : workflows.sendSignal(request);
+    return result.thenApply(
+        response -> {
+          budget.checkResponseFits(response.getSerializedSize());
+          return response;
+        });
+  }
+
+  /** The signal is applied before its wait, so a cancelled wait yields the step's response. */
+  private CompletableFuture<SignalResponse> sendWaitingSignal(SignalRequest request) {
+    RequestExecutor waiting = createWaitExecutor(findStreamType(request.getStreamId()));
+    CompletableFuture<SignalResponse> step = new CompletableFuture<>();
+    RequestExecutor recording =
+        call ->
+            call.hasAwait()
+                ? waiting.execute(call)
+                : executor
+                    .execute(call)
+                    .thenApply(
+                        response -> {
+                          step.complete(response.getWorkflow().getSignal());
+                          return response;
+                        });
+    return new WorkflowClient(recording)
         .sendSignal(
-            request.getWaitMs() > MAX_WAIT_MS
-                ? request.toBuilder().setWaitMs(MAX_WAIT_MS).build()
-                : request)
-        .thenApply(
-            response -> {
-              budget.checkResponseFits(response.getSerializedSize());
-              return response;
-            });
+            request.toBuilder().setWaitMs(Math.min(request.getWaitMs(), MAX_WAIT_MS)).build())
+        .exceptionallyCompose(
+            error ->
+                step.isDone() && getScope().getCancellation().isDone()
+                    ? step
+                    : CompletableFuture.failedFuture(error));
   }
 
   /**
