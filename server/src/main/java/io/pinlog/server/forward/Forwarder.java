@@ -95,6 +95,7 @@ public final class Forwarder {
 
   private static final int SEARCH_MATCH_BYTES = 1024;
   private static final Duration RESERVATION_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration LISTING_STALL_TIMEOUT = Duration.ofMillis(500);
 
   /** Leaves half of a grant's validity for its leases. */
   private static final Duration GRANT_RESERVATION_TIMEOUT =
@@ -312,9 +313,11 @@ public final class Forwarder {
     long matchCount =
         (long) Math.min(count, PartitionPages.MIN_WINDOW_SIZE) * limit
             + (long) count * PartitionPages.computeItemCount(limit, count);
-    reserveListing(
-        "searches of " + request.getStreamType(), (count + matchCount) * SEARCH_MATCH_BYTES);
-    return getSearchClient().searchWorkflows(request);
+    try (ListingExecutor listing =
+        openListing(
+            "searches of " + request.getStreamType(), (count + matchCount) * SEARCH_MATCH_BYTES)) {
+      return new SearchClient(listing).searchWorkflows(request);
+    }
   }
 
   /** The client has the rights of the caller. */
@@ -442,12 +445,18 @@ public final class Forwarder {
   public ProjectionView getProjection(GetProjectionRequest request) {
     String name = request.getName();
     StreamIds.validateName("projection", name);
-    ListRowsRequest page = request.getListRows();
-    if (request.hasListRows()) {
-      reserveListing("rows of " + name, Long.MAX_VALUE);
+    if (!request.hasListRows()) {
+      return readProjection(projections, request);
     }
-    ProjectionClient reader =
-        request.getAllowIncomplete() ? projections.allowIncomplete() : projections;
+    try (ListingExecutor listing = openListing("rows of " + name, Long.MAX_VALUE)) {
+      return readProjection(new ProjectionClient(listing), request);
+    }
+  }
+
+  private ProjectionView readProjection(ProjectionClient client, GetProjectionRequest request) {
+    String name = request.getName();
+    ListRowsRequest page = request.getListRows();
+    ProjectionClient reader = request.getAllowIncomplete() ? client.allowIncomplete() : client;
     return awaitResponse(
         switch (request.getSelectorCase()) {
           case KEY -> reader.getRow(name, request.getKey());
@@ -456,7 +465,7 @@ public final class Forwarder {
                   name,
                   page.hasAfterKey() ? page.getAfterKey() : null,
                   getListLimit(page.getMaxRowCount()));
-          case SELECTOR_NOT_SET -> projections.getStatus(name);
+          case SELECTOR_NOT_SET -> client.getStatus(name);
         });
   }
 
@@ -526,10 +535,11 @@ public final class Forwarder {
     return streamId.substring(0, Math.max(0, streamId.indexOf('/')));
   }
 
-  private void reserveListing(String key, long maxBytes) {
+  private ListingExecutor openListing(String key, long maxBytes) {
     long byteCount =
         Math.min(maxBytes, PartitionPages.computeWindowBytes(partitionCount.getAsInt()));
-    Futures.await(getScope().reserveMemory(key, byteCount, RESERVATION_TIMEOUT));
+    return new ListingExecutor(
+        executor, getScope(), key, byteCount, RESERVATION_TIMEOUT, LISTING_STALL_TIMEOUT);
   }
 
   /** A repair has changed its workflow, so a lack of memory costs only the state. */

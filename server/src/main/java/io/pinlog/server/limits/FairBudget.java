@@ -50,6 +50,21 @@ public final class FairBudget {
     return waiter.result().completeOnTimeout(false, timeout.toNanos(), TimeUnit.NANOSECONDS);
   }
 
+  /**
+   * Raises a reservation of {@code heldBytes} to {@code totalBytes}, ahead of the waiters. Returns
+   * false if the other reservations fill the budget, or those of {@code key} three quarters of it.
+   */
+  synchronized boolean tryExtendBytes(String key, long heldBytes, long totalBytes) {
+    long limitBytes = budget.getLimitBytes();
+    if (budget.getUsedBytes() - heldBytes >= limitBytes
+        || usedBytesByKey.getOrDefault(key, 0L) - heldBytes >= limitBytes / 4 * 3) {
+      return false;
+    }
+    budget.chargeBytes(totalBytes - heldBytes);
+    usedBytesByKey.merge(key, totalBytes - heldBytes, Long::sum);
+    return true;
+  }
+
   /** Returns whether the queue of {@code key} has lasted longer than a burst explains. */
   public synchronized boolean isCongested(String key) {
     SequencedSet<Waiter> waiters = waitersByKey.get(key);

@@ -68,9 +68,7 @@ public final class RequestScope implements AutoCloseable {
     return admission.thenAccept(
         isReserved -> {
           if (!isReserved || !tryKeepReservation(key, byteCount)) {
-            throw new PinlogException(
-                ErrorCode.OVERLOADED,
-                "The node cannot reserve %d bytes for %.200s".formatted(byteCount, key));
+            throw createOverloadException(key, byteCount);
           }
         });
   }
@@ -91,6 +89,25 @@ public final class RequestScope implements AutoCloseable {
       budgets.getReservations().releaseBytes(reservedKey, reservedBytes - maxBytes);
       reservedBytes = maxBytes;
     }
+  }
+
+  /**
+   * Raises the reservation to {@code byteCount}, for memory that is already allocated. Throws
+   * {@code OVERLOADED} if other requests leave no room.
+   */
+  public synchronized void extendReservation(long byteCount) {
+    if (closed || byteCount <= reservedBytes) {
+      return;
+    } else if (!budgets.getReservations().tryExtendBytes(reservedKey, reservedBytes, byteCount)) {
+      throw createOverloadException(reservedKey, byteCount);
+    }
+    reservedBytes = byteCount;
+  }
+
+  private static PinlogException createOverloadException(String key, long byteCount) {
+    return new PinlogException(
+        ErrorCode.OVERLOADED,
+        "The node cannot reserve %d bytes for %.200s".formatted(byteCount, key));
   }
 
   /** Must precede the changes of a request that may wait. Throws {@code OVERLOADED}. */
