@@ -324,6 +324,8 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [Polls leased effects that no poller got](bugs/dropped-response-loses-leases.md)
 - [Valid requests exhausted the store's heap](bugs/requests-exhaust-store-heap.md)
 - [Waits stopped an idle node](bugs/waits-stop-idle-node.md)
+- [Waiting searches got other applications' requests refused](bugs/waiting-listings-hold-reservations.md)
+- [A cancelled wait for a reply reported CONFLICT](bugs/cancelled-wait-reports-conflict.md)
 - [Large reads delayed another application's large signal](bugs/large-reads-fill-the-queue.md)
 - [Queries of a recursive view took gigabytes of native memory](bugs/large-stacks-exhaust-memory.md)
 - [One large state refused a rollback and every takeover](bugs/large-state-blocks-rollback.md)

@@ -12,6 +12,7 @@
 - [Idle connections stopped every node](../bugs/connections-exhaust-descriptors.md)
 - [Valid requests exhausted the store's heap](../bugs/requests-exhaust-store-heap.md)
 - [Waits stopped an idle node](../bugs/waits-stop-idle-node.md)
+- [Waiting searches got other applications' requests refused](../bugs/waiting-listings-hold-reservations.md)
 - [Polls leased effects that no poller got](../bugs/dropped-response-loses-leases.md)
 - [Large reads delayed another application's large signal](../bugs/large-reads-fill-the-queue.md)
 - [Queries of a recursive view took gigabytes of native memory](../bugs/large-stacks-exhaust-memory.md)
