@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.ClassNode;
@@ -129,10 +130,14 @@ final class IdentityHashes {
 
   /** Returns the classes in the type arguments of a JDK container field, nested ones included. */
   static List<Type> listTypeArguments(FieldNode field) {
-    return field.signature == null || !field.signature.startsWith("Ljava/util/")
+    return listTypeArguments(field.signature);
+  }
+
+  static List<Type> listTypeArguments(@Nullable String signature) {
+    return signature == null || !signature.startsWith("Ljava/util/")
         ? List.of()
         : CLASS_IN_SIGNATURE
-            .matcher(field.signature)
+            .matcher(signature)
             .results()
             .skip(1)
             .map(match -> Type.getObjectType(match.group(1)))

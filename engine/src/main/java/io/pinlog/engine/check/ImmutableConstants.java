@@ -12,6 +12,7 @@ import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -31,6 +32,9 @@ final class ImmutableConstants {
   private static final Pattern READ_ONLY_COPY =
       Pattern.compile(
           "java/util/((List|Set|Map)\\.copyOf|Collections\\.unmodifiable\\w+|stream/Stream\\.toList)\\(");
+
+  /** An array, a type variable or a wildcard without an upper bound, in a signature. */
+  private static final Pattern UNKNOWN_ARGUMENT = Pattern.compile("[\\[*-]|[<;+]T");
 
   private record Assignment(MethodBody method, MethodFlow flow, AbstractInsnNode instruction) {}
 
@@ -66,11 +70,7 @@ final class ImmutableConstants {
         || isValueType(Type.getType(field.desc), new HashSet<>())) {
       return true;
     }
-    List<Type> elementTypes = IdentityHashes.listTypeArguments(field);
-    boolean hasValueElements =
-        !elementTypes.isEmpty()
-            && !field.signature.contains("[")
-            && elementTypes.stream().allMatch(type -> isValueType(type, new HashSet<>()));
+    boolean hasValueElements = hasValueElements(Type.getType(field.desc), field.signature);
     List<Assignment> assignments = assignmentsByField.getOrDefault(field, List.of());
     return !assignments.isEmpty()
         && assignments.stream()
@@ -81,6 +81,18 @@ final class ImmutableConstants {
                             source ->
                                 (hasValueElements && isCall(source, READ_ONLY_COPY))
                                     || createsImmutable(assignment, source, visited)));
+  }
+
+  /** Returns whether {@code type} is an array or a JDK container of immutable elements. */
+  boolean hasValueElements(Type type, @Nullable String signature) {
+    if (type.getSort() == Type.ARRAY) {
+      return type.getDimensions() == 1 && isValueType(type.getElementType(), new HashSet<>());
+    }
+    List<Type> elementTypes = IdentityHashes.listTypeArguments(signature);
+    return signature != null
+        && !elementTypes.isEmpty()
+        && !UNKNOWN_ARGUMENT.matcher(signature).find()
+        && elementTypes.stream().allMatch(element -> isValueType(element, new HashSet<>()));
   }
 
   private boolean createsImmutable(

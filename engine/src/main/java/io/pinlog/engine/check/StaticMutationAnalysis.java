@@ -19,6 +19,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
@@ -44,6 +45,10 @@ final class StaticMutationAnalysis {
   private static final Pattern CONTAINER_CLASS =
       Pattern.compile(
           "java/lang/Iterable|java/util/(concurrent/|stream/)?\\w*(Collections?|List|Set|Map|Queue|Deque|Vector|Stack|Hashtable|Iterator|Map\\$Entry|Optional|Stream|Objects|Arrays)");
+
+  /** A container calls such an argument, and does not store it as an element. */
+  private static final Pattern FUNCTION_DESCRIPTOR =
+      Pattern.compile("Ljava/util/(Comparator|function/\\w+);");
 
   /** What a method of a JDK container does with the objects that it receives. */
   private enum Operation {
@@ -196,6 +201,28 @@ final class StaticMutationAnalysis {
 
   private Summary getSummary(AbstractInsnNode call) {
     return summaries.getOrDefault(findCallee(call), EMPTY_SUMMARY);
+  }
+
+  /** Returns whether the declared type of {@code origin} shows that no step can change it. */
+  private boolean isUnchangeable(Origin origin) {
+    if (origin.source() instanceof FieldInsnNode access) {
+      FieldNode field = hierarchy.resolveField(access);
+      return FUNCTION_DESCRIPTOR.matcher(access.desc).matches()
+          || (origin.isElement()
+              && field != null
+              && constants.hasValueElements(Type.getType(field.desc), field.signature));
+    }
+    MethodBody callee =
+        origin.isElement() && origin.source() instanceof MethodInsnNode
+            ? findCallee(origin.source())
+            : null;
+    if (callee == null) {
+      return false;
+    }
+    String signature = callee.node().signature;
+    return constants.hasValueElements(
+        Type.getReturnType(callee.node().desc),
+        signature == null ? null : signature.substring(signature.indexOf(')') + 1));
   }
 
   private Operation classifyCall(AbstractInsnNode instruction) {
@@ -373,7 +400,7 @@ final class StaticMutationAnalysis {
       Set<Origin> origins = new LinkedHashSet<>();
       while (!pending.isEmpty()) {
         Origin origin = pending.remove();
-        if (origins.add(origin)) {
+        if (!isUnchangeable(origin) && origins.add(origin)) {
           addStoredValues(origin, use, pending);
           if (origin.source().equals(origin.position())) {
             pending.addAll(listPredecessors(origin.source(), origin.isElement()));
@@ -432,7 +459,13 @@ final class StaticMutationAnalysis {
           origins.addAll(getArgument(call, 0, true));
           origins.addAll(getOperand(call, 0, isElement));
         }
-        case VIEW -> origins.addAll(getArgument(call, 0, isElement));
+        case VIEW -> {
+          origins.addAll(getArgument(call, 0, isElement));
+          if (isElement && ((MethodInsnNode) call).name.equals("entrySet")) {
+            // An entry is a part of its map, whatever the types of its key and value.
+            origins.addAll(getArgument(call, 0, false));
+          }
+        }
         case CHOICE -> {
           origins.addAll(getArgument(call, 0, isElement));
           origins.addAll(getOperand(call, 0, isElement));
@@ -441,6 +474,9 @@ final class StaticMutationAnalysis {
         case FACTORY -> {
           for (int index = 0; isElement && index < MethodFlow.countArguments(call); index++) {
             origins.addAll(getArgument(call, index, true));
+            if (!((MethodInsnNode) call).desc.startsWith("([")) {
+              origins.addAll(getArgument(call, index, false));
+            }
           }
         }
         case BULK_INSERTION, ITERATION, OTHER -> {}

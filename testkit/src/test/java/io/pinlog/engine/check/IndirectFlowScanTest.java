@@ -44,6 +44,10 @@ class IndirectFlowScanTest {
         static final List<String> NAMES = List.of("CMR");
         static final Map<String, List<String>> LISTS = Map.of("a", new ArrayList<>());
         static final Map<String, Integer> FEES = Map.of("fuel", 5, "toll", 3);
+        static final Map<String, Integer> LIMITS = new TreeMap<>(FEES);
+        static final String[] KINDS = {"CMR"};
+        static final Comparator<String> BY_LENGTH = Comparator.comparing(String::length);
+        static final Cart FULL_CART = new Cart(DEFAULTS);
         static final Rule RULE = new Rule();
         static final List<Rule> RULES = List.of(new Rule());
         static final Cart EMPTY_CART = new Cart(List.of());
@@ -87,6 +91,14 @@ class IndirectFlowScanTest {
           true  | DEFAULTS.subList(0, 1).clear();
           true  | EMPTY_BASKET.items().add(name);
           true  | GRID[0][0]++;
+          true  | for (var entry : LIMITS.entrySet()) entry.setValue(1);
+          true  | new ArrayList<>(LIMITS.entrySet()).get(0).setValue(1);
+          true  | Optional.of(DEFAULTS).get().add(name);
+          false | claim.fees.putAll(LIMITS); for (var entry : claim.fees.entrySet()) entry.setValue(1);
+          false | claim.byKind.put(name, new ArrayList<>(DEFAULTS)); claim.byKind.get(name).add(name);
+          false | claim.byKind.put(name, new ArrayList<>(Arrays.asList(KINDS))); claim.byKind.get(name).add(name);
+          false | claim.byKind.put(name, new ArrayList<>(FULL_CART.items())); claim.byKind.get(name).add(name);
+          false | new TreeMap<String, List<String>>(BY_LENGTH).computeIfAbsent(name, key -> new ArrayList<>()).add(name);
           false | claim.documents.add(name);
           false | claim.documents.add(name); claim.documents = DEFAULTS;
           false | if (name.isEmpty()) claim.documents = DEFAULTS; else claim.addDocument(name);
