@@ -19,7 +19,14 @@ A field's type is only `Map`, so the kind must be stored in snapshots, and in th
 The scan's analysis would have become part of a frozen version. A marker member would have reached queries, projectors, migration diffs and version 1, each of which
 would have to remove it, and a chunk caches only one text. Every JSON reader ignores a space. The cost is that a state which passes through a `JsonValue` loses the kind.
 
-Handlers and converters serve both versions, so their codecs are those of version 2, and fall back to a tree for an array with equal elements.
+Handlers and converters serve both versions. Giving them version 2's codecs was a mistake: a model tester showed that the upgrade alone then
+changed an unchanged handler's refund from one parcel to three. A handler now has the codecs of its task's stream, and a converter those of its receiver.
+
+Each version writes arrays that the other refuses, so a signal between them stayed pending, and a timer from before a migration parked its workflow.
+Version 1 cannot get a new replay rule, so the live step merges equal texts, as a sender on version 1 would, and stores the result as the delivered payload.
+Version 2 reads equal elements into a tree, because a merge would have to guess which to keep. Clients' payloads remain strict.
+A migration that returns version 1's tree of decimals is refused: the tree does not record whether it replaced a `HashMap` or a `TreeMap`.
+
 Projectors keep version 1, because their rows name no engine version; they fall back to a hash table for an array that repeats a text.
 
 ## Cost

@@ -6,6 +6,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.engine.json.Codecs;
 import io.pinlog.engine.json.PayloadCodec;
 import io.pinlog.engine.loading.UserCode;
 import io.pinlog.engine.schema.ConversionRoutes;
@@ -48,24 +49,30 @@ final class Conversion {
 
   private record ConverterKey(boolean isUpcaster, Payload schema) {}
 
-  private record BoundConverter(WorkflowDefinition owner, Converter converter) {}
+  private record BoundConverter(Codecs codecs, Converter converter) {}
 
   private final String streamType;
   private final EventConverter.Environment environment;
+  private final int engineVersion;
   private final ConversionRoutes routes;
   private final Consumer<Class<?>> sourceCheck;
   private final Map<ConverterKey, BoundConverter> converters = new HashMap<>();
   private boolean hasDowncast;
 
-  /** {@code sourceCheck} gets the parameter class of each converter before that runs. */
+  /**
+   * The converters get the sets of {@code engineVersion}, which is the receiver's. {@code
+   * sourceCheck} gets the parameter class of each converter before that runs.
+   */
   Conversion(
       String streamType,
       EventConverter.Environment environment,
+      int engineVersion,
       Function<Payload, Access> receiver,
       boolean allowsLists,
       Consumer<Class<?>> sourceCheck) {
     this.streamType = streamType;
     this.environment = environment;
+    this.engineVersion = engineVersion;
     this.sourceCheck = sourceCheck;
     routes =
         new ConversionRoutes(
@@ -200,12 +207,12 @@ final class Conversion {
     sourceCheck.accept(sourceClass);
     return callLogic(
         () -> {
-          Object source = event.decodeValue(bound.owner().getCodecs().getEventCodec(sourceClass));
+          Object source = event.decodeValue(bound.codecs().getEventCodec(sourceClass));
           Object converted = bound.converter().convertValue(source);
           List<Event> results = new ArrayList<>();
           for (Object value : converted instanceof List<?> list ? list : List.of(converted)) {
             requireNonNull(value, "An upcaster returned a null element");
-            PayloadCodec codec = bound.owner().getCodecs().getEventCodec(value.getClass());
+            PayloadCodec codec = bound.codecs().getEventCodec(value.getClass());
             Payload schema =
                 Payload.newBuilder()
                     .setType(codec.name())
@@ -224,7 +231,9 @@ final class Conversion {
         .flatMap(
             workflow ->
                 workflow.findConverter(key.isUpcaster(), key.schema()).stream()
-                    .map(converter -> new BoundConverter(workflow, converter)))
+                    .map(
+                        converter ->
+                            new BoundConverter(release.getLenientCodecs(engineVersion), converter)))
         .findFirst()
         .orElseThrow();
   }

@@ -1,5 +1,6 @@
 package io.pinlog.engine;
 
+import io.pinlog.api.EngineVersions;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LogicManifest;
@@ -76,9 +77,13 @@ public final class EventConverter {
     }
     boolean isFourthLevel = environment.isFourthLevel();
     List<LogicManifest> manifests = readers.stream().map(WorkflowDefinition::getManifest).toList();
-    Conversion conversion = createAdmission(input, ConversionRoutes.describeEachReader(manifests));
+    int engineVersion = readers.get(0).getPin().getEngineVersion();
+    Conversion conversion =
+        createAdmission(input, engineVersion, ConversionRoutes.describeEachReader(manifests));
     if (!conversion.hasRoute(input.getPayload())) {
-      conversion = createAdmission(input, ConversionRoutes.describeLogic(manifests, isFourthLevel));
+      conversion =
+          createAdmission(
+              input, engineVersion, ConversionRoutes.describeLogic(manifests, isFourthLevel));
     }
     Optional<List<Payload>> events =
         conversion
@@ -95,10 +100,12 @@ public final class EventConverter {
         .build();
   }
 
-  private Conversion createAdmission(StreamRecord input, Function<Payload, Access> receiver) {
+  private Conversion createAdmission(
+      StreamRecord input, int engineVersion, Function<Payload, Access> receiver) {
     return new Conversion(
         streamType,
         environment,
+        engineVersion,
         receiver,
         /* allowsLists= */ environment.isFourthLevel(),
         sourceClass -> {
@@ -121,7 +128,9 @@ public final class EventConverter {
     Optional<List<Payload>> ownEvents =
         reader.canReadPayload(original)
             ? Optional.of(List.of(original))
-            : createConversion(ConversionRoutes.describeEachReader(List.of(reader.getManifest())))
+            : createConversion(
+                    reader.getPin().getEngineVersion(),
+                    ConversionRoutes.describeEachReader(List.of(reader.getManifest())))
                 .convertPayload(original, /* allowsDowncasts= */ true);
     if (ownEvents.isEmpty()) {
       throw Conversion.createForbiddenRouteException(original, upcastSource.get());
@@ -152,7 +161,9 @@ public final class EventConverter {
     List<Payload> readable =
         target.canReadPayload(payload)
             ? List.of(payload)
-            : createConversion(ConversionRoutes.describeLogic(List.of(target.getManifest()), true))
+            : createConversion(
+                    target.getPin().getEngineVersion(),
+                    ConversionRoutes.describeLogic(List.of(target.getManifest()), true))
                 .convertPayload(payload, /* allowsDowncasts= */ false)
                 .orElse(List.of(payload));
     List<Payload> events = new ArrayList<>();
@@ -182,19 +193,22 @@ public final class EventConverter {
     }
     List<Payload> events = environment.runLogic(() -> writer.upcastInput(record));
     if (record.hasDeliveredPayload()) {
-      events = splitOriginal(record, events, isConsumed);
+      events = splitOriginal(record, writer, events, isConsumed);
     }
     return events.subList(0, record.getCompletion().getAppliedEventCount());
   }
 
   private List<Payload> splitOriginal(
-      StreamRecord record, List<Payload> events, Predicate<Payload> isConsumed) {
+      StreamRecord record,
+      WorkflowDefinition writer,
+      List<Payload> events,
+      Predicate<Payload> isConsumed) {
     List<String> names = events.stream().map(Payload::getType).toList();
     // The downcasters of a delivered batch ran on single events, and may have renamed them.
     boolean mayBeRenamed = DeliveredEvents.isBatch(record);
     Payload original = record.getPayload();
     Optional<List<Payload>> parts =
-        createConversion(schema -> Access.NONE)
+        createConversion(writer.getPin().getEngineVersion(), schema -> Access.NONE)
             .splitPayload(
                 original,
                 Set.copyOf(names),
@@ -214,7 +228,8 @@ public final class EventConverter {
 
   /** Returns false only if the projector consumes none of what {@code event} can convert to. */
   public boolean mayConsumeEvent(ProjectionDefinition projector, Payload event) {
-    return createConversion(projector::getAccess).mayConvertTo(event, projector::consumesName);
+    return createConversion(EngineVersions.FIRST_VERSION, projector::getAccess)
+        .mayConvertTo(event, projector::consumesName);
   }
 
   /**
@@ -226,7 +241,7 @@ public final class EventConverter {
     if (projector.canReadPayload(payload)) {
       return List.of(payload);
     }
-    Conversion conversion = createConversion(projector::getAccess);
+    Conversion conversion = createConversion(EngineVersions.FIRST_VERSION, projector::getAccess);
     Predicate<Payload> isIgnored =
         event -> !conversion.mayConvertTo(event, projector::consumesName);
     boolean isOriginalIgnored = isIgnored.test(payload);
@@ -266,8 +281,13 @@ public final class EventConverter {
             .formatted(payload.getType(), payload.getSchemaVersion()));
   }
 
-  private Conversion createConversion(Function<Payload, Access> receiver) {
+  private Conversion createConversion(int engineVersion, Function<Payload, Access> receiver) {
     return new Conversion(
-        streamType, environment, receiver, /* allowsLists= */ true, sourceClass -> {});
+        streamType,
+        environment,
+        engineVersion,
+        receiver,
+        /* allowsLists= */ true,
+        sourceClass -> {});
   }
 }

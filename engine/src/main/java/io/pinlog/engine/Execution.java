@@ -120,8 +120,23 @@ final class Execution implements Tasks.Listener {
                   input.getTaskId()));
     }
     StreamRecord.Builder record = input.toBuilder().clearDecisions();
-    for (Decision decision : runLogic(input, true)) {
-      record.addDecisions(decision);
+    try {
+      record.addAllDecisions(runLogic(input, true));
+    } catch (PinlogException e) {
+      // A decoding error precedes each change of the state.
+      if (pin.getEngineVersion() != EngineVersions.FIRST_VERSION
+          || !mayCrossEngineVersions(input, e)) {
+        throw e;
+      }
+      List<Payload> payloads = DeliveredEvents.listPayloads(input);
+      List<Payload> merged =
+          payloads.stream().map(requireDefinition(definition, pin)::mergeRepeatedElements).toList();
+      if (merged.equals(payloads)) {
+        throw e;
+      }
+      // The record stores the merged sets, so engine version 1 replays it without a new rule.
+      return executeInput(
+          input.toBuilder().setDeliveredPayload(DeliveredEvents.encodeEvents(merged)).build());
     }
     if (completion == null) {
       record.clearCompletion();
@@ -341,7 +356,20 @@ final class Execution implements Tasks.Listener {
     List<Object> events = new ArrayList<>(1);
     for (Payload payload : DeliveredEvents.listPayloads(record)) {
       PayloadCodec codec = workflow.getEventReader().getCodec(payload);
-      workflow.getEventReader().readPayload(codec, payload, events);
+      try {
+        workflow.getEventReader().readPayload(codec, payload, events);
+      } catch (PinlogException e) {
+        if (pin.getEngineVersion() == EngineVersions.FIRST_VERSION
+            || !mayCrossEngineVersions(record, e)) {
+          throw e;
+        }
+        // Engine version 1 may have written a set with equal elements. The logic receives them all.
+        events.addAll(
+            workflow
+                .getLenientVariant(pin.getEngineVersion())
+                .getEventReader()
+                .readPayload(payload));
+      }
       if (isNewSignal) {
         WorkflowDefinition.checkSignalClass(codec.type(), record);
       }
@@ -353,6 +381,15 @@ final class Execution implements Tasks.Listener {
       }
     }
     return events;
+  }
+
+  /** Returns whether {@code error} is the decoding error of a payload that no client has sent. */
+  private static boolean mayCrossEngineVersions(StreamRecord input, PinlogException error) {
+    return error.getCode() == ErrorCode.INVALID_ARGUMENT
+        && error.getCause() instanceof JsonException
+        && (input.hasDeliveryId()
+            || (input.getKind() != RecordKind.SIGNAL
+                && input.getKind() != RecordKind.CANCEL_REQUESTED));
   }
 
   private List<Decision> applyImport(StreamRecord record) throws ReflectiveOperationException {

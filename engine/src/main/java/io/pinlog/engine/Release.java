@@ -38,10 +38,15 @@ public final class Release implements AutoCloseable {
   private final ReleaseArchive archive;
 
   /** For handlers and converters, which receive the payloads of every engine version. */
-  private final Codecs codecs = Codecs.createLenient(EngineVersions.LATEST_VERSION);
+  private final List<Codecs> lenientCodecs =
+      List.of(
+          Codecs.createLenient(EngineVersions.FIRST_VERSION),
+          Codecs.createLenient(EngineVersions.SECOND_VERSION));
+
+  private final Codecs codecs = getLenientCodecs(EngineVersions.LATEST_VERSION);
 
   /** Stored rows name no engine version, so projectors keep the collections of the first. */
-  private final Codecs projectionCodecs = Codecs.createLenient(EngineVersions.FIRST_VERSION);
+  private final Codecs projectionCodecs = getLenientCodecs(EngineVersions.FIRST_VERSION);
 
   private final List<Codecs> stepCodecs =
       List.of(new Codecs(EngineVersions.FIRST_VERSION), new Codecs(EngineVersions.SECOND_VERSION));
@@ -162,6 +167,11 @@ public final class Release implements AutoCloseable {
     return candidates.iterator().next();
   }
 
+  /** The result also reads the sets that only another engine version can hold. */
+  Codecs getLenientCodecs(int engineVersion) {
+    return lenientCodecs.get(engineVersion - EngineVersions.FIRST_VERSION);
+  }
+
   Codecs getStepCodecs(int engineVersion) {
     return stepCodecs.get(engineVersion - EngineVersions.FIRST_VERSION);
   }
@@ -208,6 +218,14 @@ public final class Release implements AutoCloseable {
 
   public Optional<EffectDefinition> findEffect(String name) {
     return Optional.ofNullable(effects.get(name));
+  }
+
+  /** Finds a handler whose requests and results have the sets of {@code engineVersion}. */
+  public Optional<EffectDefinition> findEffect(String name, int engineVersion) {
+    return findEffect(name)
+        .map(
+            effect ->
+                effect.getVariant(getLenientCodecs(engineVersion), getStepCodecs(engineVersion)));
   }
 
   public Optional<ProjectionDefinition> findProjection(String name) {

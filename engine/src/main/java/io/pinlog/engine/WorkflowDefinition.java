@@ -138,6 +138,11 @@ public final class WorkflowDefinition {
     return getVariant(release.getStepCodecs(engineVersion));
   }
 
+  /** Returns a variant that also reads the sets that only another engine version can hold. */
+  public WorkflowDefinition getLenientVariant(int engineVersion) {
+    return getVariant(release.getLenientCodecs(engineVersion));
+  }
+
   WorkflowDefinition getVariant(Codecs variantCodecs) {
     WorkflowDefinition variant = variants.get(variantCodecs);
     return variant != null
@@ -216,6 +221,21 @@ public final class WorkflowDefinition {
   public List<Payload> upcastPayload(Payload payload) {
     return UserCode.callLogic(
         () -> eventReader.readPayload(payload).stream().map(codecs::encodeEvent).toList());
+  }
+
+  /**
+   * Merges the elements of a set that have equal JSON, as a sender on engine version 1 does.
+   * Returns {@code payload} if this version decodes it, and throws if it has another fault.
+   */
+  Payload mergeRepeatedElements(Payload payload) {
+    PayloadCodec codec = eventReader.getCodec(payload);
+    try {
+      codec.decodePayload(payload);
+      return payload;
+    } catch (PinlogException e) {
+      Codecs lenientCodecs = release.getLenientCodecs(pin.getEngineVersion());
+      return codec.encodePayload(lenientCodecs.getEventCodec(codec.type()).decodePayload(payload));
+    }
   }
 
   /** Returns whether the payloads that {@code record} delivers are known. */

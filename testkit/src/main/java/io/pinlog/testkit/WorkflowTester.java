@@ -82,7 +82,7 @@ import org.jspecify.annotations.Nullable;
 public final class WorkflowTester implements AutoCloseable {
   public static final Instant START_TIME = Instant.parse("2030-01-01T00:00:00Z");
 
-  private final Codecs codecs = Codecs.createLenient(EngineVersions.LATEST_VERSION);
+  private Codecs codecs = Codecs.createLenient(EngineVersions.LATEST_VERSION);
 
   /** The current release is first. */
   private final Deque<Release> releases = new ArrayDeque<>();
@@ -123,6 +123,7 @@ public final class WorkflowTester implements AutoCloseable {
               .formatted(EngineVersions.LATEST_VERSION, engineVersion));
     }
     this.engineVersion = engineVersion;
+    codecs = Codecs.createLenient(engineVersion);
   }
 
   /** Makes {@code release} current. Existing workflows stay on the release that they run on. */
@@ -599,9 +600,14 @@ public final class WorkflowTester implements AutoCloseable {
     /** The current release supplies the handler, or else the stream's own. */
     @Override
     public Optional<EffectDefinition> findEffect(Task task) {
-      return Stream.of(
-              releases.getFirst(), getInstance(task.getStreamId()).getDefinition().getRelease())
-          .flatMap(release -> release.findEffect(task.getDecision().getName()).stream())
+      WorkflowInstance instance = getInstance(task.getStreamId());
+      return Stream.of(releases.getFirst(), instance.getDefinition().getRelease())
+          .flatMap(
+              release ->
+                  release
+                      .findEffect(
+                          task.getDecision().getName(), instance.getPin().getEngineVersion())
+                      .stream())
           .filter(effect -> effect.canReadRequest(task.getDecision().getPayload()))
           .findFirst();
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.pinlog.api.EngineVersions;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.engine.EventConverter;
 import io.pinlog.engine.Inputs;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.StepResult;
@@ -417,6 +418,119 @@ class CollectionSemanticsTest {
       assertThat(tester.readProjection("counts", ParcelCount.class).values())
           .containsExactly(new ParcelCount(2));
     }
+  }
+
+  private static final String PARCEL_SOURCE =
+      """
+      import io.pinlog.sdk.*;
+      import java.util.*;
+      class Parcel { int weight; }
+      record Leg(int cents, int id) {
+        public final boolean equals(Object other) { return other instanceof Leg leg && leg.id == id; }
+        public final int hashCode() { return id; }
+      }
+      sealed interface Event {}
+      record Loaded(Set<Parcel> parcels, Set<Leg> legs) implements Event {}
+      record Checked(Set<Parcel> parcels) implements Event {}
+      record Counted(int count) implements Event {}
+      record Inspected(Set<Parcel> parcels) {}
+      record Count(int count) {}
+      @Workflow(type = "sample", version = 1, startsOn = Event.class)
+      class Sample implements Logic<Count, Event> {
+        public Count applyEvent(Count state, Event event, Context context) {
+          if (event instanceof Loaded loaded) return new Count(loaded.parcels().size() + loaded.legs().size());
+          if (event instanceof Counted counted) return new Count(counted.count());
+          context.scheduleEffect("check", event);
+          return new Count(-1);
+        }
+        static Counted countMatches(Set<Parcel> parcels) { return new Counted(parcels.contains(new Parcel()) ? 1 : 0); }
+        // CONVERTER
+      }
+      @Effect(type = "sample", name = "check")
+      class Checker implements EffectHandler<Checked, Counted> {
+        public Counted runEffect(Checked checked, EffectContext context) { return Sample.countMatches(checked.parcels()); }
+        public Counted createFailureEvent(Checked checked, String message) { return new Counted(-2); }
+      }
+      """;
+
+  @ParameterizedTest
+  @CsvSource({"1, 1", "2, 0"})
+  void handlersAndConvertersHaveTheSetsOfTheirStream(int engineVersion, int matchCount) {
+    String data = "{'parcels':[{'weight':0}]}";
+    Release release = EngineTest.compileRelease(PARCEL_SOURCE);
+    try (WorkflowTester tester = WorkflowTester.fromRelease(release)) {
+      tester.setEngineVersion(engineVersion);
+      tester.sendSignal(STREAM, Ledgers.createPayload("Checked", 1, data));
+      tester.runDueTasks();
+
+      assertThat(tester.getState(STREAM, ParcelCount.class).count()).isEqualTo(matchCount);
+    }
+    Release converterRelease =
+        EngineTest.compileRelease(
+            PARCEL_SOURCE.replace(
+                "// CONVERTER",
+                "@Upcaster static Counted upcastEvent(Inspected old) { return countMatches(old.parcels()); }"));
+    StreamRecord converted =
+        EventConverter.fromReleases("sample", List.of(converterRelease))
+            .convertInput(
+                Inputs.createSignal("request", Ledgers.createPayload("Inspected", 1, data), 0),
+                List.of(release.getWorkflow("sample", 1).getVariant(engineVersion)));
+
+    assertThat(converted.getDeliveredPayload())
+        .isEqualTo(Ledgers.createPayload("Counted", 1, "{'count':%d}".formatted(matchCount)));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          1 | {'legs':[],'parcels':[{'weight':5},{'weight':5}]}             | 1
+          2 | {'legs':[{'cents':1,'id':1},{'cents':2,'id':1}],'parcels':[]} | 2
+          """)
+  void workflowReceivesTheSetOfAnotherEngineVersion(int engineVersion, String data, int count) {
+    Release release = EngineTest.compileRelease(PARCEL_SOURCE);
+    WorkflowInstance empty =
+        release.getWorkflow("sample", 1).getVariant(engineVersion).createInstance(STREAM);
+    StreamRecord signal =
+        Inputs.createSignal("request", Ledgers.createPayload("Loaded", 1, data), 0);
+    assertThat(empty.executeInput(signal))
+        .as("a client's signal")
+        .isInstanceOf(StepResult.Refused.class);
+
+    StreamRecord.Builder delivery = signal.toBuilder();
+    delivery.getDeliveryIdBuilder();
+    StepResult.Accepted step = empty.executeInput(delivery.build()).requireAccepted();
+
+    assertThat(step.record().getPayload()).isEqualTo(signal.getPayload());
+    assertThat(step.instance().encodeState().getData().toStringUtf8())
+        .isEqualTo("{\"count\":%d}".formatted(count));
+    assertThat(
+            replayRecords(release, WorkflowInstance.createEmpty(STREAM), List.of(step.record()))
+                .createSnapshot())
+        .isEqualTo(step.instance().createSnapshot());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "Map<BigDecimal, Integer> items = new TreeMap<>();",
+        "Set<BigDecimal> items = new TreeSet<>();"
+      })
+  void migrationMustCopyACollectionOfDecimals(String field) {
+    Release release = compileRelease(field, "");
+    WorkflowInstance instance =
+        runStep(release.getWorkflow("sample", 1).getVariant(1).createInstance(STREAM), 1, 1)
+            .requireAccepted()
+            .instance();
+
+    assertThat(instance.migrateTo(release.getWorkflow("sample", 2), "migration", 0))
+        .isInstanceOfSatisfying(
+            StepResult.Refused.class,
+            refused ->
+                assertThat(refused.failure().getMessage()).contains("the migration must copy"));
   }
 
   record ParcelCount(int count) {}

@@ -4,6 +4,7 @@ import static io.pinlog.client.Futures.await;
 import static java.util.Objects.requireNonNull;
 
 import io.pinlog.api.Deployments;
+import io.pinlog.api.EngineVersions;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.Deployment;
@@ -183,7 +184,8 @@ final class UpcastExtension implements WorkerExtension {
     WorkflowDefinition target =
         context
             .getRelease(assignment.getRelease())
-            .getWorkflow(streamType, assignment.getLogicVersion());
+            .getWorkflow(streamType, assignment.getLogicVersion())
+            .getLenientVariant(EngineVersions.getVersion(assignment));
     RecordConverter converter = new RecordConverter(context, deployment, streamType);
     return change -> converter.upcastInputs(change, target);
   }

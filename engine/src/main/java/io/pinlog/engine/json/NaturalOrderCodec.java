@@ -22,8 +22,10 @@ import org.jspecify.annotations.Nullable;
 final class NaturalOrderCodec extends Codec {
   private final Codec canonical;
   private final Codec natural;
+  private final boolean hasDecimalKeys;
 
-  NaturalOrderCodec(Codec canonical, Codec natural) {
+  NaturalOrderCodec(Codec canonical, Codec natural, boolean hasDecimalKeys) {
+    this.hasDecimalKeys = hasDecimalKeys;
     this.canonical = canonical;
     this.natural = natural;
   }
@@ -56,6 +58,12 @@ final class NaturalOrderCodec extends Codec {
     return comparator == null || (comparator instanceof KeyOrder order && order.isNatural());
   }
 
+  /** Such a tree has replaced a hash table or a tree, and does not record which. */
+  private static boolean isFirstVersionTree(@Nullable Object value) {
+    return (value instanceof SortedMap<?, ?> map && map.comparator() instanceof ValueOrder)
+        || (value instanceof SortedSet<?> set && set.comparator() instanceof ValueOrder);
+  }
+
   private Codec selectCodec(@Nullable Object value) {
     return hasNaturalOrder(value) ? natural : canonical;
   }
@@ -67,6 +75,10 @@ final class NaturalOrderCodec extends Codec {
 
   @Override
   void writeValue(@Nullable Object value, JsonWriter writer) {
+    if (hasDecimalKeys && isFirstVersionTree(value)) {
+      throw new JsonException(
+          "expected a TreeMap or TreeSet, in which 2.5 and 2.50 are one key, or a HashMap or HashSet, in which they are two; found a collection of engine version 1, which the migration must copy into one of those");
+    }
     if (hasNaturalOrder(value)) {
       writer.writeLeadingSpace();
     }

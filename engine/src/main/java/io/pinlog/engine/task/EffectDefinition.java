@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -43,10 +44,16 @@ public final class EffectDefinition {
   private static final double MIN_ATTEMPTS_PER_SECOND = 0.001;
 
   private final Codecs codecs;
+  private final Codecs resultEncoder;
   private final Effect policy;
   private final Constructor<?> constructor;
   private final PayloadReader requestReader;
   private final List<PayloadCodec> resultCodecs;
+
+  /** The definition that holds the one open handler of all variants. */
+  private final EffectDefinition owner;
+
+  private final Map<Integer, EffectDefinition> variantsByEngineVersion = new ConcurrentHashMap<>();
 
   /** Guards {@link #handler}. Waiting for it must end when an attempt times out. */
   private final ReentrantLock lock = new ReentrantLock();
@@ -55,7 +62,18 @@ public final class EffectDefinition {
   private volatile boolean hasOpened;
 
   public EffectDefinition(Codecs codecs, Class<?> type, Effect policy) {
+    this(codecs, codecs, type, policy, null);
+  }
+
+  private EffectDefinition(
+      Codecs codecs,
+      Codecs resultEncoder,
+      Class<?> type,
+      Effect policy,
+      @Nullable EffectDefinition owner) {
     this.codecs = codecs;
+    this.resultEncoder = resultEncoder;
+    this.owner = owner == null ? this : owner;
     this.policy = policy;
     StreamIds.validateName("effect name", policy.name());
     StreamIds.validateName("stream type", policy.type());
@@ -76,7 +94,16 @@ public final class EffectDefinition {
             codecs.listEventCodecs(codecs.resolveTypeArgument(type, EffectHandler.class, 0)),
             upcasters,
             codecs::getEventCodec);
-    resultCodecs = codecs.listEventCodecs(codecs.resolveTypeArgument(type, EffectHandler.class, 1));
+    resultCodecs =
+        resultEncoder.listEventCodecs(codecs.resolveTypeArgument(type, EffectHandler.class, 1));
+  }
+
+  /** Returns the same handler with the codecs of one engine version. */
+  public EffectDefinition getVariant(Codecs requestCodecs, Codecs stepCodecs) {
+    return owner.variantsByEngineVersion.computeIfAbsent(
+        stepCodecs.getEngineVersion(),
+        unused ->
+            new EffectDefinition(requestCodecs, stepCodecs, getHandlerClass(), policy, owner));
   }
 
   private static void checkRemotePolicy(Class<?> type, Effect policy) {
@@ -240,13 +267,15 @@ public final class EffectDefinition {
       Task task, int attempt, Function<String, Optional<String>> secrets) throws Exception {
     Object request = readRequest(task);
     try (ClassLoaderScope unused = new ClassLoaderScope(constructor)) {
-      return openHandler(secrets::apply).runEffect(request, new Attempt(task, attempt, secrets));
+      return owner
+          .openHandler(secrets::apply)
+          .runEffect(request, new Attempt(task, attempt, secrets));
     }
   }
 
   /** A larger event could be neither applied nor kept. */
   private Payload encodeResult(Object result) {
-    Payload event = codecs.encodeEvent(result);
+    Payload event = resultEncoder.encodeEvent(result);
     if (event.getData().size() > Protocol.MAX_EVENT_BYTES) {
       throw new PinlogException(
           ErrorCode.LOGIC_FAILED,

@@ -5,6 +5,7 @@ import static io.pinlog.client.Futures.await;
 import com.google.common.collect.Iterators;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.EngineVersions;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.FieldChanges;
 import io.pinlog.api.PinlogException;
@@ -361,7 +362,11 @@ public final class RecordConverter {
       StreamChange change, Segment segment, ByteString release, Predicate<Payload> isConsumed) {
     StreamRecord record = change.getRecord();
     WorkflowDefinition workflow =
-        context.getRelease(release).getWorkflow(streamType, segment.pin().getLogicVersion());
+        context
+            .getRelease(release)
+            .getWorkflow(streamType, segment.pin().getLogicVersion())
+            .getLenientVariant(
+                Math.max(EngineVersions.FIRST_VERSION, segment.pin().getEngineVersion()));
     if (runUserCode(() -> workflow.upcastInput(record)).size() <= 1) {
       return List.of(record.getPayload());
     }

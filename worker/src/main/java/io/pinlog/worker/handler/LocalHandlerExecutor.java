@@ -1,6 +1,7 @@
 package io.pinlog.worker.handler;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.EngineVersions;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.HandlerRequest;
@@ -62,21 +63,24 @@ public final class LocalHandlerExecutor implements HandlerExecutor {
 
   private HandlerResponse executeRequest(HandlerRequest request) {
     Release release = releases.getRelease(request.getRelease());
+    int engineVersion = Math.max(EngineVersions.FIRST_VERSION, request.getEngineVersion());
     return switch (request.getOperationCase()) {
       case LOAD_RELEASE, OPERATION_NOT_SET -> HandlerResponse.getDefaultInstance();
       case RUN_EFFECT ->
-          watchdog.runWithoutDeadline(() -> runEffect(release, request.getRunEffect()));
+          watchdog.runWithoutDeadline(
+              () -> runEffect(release, request.getRunEffect(), engineVersion));
       case CREATE_FAILURE_EVENT -> {
         HandlerRequest.FailedEffect failed = request.getCreateFailureEvent();
         yield watchdog.runLogic(
             () ->
                 wrapEvent(
-                    getEffect(release, failed.getTask())
+                    getEffect(release, failed.getTask(), engineVersion)
                         .createFailureEvent(failed.getTask(), failed.getMessage())));
       }
       case UPCAST_REQUEST -> {
         Task task = request.getUpcastRequest();
-        yield watchdog.runLogic(() -> wrapEvent(getEffect(release, task).upcastRequest(task)));
+        yield watchdog.runLogic(
+            () -> wrapEvent(getEffect(release, task, engineVersion).upcastRequest(task)));
       }
       case CREATE_TABLES ->
           SqlStatements.encodeStatements(
@@ -89,8 +93,9 @@ public final class LocalHandlerExecutor implements HandlerExecutor {
     };
   }
 
-  private static HandlerResponse runEffect(Release release, HandlerRequest.Attempt attempt) {
-    return getEffect(release, attempt.getTask())
+  private static HandlerResponse runEffect(
+      Release release, HandlerRequest.Attempt attempt, int engineVersion) {
+    return getEffect(release, attempt.getTask(), engineVersion)
         .runEffect(
             attempt.getTask(),
             attempt.getNumber(),
@@ -127,8 +132,8 @@ public final class LocalHandlerExecutor implements HandlerExecutor {
     return statements;
   }
 
-  private static EffectDefinition getEffect(Release release, Task task) {
-    return release.findEffect(task.getDecision().getName()).orElseThrow();
+  private static EffectDefinition getEffect(Release release, Task task, int engineVersion) {
+    return release.findEffect(task.getDecision().getName(), engineVersion).orElseThrow();
   }
 
   private static HandlerResponse wrapEvent(@Nullable Payload event) {

@@ -5,6 +5,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.EffectRequests;
+import io.pinlog.api.EngineVersions;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.StreamIds;
@@ -111,11 +112,6 @@ public final class EffectRunner {
     return policies.getPolicy(deployment, effect);
   }
 
-  /** See {@link EffectDefinition#checkResult}. Results are events, which the worker decodes. */
-  boolean checkResult(EffectDefinition definition, Payload result) {
-    return watchdog.runLogicOnce(() -> definition.checkResult(result));
-  }
-
   /** {@code isRunnable} checks again, after a wait for a permit, that {@code task} may run. */
   Optional<Handler> findHandler(
       TaskContext context, Task task, TaskQueue queue, BooleanSupplier isRunnable) {
@@ -127,7 +123,7 @@ public final class EffectRunner {
             decision.getName(),
             new SchemaKey(
                 decision.getPayload().getType(), decision.getPayload().getSchemaVersion()))
-        .map(release -> new Handler(context.deployment(), release, task, queue, isRunnable));
+        .map(release -> new Handler(context, release, task, queue, isRunnable));
   }
 
   /** The handler of one task. Its calls block for a permit, and then for the handler's process. */
@@ -135,17 +131,19 @@ public final class EffectRunner {
     private final Deployment deployment;
     private final ByteString release;
     private final EffectDefinition definition;
+    private final int engineVersion;
     private final Task task;
     private final TaskQueue queue;
     private final BooleanSupplier isRunnable;
 
     Handler(
-        Deployment deployment,
+        TaskContext context,
         ByteString release,
         Task task,
         TaskQueue queue,
         BooleanSupplier isRunnable) {
-      this.deployment = deployment;
+      deployment = context.deployment();
+      engineVersion = EngineVersions.getVersion(context.assignment());
       this.release = release;
       this.task = task;
       this.queue = queue;
@@ -177,6 +175,7 @@ public final class EffectRunner {
       HandlerRequest request =
           HandlerRequest.newBuilder()
               .setRelease(release)
+              .setEngineVersion(engineVersion)
               .setRunEffect(HandlerRequest.Attempt.newBuilder().setTask(task).setNumber(attempt))
               .build();
       long startTimeMs = 0;
@@ -226,6 +225,16 @@ public final class EffectRunner {
                   HandlerRequest.FailedEffect.newBuilder().setTask(task).setMessage(message)));
     }
 
+    /** See {@link EffectDefinition#checkResult}. Results are events, which the worker decodes. */
+    boolean checkResult(Payload result) {
+      EffectDefinition variant =
+          releases
+              .getRelease(release)
+              .findEffect(definition.getName(), engineVersion)
+              .orElseThrow();
+      return watchdog.runLogicOnce(() -> variant.checkResult(result));
+    }
+
     /** Returns the request of {@code leased} that a remote service receives. */
     Payload upcastRequest(Task leased) throws InterruptedException {
       Payload request = leased.getDecision().getPayload();
@@ -240,7 +249,9 @@ public final class EffectRunner {
       try (Invocation invocation = new Invocation(release, task, queue)) {
         invocation.selectProcess();
         HandlerResponse response =
-            invocation.runCall(request.setRelease(release).build(), HandlerExecutor.CALL_TIMEOUT);
+            invocation.runCall(
+                request.setRelease(release).setEngineVersion(engineVersion).build(),
+                HandlerExecutor.CALL_TIMEOUT);
         return response.hasEvent() ? Optional.of(response.getEvent()) : Optional.empty();
       } catch (ProcessExitException | TimeoutException e) {
         throw new PinlogException(

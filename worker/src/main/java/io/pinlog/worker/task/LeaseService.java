@@ -25,7 +25,6 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
-import io.pinlog.engine.task.EffectDefinition;
 import io.pinlog.engine.task.Leases;
 import io.pinlog.engine.task.TaskRecords;
 import io.pinlog.worker.deploy.job.Waits;
@@ -307,15 +306,14 @@ public final class LeaseService {
   private void checkResult(Task task, Payload result) {
     try {
       TaskContext context = Futures.await(streams.describeStream(partition, task.getStreamId()));
-      EffectDefinition definition =
+      EffectRunner.Handler handler =
           findHandler(context, task)
               .orElseThrow(
                   () ->
                       new PinlogException(
                           ErrorCode.UNAVAILABLE,
-                          "expected a handler that checks the result, found none; deploy one"))
-              .getDefinition();
-      if (!tasks.effects.checkResult(definition, result)) {
+                          "expected a handler that checks the result, found none; deploy one"));
+      if (!handler.checkResult(result)) {
         Futures.await(streams.checkEffectResult(partition, task, result));
       }
     } catch (PinlogException e) {
