@@ -198,7 +198,8 @@ public final class RaftNode {
           candidate.onVoteResponse(senderId, message.health(), response.granted());
       case AppendResponse response when state instanceof Leader leader ->
           leader.onAppendResponse(senderId, message, response);
-      case TimeoutNow _ when state instanceof Follower follower ->
+      case TimeoutNow _
+          when state instanceof Follower follower && !context.tokenHolder.isClaimPending() ->
           follower.maybeCampaign(/* preVote= */ false);
       case TokenRequest _ -> context.tokenWitness.onRequest(senderId, message.nonce());
       case TokenClaim claim ->

@@ -87,6 +87,11 @@ final class TokenHolder {
     }
   }
 
+  /** While true, a campaign without a pre-vote would raise the term, which voids the token. */
+  boolean isClaimPending() {
+    return claimedToken != null && !context.getHealth().isTrusted();
+  }
+
   void onTick(boolean leaderKnown) {
     if (leaderKnown) {
       electionEndMs = context.getTimeMillis() + context.options.minElectionMs();

@@ -76,6 +76,28 @@ class RestartTokenTest {
     scenario.waitUntil(() -> !scenario.getStatus(B).recovering());
   }
 
+  /** A leader that loses its quorum sends {@code TimeoutNow}, which would raise the term. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void claimSurvivesTheResignationOfItsWitness(boolean startFails) {
+    scenario.crashNode(C);
+    scenario.commitWrite(A);
+    stopGracefully(B);
+    scenario.deliverOnly((link, _) -> link.senderId() == A);
+    scenario.startNode(B);
+    scenario.waitUntil(() -> !scenario.getStatus(A).isLeader());
+    scenario.runFor(200);
+    if (startFails) {
+      scenario.crashNode(B);
+      scenario.runFor(50);
+      scenario.startNode(B);
+    }
+
+    scenario.connectOnly(A, B);
+    scenario.waitUntil(() -> !scenario.getStatus(B).recovering());
+    scenario.commitWrite(scenario.getStatus(B).leaderId());
+  }
+
   @Test
   void tokenSurvivesAReboot() {
     scenario.crashNode(C);
