@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BackupRequest;
 import io.pinlog.api.v1.BackupResponse;
@@ -126,6 +127,7 @@ final class CutChoice implements AutoCloseable {
         HoldRequest.newBuilder()
             .setHoldId(holdId)
             .setStep(step)
+            .setClientFeatureLevel(FeatureLevels.CURRENT_BUILD.getMaxFeatureLevel())
             .setLogIndex(cut.getOrDefault(partition.getGroupId(), 0L));
     return nodes
         .callLeader(partition, BackupRequest.newBuilder().setHold(request), timeout)

@@ -64,7 +64,7 @@ public final class StandbyCluster {
     location.findFence().ifPresent(fence -> location.checkFenceOwner(fence, clusterId));
     String url = location.cuts.getUrl().replaceFirst("/$", "");
     BackupRestorer restorer = new BackupRestorer(client, location.cuts, cut);
-    restorer.checkTargetLevel();
+    checkFeatureLevel(cut);
     repeatOnConcurrentChange(
         () -> {
           List<GroupInfo> partitions = await(cluster.listPartitions());
@@ -95,7 +95,10 @@ public final class StandbyCluster {
     repeatOnConcurrentChange(restorer::restoreRevocations, /* repeatsConflict= */ true);
   }
 
-  /** Returns the cut that a promotion would now choose without a final one. Changes nothing. */
+  /**
+   * Returns the cut that a promotion would now choose without a final one, after the promotion's
+   * checks. Changes nothing.
+   */
   public Promotion previewPromotion() throws IOException {
     MetadataEntry role = readRole();
     if (role.getKey().equals(Protocol.PROMOTION_KEY)) {
@@ -103,9 +106,17 @@ public final class StandbyCluster {
     }
     StandbyLocation location = StandbyLocation.openLocation(role.getValue().toStringUtf8());
     String clusterId = await(cluster.getClusterMap()).getClusterId();
-    location.findFence().ifPresent(fence -> location.checkFenceOwner(fence, clusterId));
+    Optional<PrimaryFence> fence = location.findFence();
+    fence.ifPresent(found -> location.checkFenceOwner(found, clusterId));
     Optional<Promotion> chosen = location.findPromotion();
-    return chosen.isPresent() ? chosen.get() : createPromotion(location, location.readLatestCut());
+    Promotion promotion =
+        chosen.isPresent() ? chosen.get() : createPromotion(location, location.readLatestCut());
+    if (fence.isEmpty()) {
+      checkPromotable(location, promotion.getCut());
+    } else {
+      checkFeatureLevel(promotion.getCut());
+    }
+    return promotion;
   }
 
   /** Waits up to {@code finalCutTimeout} for the fenced primary's final cut. */
@@ -116,6 +127,10 @@ public final class StandbyCluster {
             ? Promotion.parseFrom(role.getValue())
             : chooseCut(
                 StandbyLocation.openLocation(role.getValue().toStringUtf8()), finalCutTimeout);
+    if (role.getKey().equals(Protocol.STANDBY_KEY)) {
+      // The primary's level may have risen since the check before the fence.
+      checkFeatureLevel(promotion.getCut());
+    }
     repeatOnConcurrentChange(() -> restoreCut(promotion), /* repeatsConflict= */ true);
     return promotion;
   }
@@ -152,7 +167,7 @@ public final class StandbyCluster {
   /** A fence is permanent, so it is created only for a standby that can take over. */
   private void checkPromotable(StandbyLocation location, BackupManifest cut) throws IOException {
     BackupRestorer restorer = new BackupRestorer(client, location.cuts, cut);
-    restorer.checkTargetLevel();
+    checkFeatureLevel(cut);
     Parallel.runAll(
         await(cluster.listPartitions()),
         partition -> {
@@ -167,6 +182,10 @@ public final class StandbyCluster {
         "to load a cut, before the primary is fenced",
         report ->
             report.getIsStaged() || (report.getProblem().isEmpty() && report.getCutTimeMs() > 0));
+  }
+
+  private void checkFeatureLevel(BackupManifest cut) {
+    StandbyLocation.checkFeatureLevel(cut, await(cluster.getClusterMap()));
   }
 
   private void restoreCut(Promotion promotion) throws IOException {

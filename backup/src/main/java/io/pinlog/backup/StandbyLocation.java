@@ -2,12 +2,14 @@ package io.pinlog.backup;
 
 import com.google.protobuf.MessageLite;
 import com.google.protobuf.Parser;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.PrivateFiles;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.BackupFile;
 import io.pinlog.api.v1.BackupLayer;
 import io.pinlog.api.v1.BackupManifest;
+import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.PartitionBackup;
 import io.pinlog.api.v1.PartitionIndex;
@@ -54,6 +56,17 @@ public final class StandbyLocation {
     return cut.getPartitionsList().stream()
         .filter(partition -> Slots.containsRange(partition.getSlots(), slots))
         .findAny();
+  }
+
+  /** Fails with {@code CONFLICT} if {@code cut} may have data above the standby's feature level. */
+  public static void checkFeatureLevel(BackupManifest cut, ClusterMap standbyMap) {
+    int standbyLevel = FeatureLevels.getActiveLevel(standbyMap);
+    if (standbyLevel < cut.getFeatureLevel()) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Expected a standby at the primary's feature level %d, found level %d; upgrade the standby's nodes, and run `pinlog cluster finalize-upgrade` on the standby"
+              .formatted(cut.getFeatureLevel(), standbyLevel));
+    }
   }
 
   /** Returns the layers with a key of {@code slots}, up to the marker or else up to the cut. */

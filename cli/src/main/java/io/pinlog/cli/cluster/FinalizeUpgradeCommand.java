@@ -8,6 +8,7 @@ import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.ProjectionResponse;
+import io.pinlog.api.v1.ReplicaReport;
 import io.pinlog.api.v1.SearchState;
 import io.pinlog.cli.ClientCommand;
 import io.pinlog.client.ClusterClient;
@@ -45,13 +46,20 @@ public final class FinalizeUpgradeCommand extends ClientCommand {
           .ifPresent(FinalizeUpgradeCommand::refuseFinalization);
     }
     int level = FeatureLevels.getActiveLevel(await(cluster.finalizeUpgrade()));
-    if (level >= FeatureLevels.FOURTH_LEVEL) {
+    if (level >= FeatureLevels.FOURTH_LEVEL && !isStandby(cluster)) {
       awaitSearches(client, Set.of(SearchState.SEARCH_RUNNING, SearchState.SEARCH_FOUND))
           .ifPresent(this::printProgress);
     }
     printResult(
         new FinalizationJson(level),
         "The cluster is at feature level " + level + ", the highest that its nodes support.");
+  }
+
+  /** A standby runs no projection, and refuses to list applications. */
+  private static boolean isStandby(ClusterClient cluster) {
+    return await(cluster.getStatus()).getNodesList().stream()
+        .flatMap(node -> node.getReplicasList().stream())
+        .anyMatch(ReplicaReport::hasStandby);
   }
 
   private static void refuseFinalization(String problem) {

@@ -28,7 +28,7 @@ public final class PromoteCommand extends ClientCommand {
           "How long to wait for the fenced primary's final cut, with which no write is lost. Default: ${DEFAULT-VALUE}.")
   private int waitSeconds = 10;
 
-  @Option(names = "--dry-run", description = "Only report the latest cut.")
+  @Option(names = "--dry-run", description = "Only run the checks, and report the latest cut.")
   private boolean isDryRun;
 
   /** The cluster lacks this partition's records above {@code logIndex}. */

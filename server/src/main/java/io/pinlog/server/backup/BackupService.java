@@ -9,6 +9,7 @@ import io.pinlog.api.v1.AdoptRequest;
 import io.pinlog.api.v1.BackupReply;
 import io.pinlog.api.v1.BackupRequest;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.HoldRequest;
 import io.pinlog.api.v1.LayerKind;
 import io.pinlog.api.v1.LayerRange;
 import io.pinlog.api.v1.Request;
@@ -87,15 +88,21 @@ public final class BackupService implements AutoCloseable {
     boolean isFence =
         request.getBackupRequest().hasWatchFence() || request.getBackupRequest().hasFence();
     int requiredLevel = isMetadata ? FeatureLevels.FIFTH_LEVEL : FeatureLevels.FOURTH_LEVEL;
+    int level = FeatureLevels.getActiveLevel(membership.getMap());
     if (isMetadata ? !isFence : !request.hasPartitionSlots()) {
       return refuseRequest(
           ErrorCode.INVALID_ARGUMENT, "A backup request needs a partition's group_id and slots");
     } else if (group == null) {
       return refuseRequest(
           ErrorCode.NOT_LEADER, "The node has no replica of group " + request.getGroupId());
-    } else if (FeatureLevels.getActiveLevel(membership.getMap()) < requiredLevel) {
+    } else if (level < requiredLevel) {
       return refuseRequest(
           ErrorCode.UNAVAILABLE, "The node has not reached feature level " + requiredLevel);
+    } else if (isFromOutdatedCommand(request.getBackupRequest(), level)) {
+      return refuseRequest(
+          ErrorCode.UNKNOWN_VERSION,
+          "Expected `pinlog backup create` of release %s or later, found an older one; restart it with the new build"
+              .formatted(FeatureLevels.getFirstRelease(level)));
     }
     return routeRequest(group, request).exceptionally(error -> convertError(group, error));
   }
@@ -113,6 +120,14 @@ public final class BackupService implements AutoCloseable {
     // An interrupt would close the channels that a transfer shares with the store.
     transferExecutor.close();
     holds.close();
+  }
+
+  /** Every cut opens a hold, so this also stops a shipper that started before a finalization. */
+  private static boolean isFromOutdatedCommand(BackupRequest request, int level) {
+    return level >= FeatureLevels.FIFTH_LEVEL
+        && request.hasHold()
+        && request.getHold().getStep() == HoldRequest.Step.OPEN
+        && request.getHold().getClientFeatureLevel() < level;
   }
 
   private CompletableFuture<Response> routeRequest(GroupRuntime group, Request request) {

@@ -162,6 +162,7 @@ public final class StandbyFollower implements AutoCloseable {
       }
       cut = promotion.get().getCut();
     }
+    StandbyLocation.checkFeatureLevel(cut, membership.getMap());
     for (GroupRuntime group : following) {
       SlotRange slots = group.getStateMachine().getSlots();
       getStore(group.getGroupId())

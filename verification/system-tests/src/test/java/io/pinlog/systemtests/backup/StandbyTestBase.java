@@ -14,11 +14,13 @@ import io.pinlog.client.ClusterClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.local.cluster.CliProcess;
+import io.pinlog.local.cluster.LocalClusterOptions;
 import io.pinlog.systemtests.ClusterExtension;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -28,8 +30,12 @@ abstract class StandbyTestBase extends BackupTestBase {
   @RegisterExtension final ClusterExtension standby;
 
   StandbyTestBase(int nodeCount) {
-    primary = new ClusterExtension(options -> options.setNodeCount(nodeCount).setPartitionCount(2));
-    standby = new ClusterExtension(options -> options.setNodeCount(nodeCount).setPartitionCount(2));
+    this(options -> options.setNodeCount(nodeCount).setPartitionCount(2));
+  }
+
+  StandbyTestBase(Consumer<LocalClusterOptions> configurer) {
+    primary = new ClusterExtension(configurer);
+    standby = new ClusterExtension(configurer);
   }
 
   CliProcess startShipper() {
