@@ -10,6 +10,8 @@ Found by a model tester of projections.
 
 **Rejected.** Only comparing the routes before and after a plan misses archived histories, which count toward no logic version, and projections that are added later.
 
+**Regression.** A model tester found that a faulty upcaster between two existing events could no longer be removed, so a projection stayed stopped or miscounted. A removal now records no target that the logic for new streams reads directly beside the source. Exempting every withdrawn converter would have brought the skipping back for a renaming that was rolled back.
+
 **Cost.** A projection stops where it used to skip. Rows that have skipped records stay wrong until a rebuild, and nothing stored tells which those are.
 
 **Test.** `ConversionTest#projectorIgnoresOnlyWhatCannotConvertToItsEvents`, `UnavailableConverterTest`.

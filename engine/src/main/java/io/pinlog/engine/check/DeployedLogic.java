@@ -67,7 +67,7 @@ public record DeployedLogic(
     return logic.getLogicVersion() > type.getStartVersion();
   }
 
-  boolean getsNewStreams() {
+  public boolean getsNewStreams() {
     return isRamping() || type.getStartVersion() == logic.getLogicVersion();
   }
 

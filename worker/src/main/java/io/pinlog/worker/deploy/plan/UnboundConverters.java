@@ -5,13 +5,20 @@ import io.pinlog.api.v1.Binding;
 import io.pinlog.api.v1.BindingKey;
 import io.pinlog.api.v1.BindingKind;
 import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.EventSchema;
+import io.pinlog.api.v1.Payload;
 import io.pinlog.engine.check.Bindings;
+import io.pinlog.engine.check.DeployedLogic;
+import io.pinlog.engine.check.SchemaKey;
+import io.pinlog.engine.schema.ConversionRoutes;
+import io.pinlog.engine.schema.ConversionRoutes.Access;
+import java.util.List;
 
 /** Keeps what each converter returned after it has left the binding table, until it is back. */
 final class UnboundConverters {
   private UnboundConverters() {}
 
-  /** Returns {@code next} with every converter that {@code previous} knows and it does not bind. */
+  /** Returns {@code next} with the converters that {@code previous} knows and it does not bind. */
   static Deployment recordConverters(Deployment previous, Deployment next, ReleaseCode code) {
     Deployment.Builder recorded = Bindings.clearUnboundConverters(next).toBuilder();
     previous.getBindingTable().getUnboundConvertersList().stream()
@@ -24,14 +31,38 @@ final class UnboundConverters {
               || key.getKind() == BindingKind.BINDING_DOWNCASTER)
           && binding.getMaxVersion() == BindingKeys.ALL_VERSIONS
           && !isBound(next, key)) {
-        recorded
-            .getBindingTableBuilder()
-            .addUnboundConvertersBuilder()
-            .setKey(key)
-            .addAllTargets(bindings.listTargets(binding.getRelease(), key));
+        List<EventSchema> targets =
+            bindings.listTargets(binding.getRelease(), key).stream()
+                .filter(target -> !readsAsDistinctEvents(next, key, target, code))
+                .toList();
+        if (!targets.isEmpty()) {
+          recorded
+              .getBindingTableBuilder()
+              .addUnboundConvertersBuilder()
+              .setKey(key)
+              .addAllTargets(targets);
+        }
       }
     }
     return recorded.build();
+  }
+
+  /**
+   * Returns whether logic for new streams reads both the source of {@code key} and {@code target}
+   * without an upcaster. Unbinding then withdraws a faulty conversion, and no projection needs it.
+   */
+  private static boolean readsAsDistinctEvents(
+      Deployment deployment, BindingKey key, EventSchema target, ReleaseCode code) {
+    Payload source = new SchemaKey(key.getEvent(), key.getSchemaVersion()).createPayload();
+    return DeployedLogic.listVersions(deployment, code::getManifest).stream()
+        .filter(
+            version ->
+                version.getsNewStreams() && version.getStreamType().equals(key.getStreamType()))
+        .map(version -> ConversionRoutes.describeEachReader(List.of(version.logic())))
+        .anyMatch(
+            reader ->
+                reader.apply(source) == Access.DIRECT
+                    && reader.apply(new SchemaKey(target).createPayload()) == Access.DIRECT);
   }
 
   private static boolean isBound(Deployment deployment, BindingKey key) {

@@ -9,6 +9,8 @@ import io.pinlog.engine.check.SchemaKey;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Release B renames Scan to Scanned, which the projection consumes. C lacks that upcaster. */
 class UnavailableConverterTest {
@@ -54,6 +56,24 @@ class UnavailableConverterTest {
 
     runner.runCommand("deploy D");
     assertThat(runner.getDeployment().getBindingTable().getUnboundConvertersList()).isEmpty();
+  }
+
+  /** Release E reads Scan and Scanned as distinct events, so B's upcaster was faulty. */
+  @ParameterizedTest
+  @ValueSource(strings = {"rollback", "rollback --park"})
+  void faultyUpcasterOfStoredEventsCanBeUnbound(String rollback) {
+    runner.application.openCountPerVersion = 1;
+    runner.runCommand("jar E v3 reads=Scan1,Scanned1 projector=p events=Scanned1");
+    runner.runCommand(rollback);
+    runner.runCommand("deploy E --bind upcaster/claim/Scan/1=none");
+    assertThat(listUnavailableTargets()).isEmpty();
+  }
+
+  @Test
+  void withdrawnRenamingKeepsItsTargets() {
+    runner.application.openCountPerVersion = 0;
+    runner.runCommand("rollback --bind upcaster/claim/Scan/1=none");
+    assertThat(listUnavailableTargets()).containsExactly("Scanned");
   }
 
   private List<String> listUnavailableTargets() {
