@@ -10,6 +10,8 @@ Found by model testers of network partitions and of standby regions.
 
 **Rejected.** A short timeout in the Java client, which finds the leaders itself: the documented loops would end at an outage that they have survived. A timeout of the waiting query alone fails at an ordinary failover, because the new leader waits again.
 
+**Regression.** A model tester found that the first fix ended subscribers at a long loss of the quorum: an `EventSource` stops at the 503 of its reconnection, and the documented Java loop catches nothing. A reconnection now gets 200, its own ID, the comment and the end of the response, and `pollBatch(Duration)` returns an empty batch. Both still fail on a fenced primary. Adding a `catch` to the documented loop would not have helped existing programs.
+
 **Cost.** gRPC's `Subscribe` and `FollowStream` end at an outage of more than 10 s, and their callers must resume.
 
-**Test.** `FencedSubscriberTest`, `GroupConsumerTest`.
+**Test.** `FencedSubscriberTest`, `GroupConsumerTest`, `EventStreamTest`.

@@ -6,7 +6,17 @@ import io.pinlog.api.v1.Response;
 
 /** Creates and classifies failures without the cost of an exception. */
 public final class Failures {
+  public static final String FENCED_MESSAGE = "The cluster is fenced";
+
   private Failures() {}
+
+  /**
+   * Returns whether a fenced primary has refused the request. A timeout keeps only the message of
+   * that refusal.
+   */
+  public static boolean isFenced(Failure failure) {
+    return failure.getMessage().contains(FENCED_MESSAGE);
+  }
 
   public static Failure createFailure(ErrorCode code, String message) {
     return Failure.newBuilder().setCode(code).setMessage(message).build();

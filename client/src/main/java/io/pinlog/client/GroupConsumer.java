@@ -2,6 +2,7 @@ package io.pinlog.client;
 
 import com.google.common.primitives.Ints;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.BatchReceipt;
@@ -55,17 +56,30 @@ public final class GroupConsumer {
   }
 
   /**
-   * Leases up to 100 records. The batch is empty if none arrive within {@code timeout}. If a
-   * request to some partition has reached its own timeout, a retryable {@link PinlogException}
-   * replaces an empty batch, and polling again continues without loss.
+   * Leases up to 100 records. The batch is empty if none arrive within {@code timeout}. It is also
+   * empty during an outage, because the client finds the new leaders itself. A fenced primary never
+   * has another record, so there it throws {@code UNAVAILABLE}.
    */
   public ConsumerBatch pollBatch(Duration timeout) throws InterruptedException {
     int waitMs = Ints.saturatedCast(TimeUnit.MILLISECONDS.convert(timeout));
-    return pollBatch(PollGroupRequest.newBuilder().setWaitMs(waitMs).build(), () -> false);
+    return pollBatch(
+        PollGroupRequest.newBuilder().setWaitMs(waitMs).build(),
+        () -> false,
+        /* reportsOutages= */ false);
   }
 
-  /** Ignores the request's name. Leases nothing once {@code isAbandoned} is true. */
+  /**
+   * Ignores the request's name. Leases nothing once {@code isAbandoned} is true. If a request to
+   * some partition has reached its own timeout, a retryable {@link PinlogException} replaces an
+   * empty batch, and polling again continues without loss.
+   */
   public ConsumerBatch pollBatch(PollGroupRequest request, BooleanSupplier isAbandoned)
+      throws InterruptedException {
+    return pollBatch(request, isAbandoned, /* reportsOutages= */ true);
+  }
+
+  private ConsumerBatch pollBatch(
+      PollGroupRequest request, BooleanSupplier isAbandoned, boolean reportsOutages)
       throws InterruptedException {
     if (request.getMaxRecordCount() < 0 || request.getMaxRecordCount() > MAX_RECORD_COUNT) {
       throw new PinlogException(
@@ -83,7 +97,7 @@ public final class GroupConsumer {
       long remainingMs = request.getWaitMs() - elapsedMs;
       boolean isPassRunning = !pass.isDone() && elapsedMs < PARTITION_TIMEOUT_MS;
       // A late partition may have records, so the poll continues with the others until it answers.
-      boolean hasLatePartition = !isPassRunning && !pass.isDone();
+      boolean hasLatePartition = reportsOutages && !isPassRunning && !pass.isDone();
       long waitMs = hasLatePartition ? ABANDONMENT_CHECK_INTERVAL_MS : remainingMs;
       boolean isReady =
           (isPassRunning || waitMs <= 0)
@@ -100,7 +114,7 @@ public final class GroupConsumer {
               && !isPassRunning
               && !hasLatePartition;
       if (hasEnded || elapsedMs >= PARTITION_TIMEOUT_MS) {
-        partitions.checkAvailable();
+        partitions.checkAvailable(error -> reportsOutages || Failures.isFenced(error.getFailure()));
       }
       if (hasEnded) {
         break;

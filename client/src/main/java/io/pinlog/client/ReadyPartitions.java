@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,10 +106,12 @@ final class ReadyPartitions {
     return outages.containsKey(slots);
   }
 
-  /** Throws the failure of a partition that may have a batch, if there is one. */
-  synchronized void checkAvailable() {
-    if (!outages.isEmpty()) {
-      PinlogException cause = outages.values().iterator().next();
+  /**
+   * Throws the failure of a partition that may have a batch, if one satisfies {@code isReported}.
+   */
+  synchronized void checkAvailable(Predicate<PinlogException> isReported) {
+    PinlogException cause = outages.values().stream().filter(isReported).findFirst().orElse(null);
+    if (cause != null) {
       throw new PinlogException(
           cause.getCode(),
           "Consumer group %s: expected an answer from %d partitions, found none from %d. %s"

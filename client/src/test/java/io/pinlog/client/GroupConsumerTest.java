@@ -3,12 +3,14 @@ package io.pinlog.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ConsumerBatch;
 import io.pinlog.api.v1.ConsumerGroup;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.PollGroupRequest;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SlotRange;
@@ -81,16 +83,16 @@ class GroupConsumerTest {
     GroupConsumer partial = createConsumer(executor);
     readySlots.add(0);
 
-    assertThatThrownBy(() -> partial.pollBatch(Duration.ofMillis(waitMs)))
+    assertThatThrownBy(() -> pollReportingOutages(partial, waitMs))
         .hasMessageContainingAll("found none from 1", "no leader");
     readySlots.add(SLOTS_PER_PARTITION);
-    assertThat(partial.pollBatch(Duration.ZERO).getChangesList()).hasSize(1);
+    assertThat(pollReportingOutages(partial, 0).getChangesList()).hasSize(1);
 
     isUnavailable.set(false);
     readySlots.clear();
     // A poll may still have the earlier probe's result.
     partial.pollBatch(Duration.ZERO);
-    assertThat(partial.pollBatch(Duration.ZERO).getChangesList()).isEmpty();
+    assertThat(pollReportingOutages(partial, 0).getChangesList()).isEmpty();
   }
 
   @Test
@@ -102,7 +104,28 @@ class GroupConsumerTest {
                 timeout.completeExceptionally(new PinlogException(ErrorCode.UNAVAILABLE, "late")));
     GroupConsumer partial =
         createConsumer(request -> request.getSlot() == 0 ? timeout : executeRequest(request));
-    assertThatThrownBy(() -> partial.pollBatch(Duration.ZERO)).hasMessageContaining("late");
+    assertThatThrownBy(() -> pollReportingOutages(partial, 0)).hasMessageContaining("late");
+  }
+
+  /** The documented loop catches nothing. */
+  @Test
+  void pollWithADurationOutlastsAnOutageButNotAFence() throws InterruptedException {
+    assertThat(createUnavailableConsumer("no leader").pollBatch(Duration.ZERO).getChangesList())
+        .isEmpty();
+    assertThatThrownBy(
+            () -> createUnavailableConsumer(Failures.FENCED_MESSAGE).pollBatch(Duration.ZERO))
+        .hasMessageContaining(Failures.FENCED_MESSAGE);
+  }
+
+  private static GroupConsumer createUnavailableConsumer(String message) {
+    return createConsumer(
+        request ->
+            CompletableFuture.failedFuture(new PinlogException(ErrorCode.UNAVAILABLE, message)));
+  }
+
+  private static ConsumerBatch pollReportingOutages(GroupConsumer consumer, int waitMs)
+      throws InterruptedException {
+    return consumer.pollBatch(PollGroupRequest.newBuilder().setWaitMs(waitMs).build(), () -> false);
   }
 
   private static int getFirstSlot(Request request) {

@@ -2,6 +2,7 @@ package io.pinlog.core.partition;
 
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
+import io.pinlog.api.Failures;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
@@ -32,8 +33,8 @@ public final class PassivePartitions {
     if (!catalog.getFencedBy().isEmpty()) {
       return new PinlogException(
           ErrorCode.UNAVAILABLE,
-          "The cluster is fenced, because its standby %s was promoted; use that cluster"
-              .formatted(catalog.getFencedBy()));
+          "%s, because its standby %s was promoted; use that cluster"
+              .formatted(Failures.FENCED_MESSAGE, catalog.getFencedBy()));
     } else if (catalog.getStandbyUrl().isEmpty()) {
       return null;
     }

@@ -5,12 +5,14 @@ import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
+import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FollowStreamRequest;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.client.StreamFollower;
 import java.time.Duration;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +26,16 @@ final class EventStream extends DefaultFullHttpResponse {
   private static final String MEDIA_TYPE = "text/event-stream";
   private static final String LAST_EVENT_ID = "Last-Event-ID";
 
-  private final StreamFollower follower;
-  private boolean hasStarted;
-  private boolean hasFailed;
+  private final String firstPart;
 
-  private EventStream(StreamFollower follower) {
+  /** Null after a failure. */
+  private @Nullable StreamFollower follower;
+
+  private boolean hasStarted;
+
+  private EventStream(String firstPart, @Nullable StreamFollower follower) {
     super(HttpVersion.HTTP_1_1, HttpResponseStatus.OK);
+    this.firstPart = firstPart;
     this.follower = follower;
     headers()
         .set(HttpResponses.createResponse(MEDIA_TYPE, ByteString.EMPTY).headers())
@@ -68,16 +74,35 @@ final class EventStream extends DefaultFullHttpResponse {
     } else {
       request.setFromLatest(StreamRoutes.isFromLatest(query));
     }
-    return new EventStream(call.forwarder().openFollower(request.build()));
+    return open(() -> call.forwarder().openFollower(request.build()), lastId);
+  }
+
+  /**
+   * An EventSource stops for good at any status other than 200, so a reconnection gets that status
+   * during an outage too. A fenced primary never has another record.
+   *
+   * @param lastId empty unless the request is a reconnection
+   */
+  static EventStream open(Supplier<StreamFollower> opener, String lastId) {
+    try {
+      StreamFollower follower = opener.get();
+      // Without an event, this still gives a reconnection its position.
+      return new EventStream("id: " + (follower.getNextPosition() - 1) + "\n\n", follower);
+    } catch (PinlogException e) {
+      if (lastId.isEmpty() || !e.isRetryable() || Failures.isFenced(e.getFailure())) {
+        throw e;
+      }
+      // A first message without an ID may clear the client's last event ID.
+      return new EventStream("id: " + lastId + "\n\n" + formatFailure(e), null);
+    }
   }
 
   /** Blocks until the next part of the body is known. Returns null after the last. */
   @Nullable String readEvents() {
     if (!hasStarted) {
       hasStarted = true;
-      // Without an event, this still gives a reconnection its position.
-      return "id: " + (follower.getNextPosition() - 1) + "\n\n";
-    } else if (hasFailed) {
+      return firstPart;
+    } else if (follower == null) {
       return null;
     }
     StringBuilder events = new StringBuilder();
@@ -87,15 +112,19 @@ final class EventStream extends DefaultFullHttpResponse {
         events.append("\ndata: ").append(ApiJson.formatChange(change)).append("\n\n");
       }
     } catch (PinlogException e) {
-      hasFailed = true;
-      // After a comment, the end of the response makes a client reconnect, perhaps to another node.
-      return (e.isRetryable() ? ": " : "event: failure\ndata: ")
-          + ApiJson.formatError(e.getFailure())
-          + "\n\n";
+      follower = null;
+      return formatFailure(e);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       return null;
     }
     return events.isEmpty() ? ":\n\n" : events.toString();
+  }
+
+  /** After a comment, the end of the response makes a client reconnect, perhaps to another node. */
+  private static String formatFailure(PinlogException error) {
+    return (error.isRetryable() ? ": " : "event: failure\ndata: ")
+        + ApiJson.formatError(error.getFailure())
+        + "\n\n";
   }
 }
