@@ -129,22 +129,6 @@ final class Account {
     return divergentVariants.contains(variant);
   }
 
-  /**
-   * Returns whether only {@code writers} have stored or changed the state since the last reset or
-   * migration. Every variant has its own layout, so no other computes that state.
-   */
-  boolean hasStateOf(List<ByteString> writers) {
-    for (Step step : steps.reversed()) {
-      StreamRecord record = step.record();
-      if (record.hasPin()) {
-        return record.getPosition() > 0 && writers.contains(record.getRelease());
-      } else if (!writers.contains(record.getRelease())) {
-        return false;
-      }
-    }
-    return false;
-  }
-
   /** Reports the comparison of each record with the model. */
   void checkRecords(TransferEnvironment environment) {
     checks.forEach(check -> check.accept(environment));

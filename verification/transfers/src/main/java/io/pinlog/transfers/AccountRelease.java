@@ -3,6 +3,7 @@ package io.pinlog.transfers;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.testkit.ReleaseCompiler;
+import java.util.List;
 
 /** One JAR, which implements one logic version of an application's only stream type. */
 record AccountRelease(
@@ -21,6 +22,10 @@ record AccountRelease(
 
     int getFeeCents() {
       return this == OVERPAYING ? 0 : 5;
+    }
+
+    int getUnitsPerCent() {
+      return 1 + List.of(values()).indexOf(this);
     }
 
     boolean isFaulty() {

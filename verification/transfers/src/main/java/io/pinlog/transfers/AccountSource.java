@@ -61,9 +61,7 @@ final class AccountSource {
             .replace(
                 "$MIGRATION",
                 version == 1 ? "" : "@Migration(from = 1, through = " + (version - 1) + ")")
-            .replace(
-                "$UNITS_PER_CENT",
-                Integer.toString(1 + List.of(AccountRelease.Variant.values()).indexOf(variant)))
+            .replace("$UNITS_PER_CENT", Integer.toString(variant.getUnitsPerCent()))
             .replace("$FEE_CENTS", Integer.toString(variant.getFeeCents()))
             .replace(
                 "$THROWING_CENTS",

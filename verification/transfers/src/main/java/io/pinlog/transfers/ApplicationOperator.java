@@ -15,6 +15,7 @@ import io.pinlog.api.v1.DeployResponse;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.JobRequest;
 import io.pinlog.api.v1.Request;
@@ -150,12 +151,13 @@ final class ApplicationOperator {
   }
 
   void checkRollbacks(Ledger ledger) {
-    rollbacks.checkGenerations(
-        callCoordinator(DeployRequest.newBuilder().setListGenerations(application))
-            .getGenerations()
-            .getGenerationsList(),
-        readState().getDeployment(),
-        ledger);
+    rollbacks.checkGenerations(listGenerations(), readState().getDeployment(), ledger);
+  }
+
+  List<GenerationRecord> listGenerations() {
+    return callCoordinator(DeployRequest.newBuilder().setListGenerations(application))
+        .getGenerations()
+        .getGenerationsList();
   }
 
   /** A stream may refuse, for example while the target cannot finish its effect. */
@@ -183,6 +185,20 @@ final class ApplicationOperator {
     } catch (PinlogException e) {
       // An automatic rollback can suspend the target.
       context.checkFailure(job, e.getFailure(), e.getCode() == ErrorCode.UNKNOWN_VERSION);
+    }
+  }
+
+  /** Migrates every account under a finalized, harmless takeover, and rolls that takeover back. */
+  void migrateUnderWithdrawnRelease() {
+    int version = AccountRelease.MAX_VERSION;
+    VersionAssignment assignment =
+        readState().getDeployment().getStreamTypes(0).getVersionsList().getLast();
+    Variant variant = context.releases.getRelease(assignment.getRelease()).variant();
+    Variant otherVariant = variant == Variant.ORIGINAL ? Variant.REFACTORED : Variant.ORIGINAL;
+    if (!deployRelease(version, otherVariant, DeployOptions.newBuilder()).hasFailure()
+        && !finalizeTakeover().hasFailure()) {
+      migrateAccounts(version);
+      rollBack(RollbackOptions.newBuilder());
     }
   }
 

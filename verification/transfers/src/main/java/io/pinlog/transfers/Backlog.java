@@ -6,21 +6,25 @@ import io.pinlog.api.Deployments;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.VersionAssignment;
-import io.pinlog.api.v1.WithdrawnWriter;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /** Finds work that the cluster must finish under the given deployments, without any request. */
 final class Backlog {
   private final RunContext context;
   private final Ledger ledger;
   private final Map<String, Deployment> deployments;
+  private final Map<String, StoredStateModel> storedStates;
 
-  Backlog(RunContext context, Ledger ledger, Map<String, Deployment> deployments) {
+  Backlog(
+      RunContext context,
+      Ledger ledger,
+      Map<String, Deployment> deployments,
+      Map<String, StoredStateModel> storedStates) {
+    this.storedStates = storedStates;
     this.context = context;
     this.ledger = ledger;
     this.deployments = deployments;
@@ -49,12 +53,20 @@ final class Backlog {
     return Optional.empty();
   }
 
-  /** Returns whether the account's version is suspended, or it is open and has diverged. */
+  /**
+   * Returns whether the account's version is suspended, it is open and has diverged, or it is
+   * parked on a stored state as the model allows.
+   */
   boolean isBlocked(Account account) {
     List<AccountRelease.Variant> variants = listVariants(account);
     return variants.isEmpty()
-        || (!account.isClosed()
-            && (variants.stream().anyMatch(account::divergesFrom) || hasWithdrawnState(account)));
+        || (!account.isClosed() && variants.stream().anyMatch(account::divergesFrom))
+        || (StoredStateModel.isParkedOnStoredState(account)
+            && getExpectation(account).allowsParking());
+  }
+
+  StoredStateModel.Expectation getExpectation(Account account) {
+    return requireNonNull(storedStates.get(account.getApplication())).getExpectation(account);
   }
 
   /** Returns the highest served version, whose release converts every schema version up to it. */
@@ -89,21 +101,11 @@ final class Backlog {
   }
 
   private List<AccountRelease.Variant> listVariants(Account account) {
-    VersionAssignment assignment = findAssignment(account);
-    return assignment == null ? List.of() : context.releases.listVariants(assignment);
-  }
-
-  private boolean hasWithdrawnState(Account account) {
-    return account.hasStateOf(
-        Deployments.listWithdrawnWriters(requireNonNull(findAssignment(account))).stream()
-            .map(WithdrawnWriter::getRelease)
-            .toList());
-  }
-
-  private @Nullable VersionAssignment findAssignment(Account account) {
     String application = account.getApplication();
-    return Deployments.findAssignment(
-        getDeployment(application), application, account.head.getPin().getLogicVersion());
+    VersionAssignment assignment =
+        Deployments.findAssignment(
+            getDeployment(application), application, account.head.getPin().getLogicVersion());
+    return assignment == null ? List.of() : context.releases.listVariants(assignment);
   }
 
   private Deployment getDeployment(String application) {

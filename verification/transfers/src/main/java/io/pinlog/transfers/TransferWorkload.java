@@ -1,10 +1,12 @@
 package io.pinlog.transfers;
 
+import com.google.common.base.Suppliers;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.client.WorkflowClient;
+import io.pinlog.transfers.StoredStateModel.Expectation;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -156,9 +158,23 @@ public final class TransferWorkload implements ClusterWorkload {
     searches.checkSearches(ledger);
   }
 
-  private Ledger drainCluster() {
+  /**
+   * Checks that accounts continue after the rollback of the release that migrated them. Call it
+   * after {@link #finishRun}. Random operations rarely leave such an account without a later step.
+   */
+  public void checkRollbackAfterMigration() {
+    operators.getLast().migrateUnderWithdrawnRelease();
+    drainBacklog();
+    probeAccounts(readLedger());
+  }
+
+  private void drainBacklog() {
     context.awaitDrained(
         () -> createBacklog(readLedger()).findUnfinishedWork().or(this::findRollout));
+  }
+
+  private Ledger drainCluster() {
+    drainBacklog();
     Ledger ledger = readLedger();
     Backlog backlog = createBacklog(ledger);
     readers.stream()
@@ -171,24 +187,56 @@ public final class TransferWorkload implements ClusterWorkload {
   /** The logic of every running account must get a credit in the latest served schema version. */
   private void probeAccounts(Ledger ledger) {
     for (Account account : ledger.listAccounts()) {
-      context.awaitDrained(
-          () -> {
-            Backlog backlog = createBacklog(ledger);
-            int schemaVersion = backlog.getLatestVersion(account.getApplication());
-            return backlog.isBlocked(account)
-                ? Optional.empty()
-                : customer
-                    .sendSignal(account.getId(), id -> Entry.createCredit(id, 1, schemaVersion))
-                    .filter(failure -> failure.getCode() != ErrorCode.REJECTED)
-                    .map(failure -> account + " refuses a credit: " + failure.getMessage());
-          });
+      context.awaitDrained(() -> probeAccount(ledger, account));
     }
+  }
+
+  private Optional<String> probeAccount(Ledger ledger, Account drainedAccount) {
+    Backlog backlog = createBacklog(ledger);
+    // An idle account may park only at the first probe, so its head is read again.
+    Account account =
+        backlog.getExpectation(drainedAccount).allowsParking()
+            ? readLedger().findAccount(drainedAccount.getId()).orElseThrow()
+            : drainedAccount;
+    if (backlog.isBlocked(account)) {
+      if (StoredStateModel.isParkedOnStoredState(account)) {
+        context.environment.countPath(TransferPath.STORED_STATE_PARKED);
+      }
+      return Optional.empty();
+    }
+    Expectation expectation = backlog.getExpectation(account);
+    int schemaVersion = backlog.getLatestVersion(account.getApplication());
+    Optional<String> refusal =
+        customer
+            .sendSignal(account.getId(), id -> Entry.createCredit(id, 1, schemaVersion))
+            .filter(failure -> failure.getCode() != ErrorCode.REJECTED)
+            .map(failure -> account + " refuses a credit: " + failure.getMessage());
+    if (refusal.isEmpty()) {
+      context.environment.checkCondition(
+          TransferInvariant.WITHDRAWN_RELEASE_STAYS_WITHDRAWN,
+          expectation != Expectation.MUST_PARK,
+          () ->
+              account
+                  + ": expected parking on a withdrawn release's state, found an executed credit");
+      if (expectation == Expectation.MUST_CONTINUE) {
+        context.environment.countPath(TransferPath.STORED_STATE_CONTINUED);
+      }
+    }
+    return refusal;
   }
 
   private Optional<String> cancelBlockedAccounts() {
     Ledger ledger = readLedger();
+    Backlog backlog = createBacklog(ledger);
+    // An idle account would park on its stored state at its next use.
     List<Account> blockedAccounts =
-        ledger.listAccounts().stream().filter(createBacklog(ledger)::isBlocked).toList();
+        ledger.listAccounts().stream()
+            .filter(
+                account ->
+                    backlog.isBlocked(account)
+                        || (!account.head.hasParking()
+                            && backlog.getExpectation(account).allowsParking()))
+            .toList();
     for (Account account : blockedAccounts) {
       context.environment.countPath(TransferPath.ACCOUNT_DIVERGED);
       customer.cancelAccount(account.getId());
@@ -210,8 +258,15 @@ public final class TransferWorkload implements ClusterWorkload {
 
   private Backlog createBacklog(Ledger ledger) {
     Map<String, Deployment> deployments = new HashMap<>();
-    operators.forEach(
-        operator -> deployments.put(operator.application, operator.readState().getDeployment()));
-    return new Backlog(context, ledger, deployments);
+    Map<String, StoredStateModel> storedStates = new HashMap<>();
+    for (ApplicationOperator operator : operators) {
+      Deployment deployment = operator.readState().getDeployment();
+      deployments.put(operator.application, deployment);
+      storedStates.put(
+          operator.application,
+          new StoredStateModel(
+              context.releases, deployment, Suppliers.memoize(operator::listGenerations)));
+    }
+    return new Backlog(context, ledger, deployments, storedStates);
   }
 }

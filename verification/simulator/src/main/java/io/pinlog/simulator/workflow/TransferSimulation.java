@@ -114,6 +114,10 @@ public final class TransferSimulation {
     awaitThreads(cluster, threads);
     threads.startThread(workload::finishRun);
     awaitThreads(cluster, threads);
+    if (workload instanceof TransferWorkload transfers) {
+      threads.startThread(transfers::checkRollbackAfterMigration);
+      awaitThreads(cluster, threads);
+    }
     cluster.finishRun();
     return coverage;
   }
