@@ -1,6 +1,7 @@
 package io.pinlog.worker.deploy.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
@@ -24,6 +25,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -36,6 +38,8 @@ class ClosedResultModelTest {
 
   /** It rolls back to a finalized generation of a release that is a former shadow again. */
   private static final int RARE_SEED = 53_489;
+
+  private static final int KNOWN_ISSUE_SEED = 28_372;
 
   private static final int STEP_COUNT = 14;
 
@@ -50,14 +54,27 @@ class ClosedResultModelTest {
   void onlyARollbackChangesAResultAndItRestoresThatOfItsTarget(boolean changesFields) {
     for (int seed :
         IntStream.concat(IntStream.range(0, SEED_COUNT), IntStream.of(RARE_SEED)).toArray()) {
-      Simulation simulation = new Simulation(seed, changesFields);
-      try {
-        for (int stepIndex = 0; stepIndex < STEP_COUNT; stepIndex++) {
-          simulation.runStep();
-        }
-      } catch (AssertionError | RuntimeException e) {
-        throw new AssertionError("Seed " + seed + ": " + simulation.trace, e);
+      runSeed(seed, changesFields);
+    }
+  }
+
+  /** Expects the open bug in journal/result-invariants.md, so it fails once that seed passes. */
+  @Test
+  void knownIssueRollbackKeepsTheCurrentResultOfADivergedStream() {
+    assertThatThrownBy(() -> runSeed(KNOWN_ISSUE_SEED, /* changesFields= */ true))
+        .hasMessageFindingMatch("rollback --to \\d+]$")
+        .cause()
+        .hasMessageContaining("could not find the following");
+  }
+
+  private static void runSeed(int seed, boolean changesFields) {
+    Simulation simulation = new Simulation(seed, changesFields);
+    try {
+      for (int stepIndex = 0; stepIndex < STEP_COUNT; stepIndex++) {
+        simulation.runStep();
       }
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError("Seed " + seed + ": " + simulation.trace, e);
     }
   }
 
