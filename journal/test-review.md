@@ -252,3 +252,29 @@ The same model, which wrote none of these changes, also reviewed these:
 | `SlowMachineTest`, with a fourth node | Deliberately narrower: one of three nodes is no longer marked for its delay, and a new case asserts that |
 | `TransferSimulationTest` | **Looser, and not reviewed.** Seed 46 began to fail after the last changes to the replay throttle, leadership and standbys; the throttle's timing probably changed the run. It leaves a migrated stream parked. The cause was not found in time, so that seed is an expected failure with a known issue |
 | `LargeStateIssueTest` | **Looser, and not reviewed.** One of its two cases passed in each of two runs, after failing as expected an hour earlier; the reason is unknown. A run without the bug now counts as skipped, and another symptom still fails |
+
+## Tests that feature level 5 changed
+
+Four model testers that wrote none of these changes read the diffs. Tests with only additions or changed signatures are omitted.
+
+| Test | Verdict |
+|---|---|
+| The transfer model's `BACKLOG_DRAINS` | **Weaker, and replaced below.** 30e68f88 exempted every account whose state a withdrawn release had stored: also if the state was equal, if its writer served again, or if it was stuck for another reason. It took the writers from the code under test |
+| `TransferSimulationTest`, `SeedChecks` | Stricter: seed 46 must pass, and no seed can be excluded |
+| `ClosedResultModelTest` | As strict without changed fields. The new mode checks only that the expected fields are present, takes a history's first result from the code under test, drops `fee` at each rollback of a diverged history, and stopped before a known failing seed |
+| `PartitionFixture`, `MetadataStateMachineTest`, `TestPartition`, the projections' `ModelCluster` | The same assertions, but their default level became 5, so level 4 lost coverage |
+| `ChildTest` | Stricter: the old ending waited for a second attempt, which was the bug. The new negative assertion could miss a slow retry |
+| `ProjectedStateTest` | As strict for the rule, which moved to the deploy check. It no longer shows that a deploy calls that check |
+| `BindingModelTest`, `StandbyTokenTest`, `StoredDataTest` | Stricter: one more assertion, no `@KnownIssue`, and the data of 0.4.0 |
+| `PostgresDurabilityTest`, `SourceFailoverTest` | Deliberately changed: `resync` installs a dropped schema instead of failing, and a dropped schema counts as lost fences |
+| `LostNodeCheckTest`, `ClusterMembershipTest` | As strict: the old cases accept data loss, and new ones cover the refusal. Concurrent declarations without the flag have no test |
+| `StopPermitModelTest` | As strict, but it has no lagging member |
+| `BackupFailureTest`, `ClusterReaderTest`, `EngineTest`, `ImportStateMachineTest`, `DataClassCheckTest` | As strict, with the new level, release or engine version |
+| `SharedCollectionTest`, `ReplayEquivalenceTest`, `LargeStateTest` | As strict for engine version 1. For version 2, the first omits `subMap` of a nested map, and the second omits sets of collections |
+
+Another model then made these changes, which nobody else has reviewed:
+
+- `StoredStateModel` derives the withdrawn writers from the generation records. An account is exempt from the drain only if it is parked at its reset or migration, no other release has executed a step since, and a serving release computes another state there or in a state that it derives from. After the rollback of a finalized takeover, such a reset must park. Such a migration only may, because its source version can have had several releases.
+- In the 60 seeds, random operations left 12 accounts parked, but none that had to continue and had no later step. Each simulation therefore ends with a takeover, a bulk migration and a rollback. The audit has the same check, without that ending.
+- `ClosedResultModelTest` expects seed 28,372 to fail.
+- `RandomCommandTest`, `ConsumerGroupTest`, `RandomFaultTest` and `MetadataStateMachineTest` run at levels 4 and 5. The other users of `PartitionFixture` and `TestPartition` still default to level 5. `ModelCluster` lost nothing, because its only user sets the level.

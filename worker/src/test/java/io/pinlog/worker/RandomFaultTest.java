@@ -5,6 +5,7 @@ import static io.pinlog.worker.AccountReleases.ORIGINAL;
 import static io.pinlog.worker.TestPartition.assignVersion;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.ErrorCode;
@@ -29,10 +30,13 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks what clients observed against the stored histories, under seeded faults. */
+@ParameterizedClass(name = "feature level {0}")
+@ValueSource(ints = {FeatureLevels.FOURTH_LEVEL, FeatureLevels.FIFTH_LEVEL})
 class RandomFaultTest extends WorkerTestBase {
   private static final int CLIENT_COUNT = 12;
   private static final int REQUESTS_PER_CLIENT = 150;
@@ -42,6 +46,10 @@ class RandomFaultTest extends WorkerTestBase {
   private final AtomicInteger acknowledgedCount = new AtomicInteger();
   private final List<TestWorker> workers = new ArrayList<>();
   private final Map<String, List<StreamRecord>> histories = new HashMap<>();
+
+  RandomFaultTest(int featureLevel) {
+    partition.featureLevel = featureLevel;
+  }
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})

@@ -18,11 +18,19 @@ import io.pinlog.core.history.keyvalue.InMemoryHistoryStore;
 import java.util.List;
 import java.util.Locale;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass(name = "feature level {0}")
+@ValueSource(ints = {FeatureLevels.FOURTH_LEVEL, FeatureLevels.FIFTH_LEVEL})
 final class MetadataStateMachineTest {
   private final MetadataStateMachine stateMachine =
       new MetadataStateMachine(new InMemoryHistoryStore());
-  private int featureLevel = FeatureLevels.FIFTH_LEVEL;
+  private int featureLevel;
+
+  MetadataStateMachineTest(int featureLevel) {
+    this.featureLevel = featureLevel;
+  }
 
   @Test
   void commandWritesEveryEntryOrNone() {
@@ -109,6 +117,7 @@ final class MetadataStateMachineTest {
 
   @Test
   void fencedGroupAcceptsOnlyMembershipRevocationsAndRetries() {
+    featureLevel = FeatureLevels.FIFTH_LEVEL;
     Response earlier = writeEntries("1", createEntry("a", "", 0));
     applyRequest(
         Request.newBuilder().setBackupRequest(BackupRequest.newBuilder().setFence("standby")));

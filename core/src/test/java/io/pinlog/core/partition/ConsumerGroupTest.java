@@ -33,10 +33,14 @@ import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Drives consumers whose commands are delayed, repeated and lost, beside splits and deletions. */
+@ParameterizedClass(name = "feature level {0}")
+@ValueSource(ints = {FeatureLevels.FOURTH_LEVEL, FeatureLevels.FIFTH_LEVEL})
 class ConsumerGroupTest extends PartitionFixture {
   private static final int STREAM_COUNT = 30;
   private static final int ACK_TIMEOUT_MS = 1_000;
@@ -61,6 +65,10 @@ class ConsumerGroupTest extends PartitionFixture {
   private long groupId;
   private long timeMs = 1_000_000;
   private long lastLeaseId;
+
+  ConsumerGroupTest(int featureLevel) {
+    this.featureLevel = featureLevel;
+  }
 
   static LongStream listSeeds() {
     return LongStream.range(0, 100);

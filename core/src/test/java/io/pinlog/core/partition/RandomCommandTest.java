@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Slots;
 import io.pinlog.api.TaskKind;
 import io.pinlog.api.Tasks;
@@ -47,15 +48,22 @@ import java.util.TreeSet;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Applies seeded random commands, some with mutated bytes, and audits the resulting state. */
+@ParameterizedClass(name = "feature level {0}")
+@ValueSource(ints = {FeatureLevels.FOURTH_LEVEL, FeatureLevels.FIFTH_LEVEL})
 class RandomCommandTest extends PartitionFixture {
   private static final int ENTRY_COUNT = 500;
 
   private Random random;
   private int requestCount;
+
+  RandomCommandTest(int featureLevel) {
+    this.featureLevel = featureLevel;
+  }
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
