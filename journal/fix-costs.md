@@ -65,3 +65,8 @@ The peak rates do not differ by more than the runs do. The median CPU time per w
 | 3 | 1,325; **3,858** | 839; 296 |
 
 The other runs took 179 to 220 s, so the first may have been slow or may have hung.
+
+## Release 0.5.0
+
+A comparison of `scripts/bench steps --peak-only` with 0.4.0, over Java and HTTP, gave no figure. Each of its six runs met a timeout of 100 s during the PostgreSQL baseline,
+before it had printed a result. So the cost of the request scopes, and the gain from the unconfined compilers, are unmeasured.
