@@ -4,6 +4,7 @@
 CONTROL=1 finalizes the takeover first.
 """
 
+# Intermittent: it is a race.
 import collections
 import os
 import random

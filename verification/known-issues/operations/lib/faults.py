@@ -15,14 +15,7 @@ class S3Service:
     def __init__(self, directory, port):
         os.makedirs(directory + "/minio/backups")
         process = subprocess.Popen(
-            [
-                "minio",
-                "server",
-                "--quiet",
-                "--address",
-                "127.0.0.1:%d" % (port + 1),
-                directory + "/minio",
-            ],
+            ["minio", "server", "--quiet", "--address", "127.0.0.1:%d" % (port + 1), directory + "/minio"],
             stdout=subprocess.DEVNULL,
             stderr=subprocess.DEVNULL,
             env={
