@@ -88,21 +88,15 @@ public final class BackupService implements AutoCloseable {
     boolean isFence =
         request.getBackupRequest().hasWatchFence() || request.getBackupRequest().hasFence();
     int requiredLevel = isMetadata ? FeatureLevels.FIFTH_LEVEL : FeatureLevels.FOURTH_LEVEL;
-    int level = FeatureLevels.getActiveLevel(membership.getMap());
     if (isMetadata ? !isFence : !request.hasPartitionSlots()) {
       return refuseRequest(
           ErrorCode.INVALID_ARGUMENT, "A backup request needs a partition's group_id and slots");
     } else if (group == null) {
       return refuseRequest(
           ErrorCode.NOT_LEADER, "The node has no replica of group " + request.getGroupId());
-    } else if (level < requiredLevel) {
+    } else if (FeatureLevels.getActiveLevel(membership.getMap()) < requiredLevel) {
       return refuseRequest(
           ErrorCode.UNAVAILABLE, "The node has not reached feature level " + requiredLevel);
-    } else if (isFromOutdatedCommand(request.getBackupRequest(), level)) {
-      return refuseRequest(
-          ErrorCode.UNKNOWN_VERSION,
-          "Expected `pinlog backup create` of release %s or later, found an older one; restart it with the new build"
-              .formatted(FeatureLevels.getFirstRelease(level)));
     }
     return routeRequest(group, request).exceptionally(error -> convertError(group, error));
   }
@@ -122,12 +116,24 @@ public final class BackupService implements AutoCloseable {
     holds.close();
   }
 
-  /** Every cut opens a hold, so this also stops a shipper that started before a finalization. */
-  private static boolean isFromOutdatedCommand(BackupRequest request, int level) {
-    return level >= FeatureLevels.FIFTH_LEVEL
-        && request.hasHold()
-        && request.getHold().getStep() == HoldRequest.Step.OPEN
-        && request.getHold().getClientFeatureLevel() < level;
+  /**
+   * Every cut opens a hold, so the level check also stops a shipper that started before a
+   * finalization. It follows the step, whose refusal on a standby names the better remedy.
+   */
+  private BackupReply.Builder runHoldStep(GroupRuntime group, Request request) {
+    BackupReply.Builder reply = BackupReply.newBuilder().setHold(holds.runStep(group, request));
+    HoldRequest hold = request.getBackupRequest().getHold();
+    int level = FeatureLevels.getActiveLevel(membership.getMap());
+    if (level >= FeatureLevels.FIFTH_LEVEL
+        && hold.getStep() == HoldRequest.Step.OPEN
+        && hold.getClientFeatureLevel() < level) {
+      // The command releases the hold, which otherwise expires.
+      throw new PinlogException(
+          ErrorCode.UNKNOWN_VERSION,
+          "Expected `pinlog backup create` of release %s or later, found an older one; restart it with the new build"
+              .formatted(FeatureLevels.getFirstRelease(level)));
+    }
+    return reply;
   }
 
   private CompletableFuture<Response> routeRequest(GroupRuntime group, Request request) {
@@ -138,11 +144,7 @@ public final class BackupService implements AutoCloseable {
           group
               .getReplica()
               .awaitReadBarrier()
-              .thenApplyAsync(
-                  _ ->
-                      createResponse(
-                          BackupReply.newBuilder().setHold(holds.runStep(group, request))),
-                  controlExecutor);
+              .thenApplyAsync(_ -> createResponse(runHoldStep(group, request)), controlExecutor);
       case UPLOAD ->
           group
               .getReplica()
