@@ -36,4 +36,14 @@ The withdrawn releases do not identify the writers: a release that had a shadow 
 
 Equal states are more than is needed. The transfer simulation's releases store their unit beside the balance, and read each other's states correctly, but such streams now park. Comparing only what the restored release shows for both states would let them run, and would miss a field outside the view.
 
-A later release passes if the restored one does, because its takeover compared the two. The restored release's JAR is kept for that, also after its retirement, until the withdrawn release is retired.
+A later release passes if the restored one does, because its takeover compared the two. The restored release's JAR is kept for that, also after its retirement, until the withdrawn release is retired. So are the JARs that served the other versions at the rollback: with the serving ones as the source of a migration, [a later takeover changed the outcome](bugs/stored-state-check-depends-on-later-rollouts.md).
+
+The check replays the history before the record, and a step waited 13 s for that after a plain rollback.
+
+| Option | Outcome |
+|---|---|
+| Check before the rollback's handoff | The faulty release would write for that long |
+| Check in the background, and keep the outcome in memory | Lost at a failover, and too late for a rollback right after the migration |
+| Check when the migration runs, and store the outcome in its record | Chosen. The previous release has a recent snapshot of the source then. It refuses nothing |
+
+A reset has no such record yet: the previous release would have to replay the whole history, as the reset does.

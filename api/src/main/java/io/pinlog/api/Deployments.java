@@ -13,6 +13,7 @@ import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionCount;
 import io.pinlog.api.v1.WithdrawnWriter;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -133,7 +134,11 @@ public final class Deployments {
     state.getDeployment().getStreamTypesList().stream()
         .flatMap(type -> listAssignments(type).stream())
         .flatMap(assignment -> listWithdrawnWriters(assignment).stream())
-        .forEach(writer -> releases.add(writer.getRestoredRelease()));
+        .forEach(
+            writer -> {
+              releases.add(writer.getRestoredRelease());
+              writer.getSourceReleasesList().forEach(source -> releases.add(source.getRelease()));
+            });
     return releases;
   }
 
@@ -205,15 +210,19 @@ public final class Deployments {
         || (assignment != null && assignment.getWithdrawalGeneration() != 0);
   }
 
-  /** Returns the writers whose stored states need a check, until their release is retired. */
+  /** Returns the writers whose stored states need a check, until their readers are retired. */
   public static List<WithdrawnWriter> listWithdrawnWriters(VersionAssignment assignment) {
     return assignment.getWithdrawnWritersCount() == 0
         ? List.of()
         : assignment.getWithdrawnWritersList().stream()
-            .filter(
-                writer ->
-                    assignment.getWithdrawnReleasesList().contains(writer.getWithdrawnRelease()))
+            .filter(writer -> containsReader(assignment.getWithdrawnReleasesList(), writer))
             .toList();
+  }
+
+  /** Returns whether one of {@code releases} may replay the histories of {@code writer}. */
+  public static boolean containsReader(Collection<ByteString> releases, WithdrawnWriter writer) {
+    return releases.contains(writer.getWithdrawnRelease())
+        || writer.getRemainingReleasesList().stream().anyMatch(releases::contains);
   }
 
   /** Sums two counts of the same logic version. */

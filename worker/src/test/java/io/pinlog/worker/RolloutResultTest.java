@@ -22,12 +22,14 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A result changes only in a named field, and a withdrawn release decides nothing. */
 @Timeout(180)
@@ -143,6 +145,79 @@ class RolloutResultTest {
     assertCompleted(rollouts.deployRelease(compileRelease(version, 10, PLAIN, ""), "balance"));
     assertCompleted(rollouts.finalizeTakeover());
     assertThat(worker.sendDeposit(STREAM, 1).getPosition()).isPositive();
+  }
+
+  @Test
+  void takeoverOfTheSourceVersionDoesNotParkAMigratedStream() {
+    startStream(Operation.MIGRATION);
+    long generation = rollouts.getGeneration();
+    assertCompleted(rollouts.deployRelease(compileRelease(2, 1, PLAIN, OTHER_CODE)));
+    assertCompleted(rollouts.finalizeTakeover());
+    // After this takeover, the rollback's target is not the previous release.
+    assertCompleted(rollouts.deployRelease(compileRelease(2, 1, PLAIN, OTHER_CODE + OTHER_CODE)));
+    assertCompleted(rollouts.finalizeTakeover());
+    storeState(Operation.MIGRATION);
+    assertCompleted(rollouts.rollBack(generation));
+
+    assertCompleted(rollouts.deployRelease(compileRelease(1, 10, PLAIN, "")));
+    assertCompleted(rollouts.finalizeTakeover());
+
+    worker.sendDeposit(STREAM, 1);
+    assertThat(worker.getBalance(STREAM)).isEqualTo(101);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retirementDoesNotResumeAStreamWithAWithdrawnState(boolean retiresFirst) {
+    ByteString first = compileRelease(1, 10, PLAIN, "");
+    ByteString second = compileRelease(1, 10, PLAIN, OTHER_CODE);
+    startStream(Operation.RESET);
+    assertCompleted(rollouts.deployRelease(first));
+    assertCompleted(rollouts.finalizeTakeover());
+    storeState(Operation.RESET);
+    assertCompleted(rollouts.rollBack(0));
+    assertCompleted(rollouts.deployRelease(second));
+    assertCompleted(rollouts.finalizeTakeover());
+    worker.sendDeposit(STREAM, 0);
+    assertCompleted(rollouts.rollBack(0));
+
+    assertCompleted(rollouts.retireRelease(retiresFirst ? first : second));
+
+    assertFailure(worker.startDeposit(STREAM, "r", 1), ErrorCode.STREAM_PARKED);
+    assertThat(worker.getBalance(STREAM)).isEqualTo(100);
+    assertRefused(rollouts.retireRelease(retiresFirst ? second : first), "computes too");
+    resetStream(0);
+    worker.sendDeposit(STREAM, 1);
+    assertThat(worker.getBalance(STREAM)).isEqualTo(101);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void rollbackDoesNotReadTheSourceOfACheckedMigration(boolean migratesUnderShadow) {
+    startStream(Operation.MIGRATION);
+    assertCompleted(rollouts.deployRelease(compileRelease(2, 1, PLAIN, OTHER_CODE)));
+    if (migratesUnderShadow) {
+      storeState(Operation.MIGRATION);
+    }
+    assertCompleted(rollouts.finalizeTakeover());
+    if (!migratesUnderShadow) {
+      storeState(Operation.MIGRATION);
+    }
+    AtomicBoolean hasReadSource = new AtomicBoolean();
+    worker.interceptNext(
+        request ->
+            request.getStoreQuery().hasReadStream()
+                && request.getStoreQuery().getReadStream().getFromPosition() == 0,
+        request -> {
+          hasReadSource.set(true);
+          return partition.execute(request);
+        });
+
+    assertCompleted(rollouts.rollBack(0));
+    worker.sendDeposit(STREAM, 1);
+
+    assertThat(hasReadSource).isFalse();
+    assertThat(worker.getBalance(STREAM)).isEqualTo(101);
   }
 
   @Test

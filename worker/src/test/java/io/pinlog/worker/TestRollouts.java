@@ -9,12 +9,15 @@ import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.JobRequest;
 import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.api.v1.RetirementOptions;
+import io.pinlog.api.v1.RetirementStep;
 import io.pinlog.api.v1.RollbackOptions;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.worker.deploy.job.PartitionJobs;
 import io.pinlog.worker.deploy.plan.DeployPlanner;
 import io.pinlog.worker.deploy.plan.Plan;
+import io.pinlog.worker.deploy.plan.RetirementPlanner;
 import io.pinlog.worker.deploy.plan.RollbackPlanner;
 import io.pinlog.worker.deploy.plan.RolloutJobs;
 import io.pinlog.worker.deploy.plan.RolloutTransitions;
@@ -22,6 +25,7 @@ import io.pinlog.worker.deploy.plan.Transition;
 import io.pinlog.worker.deploy.plan.Withdrawals;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 
@@ -68,6 +72,18 @@ final class TestRollouts implements AutoCloseable {
     Plan plan = RollbackPlanner.planRollback(state, options, generations, this::getManifest);
     plan = Withdrawals.recordWithdrawals(state, options, generations, plan);
     return runRollout(RolloutRequest.newBuilder().setRollback(options), plan);
+  }
+
+  /** Runs the first step of the retirement of a release that serves no version. */
+  Rollout retireRelease(ByteString release) {
+    RetirementOptions options =
+        RetirementOptions.newBuilder()
+            .setRelease(release)
+            .setStep(RetirementStep.RETIREMENT_FENCE)
+            .build();
+    return runRollout(
+        RolloutRequest.newBuilder().setRetirement(options),
+        RetirementPlanner.planRetirement(state, options, generations, (_, _) -> Optional.empty()));
   }
 
   long getGeneration() {

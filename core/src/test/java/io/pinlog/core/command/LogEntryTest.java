@@ -28,6 +28,7 @@ final class LogEntryTest {
         decisions { name: "a" } decisions { name: "b" } pin { logic_version: 5 } task_id: "t"
         completion {} delivery_id {} refused_signal {} reset {} tombstone {} state_sample {}
         previous_state: "s" notice {} trace { span_id: 8 } caller: "c" effect_receipt: 9
+        migration_check {}
         """,
             StreamRecord.class);
     assertThat(record.getAllFields().keySet())
@@ -59,6 +60,7 @@ final class LogEntryTest {
                 .clearNotice()
                 .clearCaller()
                 .clearEffectReceipt()
+                .clearMigrationCheck()
                 .clearTimeMs()
                 .clearCompletion()
                 .clearRefusedSignal()

@@ -8,12 +8,14 @@ import io.pinlog.api.StreamIds;
 import io.pinlog.api.WorkflowRequests;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.MigrationCheck;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.api.v1.VersionRelease;
 import io.pinlog.api.v1.WithdrawnWriter;
 import io.pinlog.client.Futures;
 import io.pinlog.engine.StepResult;
@@ -40,7 +42,8 @@ final class StoredStates {
   /** The outcomes of a step's tasks may follow it. */
   private static final int TAIL_RECORD_COUNT = 16;
 
-  private record Check(long pinPosition, ByteString release) {}
+  /** {@code writer} is null if the serving releases replay the source of a migration. */
+  private record Check(long pinPosition, ByteString release, @Nullable WithdrawnWriter writer) {}
 
   private final StreamServices services;
   private final Deployment deployment;
@@ -90,10 +93,26 @@ final class StoredStates {
     return writer == null
         || release.equals(writer.getRelease())
         || release.equals(writer.getWithdrawnRelease())
+        || hasMigrationCheck(start, writer)
         || hasLaterStep(head, writers)
-        || computesState(head.getStreamId(), start, release)
+        || computesState(head.getStreamId(), start, writer.getRestoredRelease(), writer)
         || (!release.equals(writer.getRestoredRelease())
-            && computesState(head.getStreamId(), start, writer.getRestoredRelease()));
+            && computesState(head.getStreamId(), start, release, null));
+  }
+
+  /** Returns whether the restored releases computed the state before it was stored. */
+  private static boolean hasMigrationCheck(StreamRecord start, WithdrawnWriter writer) {
+    MigrationCheck check = start.getMigrationCheck();
+    return check.getRelease().equals(writer.getRestoredRelease())
+        && check.getSourceRelease().equals(getSourceRelease(writer, check.getSourceVersion()));
+  }
+
+  private static ByteString getSourceRelease(WithdrawnWriter writer, int logicVersion) {
+    return writer.getSourceReleasesList().stream()
+        .filter(source -> source.getLogicVersion() == logicVersion)
+        .map(VersionRelease::getRelease)
+        .findAny()
+        .orElse(writer.getRestoredRelease());
   }
 
   /** A release that has executed a step since the rollback has passed this check. */
@@ -111,22 +130,24 @@ final class StoredStates {
                     && findWriter(writers, record) == null);
   }
 
-  private boolean computesState(String streamId, StreamRecord start, ByteString release) {
-    Check check = new Check(start.getPosition(), release);
+  private boolean computesState(
+      String streamId, StreamRecord start, ByteString release, @Nullable WithdrawnWriter writer) {
+    Check check = new Check(start.getPosition(), release, writer);
     Boolean outcome = outcomes.get(check);
     if (outcome == null) {
-      outcome = compareState(streamId, start, release);
+      outcome = compareState(streamId, start, release, writer);
       outcomes.put(check, outcome);
     }
     return outcome;
   }
 
-  private boolean compareState(String streamId, StreamRecord start, ByteString release) {
+  private boolean compareState(
+      String streamId, StreamRecord start, ByteString release, @Nullable WithdrawnWriter writer) {
     try {
       Payload expected =
           start.getKind() == RecordKind.RESET
               ? computeReset(streamId, start, release)
-              : computeMigration(streamId, start, release);
+              : computeMigration(streamId, start, release, writer);
       if (expected == null || expected.equals(start.getPayload())) {
         return expected != null;
       }
@@ -179,7 +200,7 @@ final class StoredStates {
 
   /** Returns null if no release replays the source, or {@code release} refuses the migration. */
   private @Nullable Payload computeMigration(
-      String streamId, StreamRecord start, ByteString release) {
+      String streamId, StreamRecord start, ByteString release, @Nullable WithdrawnWriter writer) {
     ResetWorkflowRequest previous =
         ResetWorkflowRequest.newBuilder().setToPosition(start.getPosition() - 1).build();
     StreamHead sourceHead =
@@ -187,10 +208,14 @@ final class StoredStates {
             streamId,
             ResetTarget.findTarget(previous, scanPrefix(streamId, start.getPosition()).iterator()));
     VersionAssignment assignment = getAssignment(deployment, sourceHead);
+    ByteString sourceRelease =
+        writer == null
+            ? assignment.getRelease()
+            : getSourceRelease(writer, sourceHead.getPin().getLogicVersion());
     // The migration may have repaired a diverged stream.
     List<ByteString> sourceReleases =
         Stream.concat(
-                Stream.of(assignment.getRelease()),
+                Stream.of(sourceRelease),
                 Baselines.listWithdrawn(assignment, () -> scanPrefix(streamId, start.getPosition()))
                     .stream())
             .filter(candidate -> !candidate.isEmpty())

@@ -10,6 +10,7 @@ import io.pinlog.api.TaskKind;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.MigrationCheck;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.RecordKind;
@@ -31,12 +32,16 @@ import io.pinlog.worker.ownership.OwnedPartition;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Moves one open stream to another logic version. A parked stream that can be replayed is migrated
  * too, which unparks it.
  */
 final class StreamMigration {
+  private static final Logger LOG = LoggerFactory.getLogger(StreamMigration.class);
+
   private static final int PAGE_TASK_COUNT = 1000;
 
   private final String requestId;
@@ -91,12 +96,75 @@ final class StreamMigration {
     if (dryRun) {
       return true;
     }
+    record = addMigrationCheck(session, source, record, target);
     if (session.writer.appendRecords(List.of(record))) {
       ReplacedStates.cacheStates(session, source, record, target);
     } else {
       checkCommitted(session, record);
     }
     return true;
+  }
+
+  /**
+   * Makes the check of {@link StoredStates} for a rollback to the previous releases, while their
+   * snapshots still cover the source. A difference or a failure does not affect the migration.
+   */
+  private StreamRecord addMigrationCheck(
+      StreamSession session,
+      WorkflowInstance source,
+      StreamRecord record,
+      VersionAssignment target) {
+    ByteString release = target.getPreviousRelease();
+    VersionAssignment assignment = StreamActions.findReplayAssignment(session);
+    if (release.isEmpty()
+        || assignment == null
+        || session.getFeatureLevel() < FeatureLevels.FIFTH_LEVEL) {
+      return record;
+    }
+    ByteString sourceRelease =
+        assignment.getPreviousRelease().isEmpty()
+            ? assignment.getRelease()
+            : assignment.getPreviousRelease();
+    RollbackSnapshots rollbackSnapshots = session.services.rollbackSnapshots();
+    if (!rollbackSnapshots.canCheckMigration(sourceRelease, release)) {
+      return record;
+    }
+    try {
+      WorkflowInstance previous =
+          restoreDueTimes(session, session.getState(sourceRelease).getInstance());
+      WorkflowDefinition definition =
+          session
+              .services
+              .releases()
+              .getRelease(release)
+              .getWorkflow(session.streamType, targetVersion);
+      LogicWatchdog watchdog = session.services.watchdog();
+      Payload expected =
+          switch (watchdog.runLogic(
+              () ->
+                  previous.migrateTo(definition, record.getPin(), requestId, record.getTimeMs()))) {
+            case StepResult.Accepted accepted -> accepted.record().getPayload();
+            case StepResult.Refused refused -> throw new PinlogException(refused.failure());
+          };
+      if (expected.equals(record.getPayload())
+          || expected.equals(
+              watchdog.runLogic(
+                  () -> source.replayRecords(List.of(record), _ -> definition).encodeState()))) {
+        return record.toBuilder()
+            .setMigrationCheck(
+                MigrationCheck.newBuilder()
+                    .setRelease(release)
+                    .setSourceVersion(assignment.getLogicVersion())
+                    .setSourceRelease(sourceRelease))
+            .build();
+      }
+    } catch (PinlogException e) {
+      if (e.getCode() == ErrorCode.LOGIC_FAILED) {
+        rollbackSnapshots.stopMigrationChecks(sourceRelease, release);
+      }
+      LOG.debug("Stream {}: the previous release cannot repeat the migration", session.streamId, e);
+    }
+    return record;
   }
 
   private static WorkflowInstance restoreDueTimes(

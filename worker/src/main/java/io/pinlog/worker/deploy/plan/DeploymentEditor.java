@@ -14,6 +14,7 @@ import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionChange;
 import io.pinlog.api.v1.VersionChangeKind;
+import io.pinlog.api.v1.WithdrawnWriter;
 import io.pinlog.engine.check.SchemaCheck;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -235,15 +236,23 @@ final class DeploymentEditor {
 
   /** Ends the use of a withdrawn release, after every history has been verified without it. */
   void removeWithdrawnRelease(VersionKey key, ByteString release) {
-    applyChange(
-        VersionChangeKind.VERSION_FINALIZED,
-        key,
-        excludeWithdrawn(getAssignment(key), List.of(release)));
+    VersionAssignment.Builder assignment = excludeWithdrawn(getAssignment(key), List.of(release));
+    for (WithdrawnWriter.Builder writer : assignment.getWithdrawnWritersBuilderList()) {
+      if (writer.getWithdrawnRelease().equals(release)) {
+        writer.addAllRemainingReleases(assignment.getWithdrawnReleasesList());
+      }
+    }
+    applyChange(VersionChangeKind.VERSION_FINALIZED, key, assignment);
   }
 
   private static VersionAssignment.Builder excludeWithdrawn(
       VersionAssignment assignment, List<ByteString> releases) {
-    return assignment.toBuilder()
+    VersionAssignment.Builder builder = assignment.toBuilder();
+    // A retired release that serves again reads the states of its own entries.
+    builder.getWithdrawnWritersBuilderList().stream()
+        .filter(writer -> releases.contains(writer.getWithdrawnRelease()))
+        .forEach(WithdrawnWriter.Builder::clearRemainingReleases);
+    return builder
         .clearWithdrawnReleases()
         .addAllWithdrawnReleases(
             assignment.getWithdrawnReleasesList().stream()

@@ -12,6 +12,7 @@ import io.pinlog.api.v1.RollbackOptions;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionChangeKind;
+import io.pinlog.api.v1.VersionRelease;
 import io.pinlog.api.v1.WithdrawnWriter;
 import io.pinlog.worker.deploy.plan.DeploymentEditor.VersionKey;
 import java.util.LinkedHashMap;
@@ -67,12 +68,31 @@ public final class Withdrawals {
                   Deployments.findReplayAssignment(
                       state.getDeployment(), key.streamType(), key.logicVersion()));
           if (!current.getRelease().equals(assignment.getRelease())) {
-            addWriters(assignment, current, listWriters(key, current, undone));
+            addWriters(
+                assignment,
+                current,
+                listWriters(key, current, undone),
+                listSourceReleases(
+                    DeploymentEditor.getStreamType(plan.deployment(), key.streamType()),
+                    assignment.getRelease()));
           }
         }
       }
     }
     return new Plan(deployment.build(), plan.parentGeneration(), plan.changes(), plan.notes());
+  }
+
+  private static List<VersionRelease> listSourceReleases(
+      StreamTypeDeployment type, ByteString restoredRelease) {
+    return Deployments.listAssignments(type).stream()
+        .filter(source -> !source.getRelease().equals(restoredRelease))
+        .map(
+            source ->
+                VersionRelease.newBuilder()
+                    .setLogicVersion(source.getLogicVersion())
+                    .setRelease(source.getRelease())
+                    .build())
+        .toList();
   }
 
   private static Set<VersionKey> listVersions(Plan plan, VersionChangeKind kind) {
@@ -97,7 +117,10 @@ public final class Withdrawals {
   }
 
   private static void addWriters(
-      VersionAssignment.Builder restored, VersionAssignment current, Set<ByteString> writers) {
+      VersionAssignment.Builder restored,
+      VersionAssignment current,
+      Set<ByteString> writers,
+      List<VersionRelease> sourceReleases) {
     ByteString withdrawn =
         current.getShadowRelease().isEmpty() ? current.getRelease() : current.getShadowRelease();
     Map<ByteString, WithdrawnWriter> entries = new LinkedHashMap<>();
@@ -106,7 +129,7 @@ public final class Withdrawals {
     }
     // A release that was deployed again has read the states of its own entries.
     for (WithdrawnWriter entry : current.getWithdrawnWritersList()) {
-      if (writers.contains(entry.getWithdrawnRelease())) {
+      if (Deployments.containsReader(writers, entry)) {
         writers.add(entry.getRelease());
       }
     }
@@ -116,8 +139,11 @@ public final class Withdrawals {
       // An earlier rollback has already withdrawn this writer, or a release that reads its states.
       WithdrawnWriter earlier = entries.get(writer);
       if (earlier != null && !writer.equals(current.getRelease())) {
-        entry.setWithdrawnRelease(earlier.getWithdrawnRelease());
+        entry
+            .setWithdrawnRelease(earlier.getWithdrawnRelease())
+            .addAllRemainingReleases(earlier.getRemainingReleasesList());
       }
+      entry.addAllSourceReleases(sourceReleases);
       entries.put(writer, entry.setRestoredRelease(restored.getRelease()).build());
     }
     entries.remove(restored.getRelease());
