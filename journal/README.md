@@ -101,6 +101,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [Coordinating a takeover](takeover.md) | Amended by [standby](standby.md) and [rollback](rollback.md) |
 | [Kubernetes](kubernetes.md) | Holds |
 | [Rollbacks and finalizations](rollback-fence.md) | A rollback hands off first, and a finalization continues from snapshots |
+| [Results across takeovers and rollbacks](result-invariants.md) | Holds |
 | [One route for each schema](conversion-routes.md) | Holds |
 | [Engine version 2](engine-version-2.md) | Holds |
 | [Background replay and state checksums](background-replay.md) | Holds |
@@ -147,6 +148,7 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 
 The [root causes](causes/README.md) group these, and the [leads](leads.md) are unconfirmed.
 
+- [Callers that had timed out kept every client from connecting](bugs/abandoned-connections-fill-the-accept-queue.md)
 - [An abandoned import's streams could not be erased](bugs/abandoned-import-not-erasable.md)
 - [A deploy was reported as aborted, but was in effect](bugs/aborted-deploy-stays-deployed.md)
 - [`fail-delivery` reported an applied signal as refused](bugs/applied-signal-reported-as-refused.md)
@@ -165,6 +167,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [The request ID of an effect's cancellation was applied again](bugs/cancel-task-request-id-applies-twice.md)
 - [A cancelled rebuild reported success](bugs/cancelled-rebuild-reported-success.md)
 - [A cancelled signal was reported as applied after a reset](bugs/cancelled-signal-reported-as-applied.md)
+- [A cancelled wait for a reply reported CONFLICT](bugs/cancelled-wait-reports-conflict.md)
 - [A burst of stream type declarations made replicas diverge](bugs/catalog-overflow-diverges-replicas.md)
 - [A burst of stream type declarations stopped every replica](bugs/catalog-writes-stop-replicas.md)
 - [A chain skipped a fixed step that needed a downcaster](bugs/chain-skips-fix-before-downcaster.md)
@@ -172,24 +175,30 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [`/v1/changes` starved later partitions, and hid errors](bugs/changes-starves-partitions-and-hides-errors.md)
 - [The audit and the transfer model excused any `CONFLICT`](bugs/checks-excuse-conflicts.md)
 - [A node at its client limit refused other nodes](bugs/client-limit-refused-nodes.md)
+- [One invalid certificate failed every request of the Python and TypeScript clients](bugs/clients-stay-on-node-with-invalid-certificate.md)
 - [One node's clock deleted workflows early and delayed timers](bugs/clock-of-one-node.md)
 - [One wrong clock and a rolling restart stop the steps of two nodes](bugs/clock-tie-after-rolling-restart.md)
 - [One wrong clock stopped steps during an upgrade](bugs/clock-tie-stops-steps.md)
 - [A wrong clock without a majority stored close times and due times](bugs/clock-without-majority.md)
 - [The command refused valid text with U+FFFD](bugs/command-refuses-replacement-character.md)
+- [A comparison that could not be made counted as passed](bugs/comparison-passes-without-baseline.md)
 - [A completed workflow that no release replays never ran its effect](bugs/completed-workflow-holds-effect.md)
 - [Two concurrent `cluster remove --lost` took a majority](bugs/concurrent-lost-declarations.md)
 - [Concurrent downloads exhausted a restarted worker](bugs/concurrent-release-downloads.md)
+- [Confined compiler threads stopped new nodes for seconds](bugs/confined-compilers-stall-nodes.md)
 - [A client gave up before it had tried every seed](bugs/connect-timeout-skips-seeds.md)
 - [Idle connections stopped every node](bugs/connections-exhaust-descriptors.md)
 - [Imports and JDBC projections needed system views that 0.2.0 did not](bugs/connectors-need-system-views.md)
 - [The console showed wrong states and remedies](bugs/console-wrong-states-and-remedies.md)
+- [`run_consumer` acknowledged every batch of an `async def` handler](bugs/consumer-loop-acknowledges-unfinished-handler.md)
 - [A copy of a local cluster ran on the original directory](bugs/copied-local-cluster.md)
 - [The first of two lost nodes was declared, but not removed](bugs/declared-node-is-not-removed.md)
 - [A delayed attempt still executed after the refusal of its retry](bugs/delayed-attempt-outlives-refusal.md)
+- [A delayed attempt undid a later edit](bugs/delayed-attempt-undid-later-edit.md)
 - [Deleting an excluded column's checksum stopped the cutover](bugs/deleted-checksum-stops-cutover.md)
 - [A deleted stream's ID stayed in its handoffs](bugs/deleted-id-in-handoffs.md)
 - [A worker served the kept state of a deleted workflow](bugs/deleted-state-served-in-parts.md)
+- [A deletion did not wait for a reader](bugs/deletion-ignores-a-reader.md)
 - [Streams were deleted before a projection had applied them](bugs/deletion-overtakes-projection.md)
 - [A deletion overtakes a subscriber](bugs/deletion-overtakes-subscriber.md)
 - [Deletions scanned every pending signal of the cluster](bugs/deletion-scans-all-pending-signals.md)
@@ -198,15 +207,19 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A deploy that passed a ramp dropped the ramp's fix of an upcaster](bugs/deploy-drops-ramped-converter-fix.md)
 - [A deploy brought back a faulty effect handler](bugs/deploy-reverts-handler-fix.md)
 - [Deterministic logic stored histories that did not replay](bugs/deterministic-logic-does-not-replay.md)
+- [`DISK_FULL` misreported the outcome](bugs/disk-full-misreported-outcome.md)
 - [A divergent replica serves until the daily scrub](bugs/divergent-replica-serves.md)
 - [The documented lag query hid a stopped partition](bugs/documented-lag-query-hid-partition.md)
 - [The check of dropped fields missed defaults and stopped a correct projection](bugs/dropped-field-check-by-name.md)
 - [The check of dropped fields has no exact rule](bugs/dropped-field-check-has-no-exact-rule.md)
 - [A dropped null stops a correct projection](bugs/dropped-null-stops-projection.md)
+- [Polls leased effects that no poller got](bugs/dropped-response-loses-leases.md)
+- [The Python and TypeScript effect loops lost finished work](bugs/effect-loops-lose-finished-work.md)
 - [An effect ran on the handler of another stream type](bugs/effect-runs-on-handler-of-other-type.md)
 - [An empty filter selected every workflow](bugs/empty-filter-selects-every-workflow.md)
 - [Commands exited with 0 after a failed write of their output](bugs/exit-0-after-failed-output.md)
 - [One failed handoff made a worker repeat those of all applications](bugs/failed-handoff-repeats-all-handoffs.md)
+- [A start that ended early spent the restart tokens](bugs/failed-start-spends-restart-tokens.md)
 - [A failover at 70% of the peak load waits for over 2 s](bugs/failover-at-70-percent.md)
 - [A failover into a rebuild omitted a deleted stream without an error](bugs/failover-into-rebuild-omitted-deleted-stream.md)
 - [A failover waited for the releases of older logic versions](bugs/failover-loads-older-releases.md)
@@ -215,6 +228,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [Exports, keys and deletions did not survive a power failure](bugs/files-never-synced.md)
 - [The first write after the finalization waited for the conversion of all handoffs](bugs/finalization-converts-all-handoffs.md)
 - [A fix in a method of a handler's request was ignored](bugs/fingerprint-omits-decoded-classes.md)
+- [A finished effect was reported as failed, or ran again](bugs/finished-effect-fails-or-runs-again.md)
 - [A signal that was applied at feature level 1 was also refunded](bugs/first-level-signal-refused-after-deletion.md)
 - [New code did at level 1 what 0.1.0 cannot handle](bugs/first-level-unchecked-requests.md)
 - [A deploy discards the only JDBC rebuild that can finish](bugs/fix-discards-complete-rebuild.md)
@@ -238,15 +252,19 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A bare marker leaves the legacy writers stopped](bugs/import-bare-marker-is-skipped.md)
 - [Cancelling a workflow ended an import's quarantine](bugs/import-cancel-ends-quarantine.md)
 - [A case-insensitive key split an entity over two streams](bugs/import-case-insensitive-key.md)
+- [A change behind a waiting marker reached no stream](bugs/import-change-behind-held-marker.md)
 - [A change log without a generated column was verified](bugs/import-change-log-generated-column.md)
 - [A change log's case-insensitive key split an entity](bugs/import-change-log-key-spellings.md)
+- [The mapping check passed steps that then failed](bugs/import-check-differs-from-step.md)
 - [A chunk exhausted the importer's heap](bugs/import-chunk-exhausts-heap.md)
 - [A completed import voids the marker of another log (necessary)](bugs/import-completed-import-voids-marker.md)
 - [Nothing closed the fences that a completed import's source had lost](bugs/import-completed-lost-fences.md)
 - [A marker in flight made the buckets live after a rollback](bugs/import-delayed-marker.md)
 - [A missing update of a `DOUBLE(M,D)` did not stop the cutover](bugs/import-double-without-checksum.md)
+- [A MySQL failover repeated changes in a verified import](bugs/import-failover-repeats-changes.md)
 - [A failover undid a successful `import rollback`](bugs/import-failover-undoes-rollback.md)
 - [Harmless events were reported as gaps](bugs/import-false-gaps.md)
+- [Four ways in which both systems took an entity's writes](bugs/import-fence-lost-unnoticed.md)
 - [`abort --abandon` removed another cluster's fence](bugs/import-foreign-fence.md)
 - [An import from PostgreSQL omits generated columns](bugs/import-generated-columns.md)
 - [A missing update of a small double was verified, and one of a `real` stopped nothing](bugs/import-inexact-float-checksums.md)
@@ -278,6 +296,8 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A NULL that Debezium logged as a default was verified](bugs/import-null-replaced-by-default.md)
 - [One row of NULLs disabled a table's checksums](bugs/import-null-row.md)
 - [Overlapping transactions stalled a cutover](bugs/import-overlapping-transactions.md)
+- [A parked stream of a rolled-back import stopped the sweep](bugs/import-parked-stream-stops-sweep.md)
+- [A paused importer blocked `import resync`](bugs/import-paused-reader-blocks-resync.md)
 - [A resynchronization retracted every past version of a row](bugs/import-phantom-retraction.md)
 - [A quarantine outlived the resynchronization that repaired it](bugs/import-quarantine-after-resync.md)
 - [A quarantined stream that did not replay could not be closed](bugs/import-quarantine-without-replay.md)
@@ -288,6 +308,10 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [`import start` left the fences of a restored dump open](bugs/import-restored-dump-keeps-fences-open.md)
 - [Writes to a restored source were lost, and the import was verified](bugs/import-restored-source.md)
 - [An older importer resumed a newer import](bugs/import-resumed-by-older-importer.md)
+- [A resynchronization during the cleanup skipped the comparison](bugs/import-resync-during-cleanup.md)
+- [A rollback during a comparison gave a false gap](bugs/import-rollback-gives-false-gap.md)
+- [A rolled-back bucket refused signals from a cached state](bugs/import-rollback-keeps-cached-state.md)
+- [A write that was routed by NOT_CUT_OVER was applied twice](bugs/import-routed-write-applied-twice.md)
 - [The import simulation was not deterministic](bugs/import-simulation-random-ids.md)
 - [A cutover went live at the marker of an earlier one](bugs/import-stale-marker.md)
 - [A stalled `import start` blocked the legacy tables](bugs/import-stalled-installation-locks-tables.md)
@@ -298,6 +322,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A cutover was `verified` under an unchecked release](bugs/import-unchecked-release.md)
 - [Three harmful sources passed the preconditions](bugs/import-unchecked-sources.md)
 - [A cutover went live although its marker could not reveal a missing update](bugs/import-unverifiable-marker.md)
+- [An import was verified although a change was quarantined](bugs/import-verified-with-quarantine.md)
 - [A rollback voided a later marker, and a resynchronization revived a void one](bugs/import-void-markers.md)
 - [An importer that reached a standby stopped, and reopened no fence](bugs/importer-stops-before-promotion.md)
 - [The in-flight limit counted finished requests](bugs/in-flight-limit-counts-finished-requests.md)
@@ -310,6 +335,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [An interrupted reset left signals finally refused](bugs/interrupted-reset-refuses-signals.md)
 - [An interrupted restore left its own revoked token valid](bugs/interrupted-restore-revived-token.md)
 - [The Java client reports a superseded attempt to its caller](bugs/java-client-reports-superseded-attempt.md)
+- [`DriverManager` found no driver after the second deploy](bugs/jdbc-driver-missing-after-second-deploy.md)
 - [A JDBC projection never applied a backlog of many statements](bugs/jdbc-page-exceeds-message.md)
 - [A JDBC projection merged keys with unpaired surrogates](bugs/jdbc-projection-merges-unpaired-surrogates.md)
 - [A JDBC projection that missed a deletion blamed a restore](bugs/jdbc-projection-returns-after-notice-period.md)
@@ -321,11 +347,6 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [An effect ran again although its result should have been kept](bugs/kept-effect-result-is-discarded.md)
 - [A kept effect result outlives the fix of its request's `toString`](bugs/kept-result-outlives-request-fix.md)
 - [A new owner lacked a kept effect result above 30 KiB](bugs/large-effect-result-is-not-stored.md)
-- [Polls leased effects that no poller got](bugs/dropped-response-loses-leases.md)
-- [Valid requests exhausted the store's heap](bugs/requests-exhaust-store-heap.md)
-- [Waits stopped an idle node](bugs/waits-stop-idle-node.md)
-- [Waiting searches got other applications' requests refused](bugs/waiting-listings-hold-reservations.md)
-- [A cancelled wait for a reply reported CONFLICT](bugs/cancelled-wait-reports-conflict.md)
 - [Large reads delayed another application's large signal](bugs/large-reads-fill-the-queue.md)
 - [Queries of a recursive view took gigabytes of native memory](bugs/large-stacks-exhaust-memory.md)
 - [One large state refused a rollback and every takeover](bugs/large-state-blocks-rollback.md)
@@ -333,6 +354,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [One application delays another on few cores](bugs/large-states-pause-other-applications.md)
 - [A paused `import start` left a replication slot](bugs/late-slot-after-completed-import.md)
 - [An upload was stored after its stream's deletion](bugs/late-upload-survives-deletion.md)
+- [A leader without a worker kept its partitions](bugs/leader-without-worker-keeps-partitions.md)
 - [A library's class prevented the return to 0.1.0](bugs/library-data-type-prevented-return.md)
 - [A node's locale changed replicated state](bugs/locale-diverges-metadata.md)
 - [The log grew without limit while one group had no quorum](bugs/log-grows-without-quorum.md)
@@ -344,6 +366,8 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [Malformed bytes in a command looked like disk damage](bugs/malformed-values-look-like-corruption.md)
 - [One step with many timers stopped every replica](bugs/many-timers-stop-replicas.md)
 - [Memory seemed to keep rising under expiry](bugs/memory-under-expiry.md)
+- [A fenced primary acknowledged writes to its metadata](bugs/metadata-group-is-not-fenced.md)
+- [A migration accepted a kept result that its target could not read](bugs/migration-accepts-unreadable-kept-result.md)
 - [A migration that dropped a set of enum constants or a variant passed](bugs/migration-drops-enum-set-or-variant.md)
 - [A migration that read a field and discarded it passed](bugs/migration-drops-field-it-reads.md)
 - [A migration dropped a field for which no probe was valid](bugs/migration-drops-field-without-probe.md)
@@ -361,10 +385,14 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A migration reset a null field that it only validated](bugs/migration-resets-validated-null.md)
 - [A migration under a shadow was not compared](bugs/migration-skips-shadow.md)
 - [A migration stored a field that a takeover had renamed and emptied](bugs/migration-stores-emptied-field.md)
+- [A running migration continued to a version that a rollback had withdrawn](bugs/migration-to-withdrawn-version.md)
+- [`backup create s3:/bucket` wrote to a local directory](bugs/mistyped-url-becomes-directory.md)
 - [A moved secure local cluster used the original's keys](bugs/moved-secure-cluster.md)
 - [`GET` and `DELETE` refused the body `null`](bugs/null-body-is-refused.md)
 - [A null disabled the check of dropped fields](bugs/null-disables-dropped-field-check.md)
+- [A coordinator on 0.3.0 ignored `--bind` and `--keep`](bugs/old-coordinator-ignores-options.md)
 - [A node of 0.1.0 skipped the checks of migrations and takeovers](bugs/old-node-skips-checks.md)
+- [A shipper of 0.4.0 left the metadata group unfenced at level 5](bugs/old-shipper-survives-finalization.md)
 - [An older supplier replaced a stream's fixed handler](bugs/older-supplier-replaces-fixed-handler.md)
 - [One refusal made a backlog commit one signal per append](bugs/one-append-per-signal.md)
 - [Exact rows were reported as possibly incomplete](bugs/outage-marks-exact-rows-incomplete.md)
@@ -377,9 +405,11 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A reversal left the faulty release current](bugs/partial-reversal.md)
 - [A passed ramp supplies a faulty converter](bugs/passed-ramp-revives-faulty-converter.md)
 - [A withdrawn version lost its fallback projector once a higher version started](bugs/passed-version-loses-fallback-projector.md)
+- [A patch succeeded without the release of a concurrent deploy](bugs/patch-misses-concurrent-deploy.md)
 - [`release patch` misses the live JDBC projector during a database outage](bugs/patch-misses-jdbc-projector-during-outage.md)
 - [A patch missed the projector of the live rows](bugs/patch-misses-live-projector.md)
 - [A patch did not last for live tables whose release was retired](bugs/patch-misses-retired-live-projector.md)
+- [A patch of many releases timed out, and committed a minute later](bugs/patch-of-many-releases-times-out.md)
 - [`release patch` refused a finding that the original release has too](bugs/patch-refuses-moved-finding.md)
 - [After a pause, the Java client failed a valid signal without a retry](bugs/pause-supersedes-new-call.md)
 - [A paused ramp ignored a handler's hotfix](bugs/paused-ramp-ignored-hotfix.md)
@@ -387,39 +417,40 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A peer's restart made a node use its wrong clock](bugs/peer-restart-selects-wrong-clock.md)
 - [`Map<Period, V>` failed each step](bugs/period-key-fails-steps.md)
 - [An unrelated periodic timer refused a reset, and `--exact` dropped it](bugs/periodic-timer-refuses-reset.md)
+- [`permit-stop` gave up after 33 s, whatever its timeout](bugs/permit-stop-ends-before-its-timeout.md)
 - [A plus sign in a filter was read as a space](bugs/plus-in-filter.md)
 - [A purge by a client of 0.2.0 skipped the preparation](bugs/previous-client-skips-purge-preparation.md)
 - [An owner on 0.2.0 replaced kept rows, and no error said so](bugs/previous-owner-replaces-kept-rows.md)
 - [A worker of 0.2.0 ran a paused ramp's handler for an older version](bugs/previous-release-ran-limited-handler.md)
 - [A JDBC projection trusted its memory after its database went back in time](bugs/projection-database-goes-back-in-time.md)
-- [A purge missed the stream IDs in a gate's refusal](bugs/purge-misses-unnamed-streams.md)
-- [A pause or a replacement dropped the times that were due](bugs/schedule-edit-drops-due-times.md)
-- [A corrupt JAR that nothing used failed every scrub](bugs/scrub-fails-on-unused-release.md)
-- [A standby accepted tokens that the primary had revoked](bugs/standby-accepts-revoked-token.md)
-- [A stored set ignored `equals`](bugs/stored-set-ignores-equals.md)
-- [The shape of a tree decided differently live and on replay](bugs/tree-shape-decides-replay.md)
-- [`unpark` did not run a step that had timed out](bugs/unpark-keeps-cached-timeout.md)
-- [`projection wait` trusted a checkpoint that it had read before a failover](bugs/wait-trusts-a-hung-database.md)
-- [Callers that had timed out kept every client from connecting](bugs/abandoned-connections-fill-the-accept-queue.md)
-- [A trailing slash turned a lookup into a listing](bugs/trailing-slash-changes-the-route.md)
 - [Projection pages were bounded by count, not bytes](bugs/projection-pages-unbounded-in-bytes.md)
+- [A projection skipped events that it could not convert](bugs/projection-skips-unconverted-events.md)
 - [A change of type mixed two builds, and a move to PostgreSQL went live empty](bugs/projection-type-or-storage-change.md)
 - [`projection wait` succeeded for an unapplied record during a change of type](bugs/projection-wait-uses-previous-type.md)
 - [A projector got a default in place of a field that a downcaster dropped](bugs/projector-gets-default-of-dropped-field.md)
-- [A purge hung on a full disk after the removal of a projection](bugs/purge-hung-on-full-disk.md)
 - [A purge hung on a flipped bit or a nearly full disk](bugs/purge-hung.md)
+- [A purge hung on a full disk after the removal of a projection](bugs/purge-hung-on-full-disk.md)
 - [A purge kept the refusals of feature level 1](bugs/purge-kept-first-level-refusal.md)
 - [A purge kept payloads in rollout reports and in a removed projection's rows](bugs/purge-kept-reports-and-removed-rows.md)
 - [A purge kept the report of a reversal during a handoff](bugs/purge-kept-reversal-during-handoff.md)
 - [A purge kept a deleted row in the status of its abandoned import](bugs/purge-kept-row-in-import-status.md)
+- [A purge kept texts of deleted workflows](bugs/purge-kept-texts-of-deleted-workflows.md)
 - [A purge missed the runs of a failed copy](bugs/purge-missed-orphan-run.md)
+- [A purge missed the stream IDs in a gate's refusal](bugs/purge-misses-unnamed-streams.md)
+- [The Python client could not send an exact decimal](bugs/python-client-cannot-send-a-decimal.md)
+- [The Python and TypeScript clients hid `NOT_CUT_OVER` for 60 s](bugs/python-client-retries-not-cut-over.md)
+- [After `fork()`, the Python client returned another process's response](bugs/python-client-shares-sockets-after-fork.md)
+- [The Python client tried each closed idle connection with a backoff](bugs/python-client-tries-closed-idle-connections.md)
 - [A withdrawn projector could not retire beside a running ramp](bugs/ramp-blocks-projector-retirement.md)
 - [A ramping JAR's fix of a shared handler did not run for a type that the ramp added](bugs/ramp-ignores-fix-of-shared-handler.md)
-- [A handler's fix never ran for a stream type that a ramp had added](bugs/ramp-ignores-handler-fix-of-added-type.md)
 - [A handler's fix that was deployed during a ramp never ran](bugs/ramp-ignores-handler-fix.md)
+- [A handler's fix never ran for a stream type that a ramp had added](bugs/ramp-ignores-handler-fix-of-added-type.md)
+- [A ramp finally refused the starts of children](bugs/ramp-refuses-start-of-child.md)
+- [A ramp replaced a converter for the streams outside it](bugs/ramp-replaces-omitted-converter.md)
 - [A ramping JAR took over its version beside a node of 0.1.0](bugs/ramp-takeover-skipped-node-check.md)
 - [A ramp undid a fix of refusal code without `--takeover`](bugs/ramp-undoes-refusal-fix.md)
 - [A read-only backup could be neither verified nor restored](bugs/read-only-backup.md)
+- [Reads misreported a concurrent deletion](bugs/reads-misreported-concurrent-deletion.md)
 - [A projection rebuild failed while a leadership moved](bugs/rebuild-failed-during-leadership-transfer.md)
 - [A rollback made the withdrawn projector's rows live](bugs/rebuild-keeps-rows-of-withdrawn-release.md)
 - [A rebuild after deletions changed totals silently](bugs/rebuild-omits-deleted-streams.md)
@@ -427,13 +458,16 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A finished or withdrawn rebuild was repeated](bugs/rebuild-repeats-for-other-tables.md)
 - [A keyed rebuild stalled while clients appended](bugs/rebuild-stalls-under-appends.md)
 - [The ramp of a rebuilt JAR undid a converter's hotfix](bugs/rebuilt-ramp-lacks-baseline.md)
+- [Records got the time of the wrong node, or of before a suspend](bugs/record-time-of-receiver-or-suspended-node.md)
 - [A refused build blocked deletions and purges](bugs/refused-build-blocks-erasure.md)
 - [A deletion that was finally refused deleted the workflow later](bugs/refused-deletion-executes-later.md)
 - [A deploy that full disks refused stopped every transfer of leadership](bugs/refused-deploy-stopped-transfers.md)
 - [A refused expiry erased a quarantined change](bugs/refused-expiry-erased-quarantine.md)
 - [A partly refused import rollback did not wait for the standbys](bugs/refused-import-rollback-skips-standby.md)
 - [A refused rebuild never ended, and a cancelled one reported success](bugs/refused-rebuild-never-ends.md)
+- [A rejected signal was applied later, until `finalize-upgrade`](bugs/rejected-signal-applied-at-level-three.md)
 - [A delayed attempt was stored after its retry had been rejected](bugs/rejected-signal-is-stored-later.md)
+- [A remount of the location broke every later cut](bugs/remount-breaks-cuts.md)
 - [`cluster remove` of a dead node waited for a JAR that no node had](bugs/removal-waited-for-lost-jar.md)
 - [`release patch` failed after 0.2.0 had removed a projection](bugs/removed-projection-fails-patch.md)
 - [After an upgrade, the JAR that was already ramping was refused](bugs/renewed-manifest-refused-ramping-release.md)
@@ -444,6 +478,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A repeated ramp dropped a converter's hotfix](bugs/repeated-ramp-drops-converter-hotfix.md)
 - [A repeated ramp lost its own converter's fix](bugs/repeated-ramp-loses-own-converter-fix.md)
 - [A repeated `cluster remove ADDRESS` failed](bugs/repeated-remove-by-address.md)
+- [`--replace-tables` dropped the only rows of deleted streams](bugs/replace-tables-drops-deleted-streams.md)
 - [One machine's wrong clock outvoted two correct ones](bugs/replaced-node-outvotes-clocks.md)
 - [A replaced projector kept running](bugs/replaced-projector-keeps-running.md)
 - [A second ramp dropped the first ramp's fix of a converter](bugs/replaced-ramp-loses-converter-fix.md)
@@ -451,6 +486,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [Replacing the nodes lost the JARs that only a rollback needs](bugs/replacement-loses-rollback-release.md)
 - [The replay after a failover was quadratic in the state](bugs/replay-copies-large-state.md)
 - [`projection wait` accepted the watermark of other tables during an outage](bugs/reported-watermark-of-other-tables.md)
+- [Valid requests exhausted the store's heap](bugs/requests-exhaust-store-heap.md)
 - [A resent signal's effect gets another idempotency key after a restore](bugs/resent-signal-changes-idempotency-key.md)
 - [A reset that deferred a fired timer changed the later steps](bugs/reset-defers-fired-timers.md)
 - [A reset dropped a timer that a discarded step had replaced](bugs/reset-drops-replaced-timer.md)
@@ -497,6 +533,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A reversal put a withdrawn release back in service](bugs/reversal-resumes-withdrawn-release.md)
 - [A reversal started streams on a version that was rolled back](bugs/reversal-starts-rolled-back-version.md)
 - [A reverted takeover's handler kept running](bugs/reverted-handler-keeps-running.md)
+- [A revoked token finished its waits, and made backup requests](bugs/revoked-token-finished-waits-and-backups.md)
 - [A node without revocations served revoked tokens](bugs/revoked-token-without-revocations.md)
 - [A rollback to keyed rows returned partial totals](bugs/rollback-across-storage-change.md)
 - [Aborting a retirement undid a deploy](bugs/rollback-during-retirement.md)
@@ -508,11 +545,13 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [`rollback --to` kept the withdrawn release as a shadow](bugs/rollback-keeps-withdrawn-shadow.md)
 - [`rollback --to` kept the faulty takeover that it withdrew](bugs/rollback-kept-withdrawn-takeover.md)
 - [A rollback named a retired release as a supplier](bugs/rollback-names-retired-supplier.md)
+- [After a rollback, old code continued from a state that new code had stored](bugs/rollback-reads-state-of-withdrawn-release.md)
 - [`rollback --to` restored a release of a retired version](bugs/rollback-restores-release-of-retired-version.md)
 - [`rollback --to` resumed a release that `--park` had withdrawn](bugs/rollback-resumes-parked-release.md)
 - [`rollback --to` gives a fixed version back to its faulty release](bugs/rollback-returns-version-to-withdrawn-release.md)
 - [A plain rollback brought back a reverted patch](bugs/rollback-revives-reverted-patch.md)
 - [A rollback to a release that was never finalized changed the results of closed workflows](bugs/rollback-to-unverified-release.md)
+- [With one link cut, a rollback stayed half applied](bugs/rollback-waits-for-cut-link.md)
 - [A rollout stored a report of a deleted stream after a purge](bugs/rollout-outlasts-purge.md)
 - [Paging through rows repeated a page](bugs/row-paging-misreads-after-key.md)
 - [A deletion left versions in an S3 archive](bugs/s3-deletion-stops-at-delete-markers.md)
@@ -523,22 +562,33 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [The scan missed identities behind `toList` and sealed types](bugs/scan-misses-collected-and-sealed-values.md)
 - [The scan missed the default `toString` of elements and components](bugs/scan-misses-printed-elements.md)
 - [The scan missed `==` between parts of a state](bugs/scan-misses-reference-comparisons.md)
-- [The scan omitted the classes of refused signals](bugs/scan-omits-refused-signals.md)
 - [The scan missed a static list behind a field, and three uses of hash order](bugs/scan-misses-stored-static-objects.md)
+- [The scan omitted the classes of refused signals](bugs/scan-omits-refused-signals.md)
 - [The scan refuses a deterministic `equals`](bugs/scan-refuses-equals-shortcut.md)
 - [New rules of the scan refused deterministic code](bugs/scan-refuses-ordinary-code.md)
+- [A pause or a replacement dropped the times that were due](bugs/schedule-edit-drops-due-times.md)
+- [A corrupt JAR that nothing used failed every scrub](bugs/scrub-fails-on-unused-release.md)
 - [A scrub missed damage under cached blocks](bugs/scrub-reads-page-cache.md)
+- [One search counted a workflow twice or never](bugs/search-joins-several-snapshots.md)
+- [A search omitted workflows that could not be indexed](bugs/search-omitted-failed-rows.md)
+- [A second cancellation request used up a refund's attempts](bugs/second-cancellation-exhausts-compensation.md)
 - [A second database user could not run a projection](bugs/second-database-user.md)
 - [A second patch skipped the releases that the first had patched](bugs/second-patch-skips-releases.md)
 - [A second ramp made a projection skip emitted events](bugs/second-ramp-skips-emitted-events.md)
+- [A second takeover changed the results of closed workflows](bugs/second-takeover-changes-closed-result.md)
+- [A shipper obeyed the fence of another cluster](bugs/shipper-obeys-foreign-fence.md)
+- [A running shipper replaced the standby's data with an older history](bugs/shipper-replaces-later-history.md)
 - [The request ID of a signal's cancellation was applied again](bugs/signal-cancellation-ignores-request-id.md)
 - [A single node was reported as under-replicated](bugs/single-node-lacks-replicas.md)
+- [Skipped effects used up a handler's rate limit](bugs/skipped-effects-use-rate-limit.md)
 - [A hung database hid the watermarks, and slow statements never committed](bugs/slow-projection-database.md)
+- [A slow shadow delayed the first step after a failover](bugs/slow-shadow-delays-first-step.md)
 - [The Java client took a slow transfer for silence](bugs/slow-transfer-counts-as-silence.md)
 - [A split during a refused change of version discarded the live rows](bugs/split-during-refused-version-change.md)
 - [A split lowered a JDBC projection's watermark to 0](bugs/split-lowers-jdbc-watermark.md)
 - [A split dropped a deleted stream from the live version](bugs/split-omits-deleted-stream-from-live-version.md)
 - [A split makes row reads fail if the live version has stopped at a record](bugs/split-with-stopped-live-version.md)
+- [A stale branch reverted a patched library without a flag](bugs/stale-branch-reverts-patched-library.md)
 - [A stale catalog made a JDBC projection apply records twice](bugs/stale-catalog-applies-records-twice.md)
 - [Connected nodes with old maps never asked their seeds](bugs/stale-nodes-never-asked-seeds.md)
 - [A prepared statement outlived its build, and rounded values](bugs/stale-prepared-statement-rounds-values.md)
@@ -546,17 +596,23 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A stalled JDBC session was not ended under `SET role` or after a rotation](bugs/stalled-jdbc-session-of-another-role.md)
 - [A leader that stalled in a split kept its leadership](bugs/stalled-split-keeps-leadership.md)
 - [A stalled upload stopped all expiry in a partition](bugs/stalled-upload-stopped-expiry.md)
+- [A standby accepted tokens that the primary had revoked](bugs/standby-accepts-revoked-token.md)
+- [Finalizing the primary made its standby unpromotable without a sign](bugs/standby-below-level-of-primary.md)
 - [Requests got another client's mismatch](bugs/start-mismatch-fails-other-requests.md)
 - [The starter packed other libraries than its POM listed](bugs/starter-packs-wrong-libraries.md)
 - [An accepted state could not be queried](bugs/state-exceeds-response.md)
 - [A backlog of steps starved a worker's other virtual threads](bugs/step-backlog-starved-virtual-threads.md)
 - [Stop permits did not always keep a majority](bugs/stop-permits-lost-a-majority.md)
+- [A stored set ignored `equals`](bugs/stored-set-ignores-equals.md)
+- [Later rollouts changed the check of a withdrawn release's states](bugs/stored-state-check-depends-on-later-rollouts.md)
 - [Eight stuck upcaster calls stopped all upcast reads of a worker](bugs/stuck-converters-keep-page-permits.md)
 - [Stuck converters took a thread for each partition](bugs/stuck-converters-take-all-threads.md)
 - [Stuck logic restarted all workers at once](bugs/stuck-logic-restarts-all-workers.md)
 - [Stuck projectors stopped every application](bugs/stuck-projectors-take-all-threads.md)
 - [Reads of one stuck record blocked the upcast reads of other applications](bugs/stuck-record-blocks-other-applications.md)
 - [Reads of one stuck record stopped the upcast reads of its stream type](bugs/stuck-record-takes-all-converter-threads.md)
+- [Subscribers got neither a record nor an error](bugs/subscriber-stays-on-unavailable-node.md)
+- [A new leader replayed from an outdated state instead of the snapshot](bugs/successor-replays-from-outdated-state.md)
 - [A supplied upcaster refuses batches](bugs/supplied-upcaster-refuses-batches.md)
 - [A supplier runs its whole chain of upcasters, including one that the current release has fixed](bugs/supplier-runs-own-converter-chain.md)
 - [A map key with an unpaired surrogate made a state read as null](bugs/surrogate-map-key.md)
@@ -567,12 +623,17 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [The test kit discarded the outcome that parked a stream](bugs/test-kit-discards-outcomes.md)
 - [The test kit's reset omitted a finished effect](bugs/test-kit-reset-omits-kept-result.md)
 - [A tie of two clocks stored wrong times](bugs/tied-clock-stores-wrong-time.md)
+- [A witness that stepped down voided a restart token](bugs/timeout-now-voids-restart-token.md)
 - [A token could append a delivery ID or snapshots to a plain stream](bugs/token-appends-worker-fields.md)
+- [A trailing slash turned a lookup into a listing](bugs/trailing-slash-changes-the-route.md)
+- [The shape of a tree decided differently live and on replay](bugs/tree-shape-decides-replay.md)
 - [A deleted sender's ID stayed in a refusal that nothing could delete](bugs/undeletable-refusals.md)
 - [A host name with an underscore hung the client](bugs/underscore-host-hangs-client.md)
 - [Undoing a reset dropped effects and signals](bugs/undone-reset-drops-tasks.md)
 - [A handler's hotfix from before feature level 3 never reached a ramp](bugs/unfinalized-hotfix-misses-ramp.md)
+- [An archive or a reset stored the state of a takeover that was not finalized](bugs/unfinalized-takeover-changes-stored-result.md)
 - [An unlogged table lost its rows without an error](bugs/unlogged-table-lost-rows.md)
+- [`unpark` did not run a step that had timed out](bugs/unpark-keeps-cached-timeout.md)
 - [One unreadable sector kept a node from starting](bugs/unreadable-sector-stops-node.md)
 - [An unrelated dropped field stopped a projection](bugs/unrelated-dropped-field-stops-projection.md)
 - [An unrelated hotfix undid a ramp's fix of a handler](bugs/unrelated-hotfix-undid-ramped-handler.md)
@@ -580,12 +641,17 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A retry skipped the sync of a new group's directory](bugs/unsynced-group-directory.md)
 - [After an upgrade, a plan misreported the code of projectors](bugs/upgrade-keeps-stale-fingerprints.md)
 - [An upgrade refused signals between workflows](bugs/upgrade-refuses-internal-deliveries.md)
+- [An upgraded node could not load a release that 0.3.0 ran](bugs/upgraded-node-cannot-load-release.md)
 - [An archived copy outlived its deletion](bugs/upload-outlived-deletion.md)
 - [`VACUUM FULL` after a harmless change of a column gives a false gap](bugs/vacuum-full-after-column-change-gives-false-gap.md)
 - [A version without a handler of its own got that of another stream type](bugs/version-without-handler-gets-other-type.md)
+- [`cluster remove --lost` and `permit-stop` counted voters without evidence](bugs/voters-counted-without-evidence.md)
 - [`projection wait` confirmed a record that a refused schema lacked](bugs/wait-confirms-record-of-refused-schema.md)
+- [`projection wait` trusted a checkpoint that it had read before a failover](bugs/wait-trusts-a-hung-database.md)
+- [Waiting searches got other applications' requests refused](bugs/waiting-listings-hold-reservations.md)
 - [The audit and the fault benchmark wait for over 2 s](bugs/waits-after-faults-on-saturated-cores.md)
 - [Slowed takeovers, cutovers and cold nodes wait for over 2 s](bugs/waits-in-takeovers-cutovers-and-cold-nodes.md)
+- [Waits stopped an idle node](bugs/waits-stop-idle-node.md)
 - [Text files from Windows failed without a cause](bugs/windows-text-files.md)
 - [A withdrawn converter precedes its paused fix](bugs/withdrawn-converter-precedes-paused-fix.md)
 - [A faulty upcaster ran again after it was rolled back or fixed](bugs/withdrawn-converter-supplies-again.md)

@@ -67,10 +67,15 @@ final class GroupScrubTest {
       // A stop flushes the stores.
       restartNodes(cluster);
       System.setProperty(PART_PROPERTY, "1");
-      callWithRetries(() -> findLeader(cluster).createClient().pollGroupScrub(GROUP_ID, 2));
-      for (TestNode node : cluster.nodes) {
-        awaitCondition().until(() -> node.dataDirectory.resolve("scrub").toFile().length() > 0);
-      }
+      // A scrub ends with its leadership, and the next poll continues it on the new leader.
+      awaitCondition()
+          .until(
+              () -> {
+                callWithRetries(
+                    () -> findLeader(cluster).createClient().pollGroupScrub(GROUP_ID, 2));
+                return cluster.nodes.stream()
+                    .allMatch(node -> node.dataDirectory.resolve("scrub").toFile().length() > 0);
+              });
 
       restartNodes(cluster);
       System.clearProperty(PART_PROPERTY);
