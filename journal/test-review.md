@@ -278,3 +278,15 @@ Another model then made these changes, which nobody else has reviewed:
 - In the 60 seeds, random operations left 12 accounts parked, but none that had to continue and had no later step. Each simulation therefore ends with a takeover, a bulk migration and a rollback. The audit has the same check, without that ending.
 - `ClosedResultModelTest` expects seed 28,372 to fail.
 - `RandomCommandTest`, `ConsumerGroupTest`, `RandomFaultTest` and `MetadataStateMachineTest` run at levels 4 and 5. The other users of `PartitionFixture` and `TestPartition` still default to level 5. `ModelCluster` lost nothing, because its only user sets the level.
+
+## Later changes for 0.5.0
+
+A model reviewer that wrote none of them read these, and ran nothing.
+
+| Test | Verdict |
+|---|---|
+| `GroupScrubTest` polls until every node has stored progress. Its one poll had reached a leader that then handed over | As strict |
+| `GroupConsumerTest` calls the overload that still reports an outage | As strict |
+| `RehydrationTest`, `PartitionStandbyTest` | Stricter |
+| `JvmCacheTest` | Stricter at the start. It had lost its check of all threads after the load, which is restored |
+| The transfer model's `StoredStateModel` | **Weaker than the first review asked for.** Writers of unfinalized takeovers may park too, that permission is inherited from the source segment, the parking's code is not checked, and a parking is never required after a migration. Still to do |

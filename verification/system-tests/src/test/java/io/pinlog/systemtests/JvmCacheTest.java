@@ -24,6 +24,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -88,7 +89,25 @@ class JvmCacheTest {
       }
       assertThat(violations.getDescriptions()).isEmpty();
       assertThat(node.getLogFile()).content().doesNotContain("Cannot precompile");
+      for (ProcessHandle process : node.listProcesses()) {
+        Awaitility.await("one affinity for all threads")
+            .atMost(Duration.ofMinutes(1))
+            .ignoreExceptionsInstanceOf(IOException.class)
+            .until(() -> readAffinities(process).size() == 1);
+      }
     }
+  }
+
+  /** Omits the collector's threads, which stay pinned. */
+  private static Set<String> readAffinities(ProcessHandle process) throws IOException {
+    Set<String> affinities = new HashSet<>();
+    for (Path thread : MoreFiles.listFiles(Path.of("/proc/" + process.pid() + "/task"))) {
+      List<String> status = Files.readAllLines(thread.resolve("status"));
+      if (!status.getFirst().startsWith("Name:\tGC Thread#")) {
+        status.stream().filter(line -> line.startsWith("Cpus_allowed:")).forEach(affinities::add);
+      }
+    }
+    return affinities;
   }
 
   private static Set<String> readCompilerAffinities(ProcessHandle process) throws IOException {
