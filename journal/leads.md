@@ -29,11 +29,3 @@ The scripts and harnesses that older entries cite under `verification/known-issu
 | A failed search of an archive skips the other searches | [Archive keys](archive-keys.md) replaced those searches |
 | A retry that joins a background reset gets `duplicate: false` | No retry joins another attempt. Each looks its request ID up in the turn that would append |
 | After a dump with `--no-comments`, `import start` leaves the fences open without an error | `SourceFailoverTest#schemaWithoutItsCommentIsNotTakenForAnAbsentOne` |
-
-## A row that lacks an event after a rollback to the current generation
-
-A fix for `withdrawal/rollback-of-fix-reopens-withdrawn-version.py` kept the intervals in which a version had been withdrawn, and made that script pass. It was not adopted, because
-`scripts/simulate --first-seed 42 --projectors` then failed `ROWS_AGREE_WITH_THE_LOGIC`. Its rollouts were: deploy 2, deploy 3, roll back to 2, ramp version 3 again (generation 5), and
-`rollback --to 5 --park`. A stream on version 3 then had a row without `Tax`.
-
-Only migrations read a withdrawal, and that workload has none. So the fix probably only shifted the schedule, and this build has the fault too. Start at `BindingPlanner` and `RollbackBinder`.

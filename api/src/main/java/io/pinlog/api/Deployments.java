@@ -205,9 +205,8 @@ public final class Deployments {
     if (logicVersion == type.getStartVersion() || logicVersion == type.getRampVersion()) {
       return false;
     }
-    VersionAssignment assignment = findAssignment(type, logicVersion);
     return logicVersion > Math.max(type.getStartVersion(), type.getRampVersion())
-        || (assignment != null && assignment.getWithdrawalGeneration() != 0);
+        || type.getWithdrawnVersionsList().contains(logicVersion);
   }
 
   /** Returns the writers whose stored states need a check, until their readers are retired. */

@@ -70,8 +70,9 @@ final class TestRollouts implements AutoCloseable {
     RollbackOptions options =
         RollbackOptions.newBuilder().setToGeneration(generation).setKeep(generation != 0).build();
     Plan plan = RollbackPlanner.planRollback(state, options, generations, this::getManifest);
-    plan = Withdrawals.recordWithdrawals(state, options, generations, plan);
-    return runRollout(RolloutRequest.newBuilder().setRollback(options), plan);
+    RolloutRequest.Builder request = RolloutRequest.newBuilder().setRollback(options);
+    return runRollout(
+        request, Withdrawals.recordWithdrawals(state, request.build(), () -> generations, plan));
   }
 
   /** Runs the first step of the retirement of a release that serves no version. */

@@ -208,8 +208,9 @@ final class RolloutStarter {
       RolloutConditions.checkRollback(state, request, generations);
       PlanChecker.CheckedPlan checked = createCheckedPlan(state, request);
       Plan plan = planBuilds(state, request, checked.plan());
-      if (request.hasRollback() && readActiveLevel() >= FeatureLevels.FIFTH_LEVEL) {
-        plan = Withdrawals.recordWithdrawals(state, request.getRollback(), generations.get(), plan);
+      if ((request.hasRollback() || request.hasShadowMismatch())
+          && readActiveLevel() >= FeatureLevels.FIFTH_LEVEL) {
+        plan = Withdrawals.recordWithdrawals(state, request, generations, plan);
       }
       if (plan.deployment().getBindingTable().getUnboundConvertersCount() > 0
           && readActiveLevel() < FeatureLevels.FIFTH_LEVEL) {

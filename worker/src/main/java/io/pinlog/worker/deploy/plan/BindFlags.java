@@ -51,10 +51,12 @@ final class BindFlags {
 
   private final List<Flag> flags = new ArrayList<>();
   private final Set<Flag> libraryFlags = new HashSet<>();
+  private final Set<ByteString> releases;
   private final ReleaseCode code;
 
   /** Throws {@code INVALID_ARGUMENT} unless each flag names one of {@code releases}. */
   BindFlags(List<String> texts, Set<ByteString> releases, ReleaseCode code) {
+    this.releases = releases;
     this.code = code;
     texts.forEach(text -> flags.add(parseFlag(text.strip(), releases)));
   }
@@ -117,7 +119,7 @@ final class BindFlags {
               .flatMap(key -> table.listRunnableCells(key).stream())
               .filter(flag::matches)
               .toList();
-      if (cells.isEmpty()) {
+      if (cells.isEmpty() && !repeatsUnbinding(flag)) {
         throw createError(
             flag.text(), "a key that `pinlog release list` shows, and versions only for a handler");
       } else if (flag.action() == Action.BIND
@@ -129,12 +131,28 @@ final class BindFlags {
     return matches;
   }
 
+  /** A rollback may already have unbound the converter that {@code flag} removes. */
+  private boolean repeatsUnbinding(Flag flag) {
+    return flag.action() == Action.UNBIND
+        && releases.stream()
+            .flatMap(release -> code.listKeys(release).stream())
+            .filter(UnboundConverters::isConverter)
+            .anyMatch(key -> flag.matches(new Cell(key, BindingKeys.ALL_VERSIONS)));
+  }
+
   /**
    * Applies the flags of a command that deploys no JAR, and returns the cells that they decide.
    * {@code keep} refers to {@code before}.
    */
   Set<Cell> applyFlags(BindingEditor table, BindingEditor before, Set<Cell> conflicts) {
-    Map<Cell, Flag> decisions = matchCells(table, List.of(), conflicts);
+    List<BindingKey> earlierConverters =
+        flags.isEmpty()
+            ? List.of()
+            : before.listEntries().keySet().stream()
+                .map(Cell::key)
+                .filter(UnboundConverters::isConverter)
+                .toList();
+    Map<Cell, Flag> decisions = matchCells(table, earlierConverters, conflicts);
     decisions
         .entrySet()
         .removeIf(

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 
@@ -290,12 +291,49 @@ final class DeploymentEditor {
   }
 
   void clearWithdrawal(VersionKey key) {
-    assignments.put(key, getAssignment(key).toBuilder().clearWithdrawalGeneration().build());
+    setWithdrawn(editStreamType(key.streamType()), key.logicVersion(), false);
+  }
+
+  /** Marks the version as withdrawn if {@code earlier} does. */
+  void copyWithdrawal(VersionKey key, Deployment earlier) {
+    if (getStreamType(earlier, key.streamType())
+        .getWithdrawnVersionsList()
+        .contains(key.logicVersion())) {
+      setWithdrawn(editStreamType(key.streamType()), key.logicVersion(), true);
+    }
+  }
+
+  /** Restores the withdrawals of {@code target}, and keeps those that this plan repeats. */
+  void restoreWithdrawals(Deployment target) {
+    Set<VersionKey> keptVersions = new HashSet<>(suspendedVersions);
+    changes.stream()
+        .filter(change -> change.getKind() == VersionChangeKind.VERSION_WITHDRAWN)
+        .forEach(
+            change ->
+                keptVersions.add(new VersionKey(change.getStreamType(), change.getLogicVersion())));
+    for (VersionKey key : listVersions()) {
+      if (!keptVersions.contains(key)) {
+        clearWithdrawal(key);
+      }
+      copyWithdrawal(key, target);
+    }
+  }
+
+  static void setWithdrawn(
+      StreamTypeDeployment.Builder type, int logicVersion, boolean isWithdrawn) {
+    if (type.getWithdrawnVersionsList().contains(logicVersion) != isWithdrawn) {
+      Set<Integer> versions = new TreeSet<>(type.getWithdrawnVersionsList());
+      if (!versions.remove(logicVersion)) {
+        versions.add(logicVersion);
+      }
+      type.clearWithdrawnVersions().addAllWithdrawnVersions(versions);
+    }
   }
 
   void removeVersion(VersionKey key) {
     applyChange(VersionChangeKind.VERSION_RETIRED, key, getAssignment(key).toBuilder());
     assignments.remove(key);
+    clearWithdrawal(key);
   }
 
   void addNote(String note) {
@@ -340,7 +378,6 @@ final class DeploymentEditor {
         .setRelease(release.getRelease())
         .addAllWithdrawnReleases(replaced.getWithdrawnReleasesList())
         .addAllUnverifiedReleases(replaced.getUnverifiedReleasesList())
-        .setWithdrawalGeneration(replaced.getWithdrawalGeneration())
         .addAllWithdrawnWriters(replaced.getWithdrawnWritersList())
         .addAllDeferredFinalizations(replaced.getDeferredFinalizationsList());
   }

@@ -139,7 +139,10 @@ final class RollbackBinder {
             && servesRunningVersion(cell, entry.release());
     if (earlier != null && !staysInUse) {
       restoreCell(cell, earlier, park);
-    } else if (cell.isPending() || (!park && isIgnoredByTarget(cell))) {
+    } else if (cell.isPending()
+        || (!park && isIgnoredByTarget(cell))
+        || (earlier == null
+            && UnboundConverters.joinsDistinctEvents(planned, cell.key(), entry.release(), code))) {
       table.setEntry(cell, null);
     } else {
       boolean isSuspended = park || entry.state() == BindingState.BINDING_SUSPENDED;
@@ -155,15 +158,28 @@ final class RollbackBinder {
   }
 
   private void restoreCell(Cell cell, Entry earlier, boolean park) {
+    if (earlier.isActive()) {
+      table.setEntry(cell, earlier);
+      return;
+    }
     boolean isSuspended =
-        park
-            || (earlier.state() == BindingState.BINDING_SUSPENDED
-                && DeploymentEditor.getStreamType(planned, cell.key().getStreamType())
+        earlier.state() == BindingState.BINDING_SUSPENDED
+            ? park
+                || DeploymentEditor.getStreamType(planned, cell.key().getStreamType())
                         .getSuspendedVersionsCount()
-                    > 0);
-    table.setEntry(
-        cell,
-        earlier.isActive() ? earlier : createWithdrawnEntry(cell, earlier.release(), isSuspended));
+                    > 0
+            : park && !isNeededByRunningVersion(cell, earlier.release());
+    table.setEntry(cell, createWithdrawnEntry(cell, earlier.release(), isSuspended));
+  }
+
+  /** {@code --park} leaves a withdrawn version running if the target has passed or ramps it. */
+  private boolean isNeededByRunningVersion(Cell cell, ByteString release) {
+    return servesRunningVersion(cell, release)
+        || (cell.isProjector()
+            && DeploymentEditor.getStreamType(planned, cell.key().getStreamType())
+                .getVersionsList()
+                .stream()
+                .anyMatch(assignment -> code.storesEvent(assignment.getRelease(), cell.key())));
   }
 
   /** A parked stream runs no effect, and a closed one must finish its own. */

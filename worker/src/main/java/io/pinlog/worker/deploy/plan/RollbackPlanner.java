@@ -243,6 +243,12 @@ public final class RollbackPlanner {
                 listChangedVersions(generations.get(index)), generations.subList(0, index));
         withdrawals.values().removeIf(deployment -> deployment.getGeneration() >= targetGeneration);
         excludeFromRouting(editor, withdrawals.keySet(), generations.subList(0, targetGeneration));
+        withdrawals.forEach(
+            (key, previous) -> {
+              if (editor.containsVersion(key)) {
+                editor.copyWithdrawal(key, previous);
+              }
+            });
       }
     }
   }
@@ -372,6 +378,7 @@ public final class RollbackPlanner {
       Map<VersionKey, Deployment> withdrawals = findWithdrawals(shadowedVersions, generations);
       withdrawals.forEach(
           (key, previous) -> {
+            editor.copyWithdrawal(key, previous);
             if (ReplacedReleases.findSuspendedAssignment(previous, key) != null) {
               editor.withdrawVersion(key, /* suspend= */ true);
             }
@@ -490,6 +497,7 @@ public final class RollbackPlanner {
     Deployment target = targetRecord.getDeployment();
     current.getStreamTypesList().forEach(type -> restoreStartVersions(editor, type, target));
     editor.setCurrentRelease(target.getCurrentRelease(), target.getProjectionsList());
+    editor.restoreWithdrawals(target);
   }
 
   private static int getLatestStartVersion(Deployment deployment, String streamType) {

@@ -1,5 +1,6 @@
 package io.pinlog.worker.deploy.plan;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.BindingKeys;
 import io.pinlog.api.v1.Binding;
 import io.pinlog.api.v1.BindingKey;
@@ -27,8 +28,7 @@ final class UnboundConverters {
     Bindings bindings = new Bindings(previous, code::getManifest);
     for (Binding binding : previous.getBindingTable().getBindingsList()) {
       BindingKey key = binding.getKey();
-      if ((key.getKind() == BindingKind.BINDING_UPCASTER
-              || key.getKind() == BindingKind.BINDING_DOWNCASTER)
+      if (isConverter(key)
           && binding.getMaxVersion() == BindingKeys.ALL_VERSIONS
           && !isBound(next, key)) {
         List<EventSchema> targets =
@@ -45,6 +45,29 @@ final class UnboundConverters {
       }
     }
     return recorded.build();
+  }
+
+  static boolean isConverter(BindingKey key) {
+    return key.getKind() == BindingKind.BINDING_UPCASTER
+        || key.getKind() == BindingKind.BINDING_DOWNCASTER;
+  }
+
+  /**
+   * Returns whether the converter of {@code release} only turns an event of {@code deployment} into
+   * others of it. While it is bound, it changes what that logic's records mean to a projection.
+   */
+  static boolean joinsDistinctEvents(
+      Deployment deployment, BindingKey key, ByteString release, ReleaseCode code) {
+    List<EventSchema> targets =
+        isConverter(key)
+            ? new Bindings(deployment, code::getManifest).listTargets(release, key)
+            : List.of();
+    return !targets.isEmpty()
+        && targets.stream()
+            .allMatch(
+                target ->
+                    !target.getType().equals(key.getEvent())
+                        && readsAsDistinctEvents(deployment, key, target, code));
   }
 
   /**

@@ -8,7 +8,7 @@ import io.pinlog.api.Deployments;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.GenerationRecord;
-import io.pinlog.api.v1.RollbackOptions;
+import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionChangeKind;
@@ -20,6 +20,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
@@ -30,38 +31,54 @@ public final class Withdrawals {
   private Withdrawals() {}
 
   /**
-   * Completes the plan of a rollback. A version that returns to its shadow needs no writer, because
-   * that shadow has compared every stored state.
+   * Completes the plan of a rollback or a reversal, and returns any other unchanged. A version that
+   * returns to its shadow needs no writer, because that shadow has compared every stored state.
    *
-   * @param generations every generation of the application, from 1
+   * @param generations returns every generation of the application, from 1
    */
   public static Plan recordWithdrawals(
       ApplicationState state,
-      RollbackOptions options,
-      List<GenerationRecord> generations,
+      RolloutRequest request,
+      Supplier<List<GenerationRecord>> generations,
       Plan plan) {
-    long generation = plan.deployment().getGeneration();
-    if (generation == state.getDeployment().getGeneration()) {
+    if (!(request.hasRollback() || request.hasShadowMismatch())
+        || plan.deployment().getGeneration() == state.getDeployment().getGeneration()) {
       return plan;
     }
-    Set<VersionKey> restoredVersions = listVersions(plan, VersionChangeKind.VERSION_RESTORED);
-    Set<VersionKey> withdrawnVersions = listVersions(plan, VersionChangeKind.VERSION_WITHDRAWN);
-    long target =
-        options.getToGeneration() == 0 ? state.getParentGeneration() : options.getToGeneration();
-    List<GenerationRecord> undone =
-        generations.subList(Math.toIntExact(target), generations.size());
     Deployment.Builder deployment = plan.deployment().toBuilder();
+    Set<VersionKey> withdrawnVersions = listVersions(plan, VersionChangeKind.VERSION_WITHDRAWN);
+    for (StreamTypeDeployment.Builder type : deployment.getStreamTypesBuilderList()) {
+      for (VersionAssignment assignment : type.getVersionsList()) {
+        int version = assignment.getLogicVersion();
+        if (version > Math.max(type.getStartVersion(), type.getRampVersion())
+            || withdrawnVersions.contains(new VersionKey(type.getStreamType(), version))) {
+          DeploymentEditor.setWithdrawn(type, version, true);
+        }
+      }
+    }
+    if (request.hasRollback()) {
+      long target = request.getRollback().getToGeneration();
+      List<GenerationRecord> records = generations.get();
+      recordWriters(
+          deployment,
+          state,
+          plan,
+          records.subList(
+              Math.toIntExact(target == 0 ? state.getParentGeneration() : target), records.size()));
+    }
+    return new Plan(deployment.build(), plan.parentGeneration(), plan.changes(), plan.notes());
+  }
+
+  private static void recordWriters(
+      Deployment.Builder deployment,
+      ApplicationState state,
+      Plan plan,
+      List<GenerationRecord> undone) {
+    Set<VersionKey> restoredVersions = listVersions(plan, VersionChangeKind.VERSION_RESTORED);
     for (StreamTypeDeployment.Builder type : deployment.getStreamTypesBuilderList()) {
       for (VersionAssignment.Builder assignment :
           Iterables.concat(type.getVersionsBuilderList(), type.getSuspendedVersionsBuilderList())) {
         VersionKey key = new VersionKey(type.getStreamType(), assignment.getLogicVersion());
-        if (withdrawnVersions.contains(key)) {
-          if (assignment.getWithdrawalGeneration() == 0) {
-            assignment.setWithdrawalGeneration(generation);
-          }
-        } else if (assignment.getWithdrawalGeneration() > target) {
-          assignment.clearWithdrawalGeneration();
-        }
         if (restoredVersions.contains(key)) {
           VersionAssignment current =
               requireNonNull(
@@ -79,7 +96,6 @@ public final class Withdrawals {
         }
       }
     }
-    return new Plan(deployment.build(), plan.parentGeneration(), plan.changes(), plan.notes());
   }
 
   private static List<VersionRelease> listSourceReleases(

@@ -249,8 +249,10 @@ final class ApplicationModel implements SchemaCheck.Environment {
             generations,
             this,
             release -> analyzedManifests.getOrDefault(release, getManifest(release)));
+    Plan recorded =
+        Withdrawals.recordWithdrawals(state, request.build(), () -> generations, checked.plan());
     applyTransition(
-        RolloutTransitions.startRollout(checked.state(), request.build(), checked.plan(), timeMs));
+        RolloutTransitions.startRollout(checked.state(), request.build(), recorded, timeMs));
     return this;
   }
 
