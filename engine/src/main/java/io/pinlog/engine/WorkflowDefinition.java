@@ -410,7 +410,7 @@ public final class WorkflowDefinition {
     }
   }
 
-  private boolean handlesChildren() {
+  public boolean handlesChildren() {
     return ChildHandler.class.isAssignableFrom(constructor.getDeclaringClass());
   }
 

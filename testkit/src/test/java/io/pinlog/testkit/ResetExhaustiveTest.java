@@ -203,6 +203,16 @@ class ResetExhaustiveTest {
         .containsKeys("no action", "timer", "effect", "overdue", "late", "across a reset");
   }
 
+  @Test
+  void everyResetKeepsOrNamesEachChild() {
+    assertThat(new ResetChildModel(RECORD_COUNT + 3).checkAllResets())
+        .contains(
+            "discarded child",
+            "kept close policy",
+            "undone migration",
+            "undone migration with an action");
+  }
+
   private void visitHistory(History history) {
     caseCounts.merge("histories", 1, Integer::sum);
     List<History> successors = new ArrayList<>();

@@ -71,6 +71,7 @@ public final class ResetPlanner {
   private WorkflowInstance instance;
   private boolean completed;
   private StreamStatus storedStatus = StreamStatus.STREAM_OPEN;
+  private int storedLogicVersion;
   private long firstConcurrentPosition = Long.MAX_VALUE;
   private StreamRecord lastRecord = StreamRecord.getDefaultInstance();
 
@@ -113,6 +114,9 @@ public final class ResetPlanner {
   /** Must get every record of the history, in order. */
   public void addRecord(StreamRecord record) {
     lastRecord = record;
+    if (record.hasPin()) {
+      storedLogicVersion = record.getPin().getLogicVersion();
+    }
     Task finished = storedTasks.findTask(record.getTaskId());
     Tasks.deriveChanges(request.getStreamId(), record, storedTasks);
     if (record.getPosition() == target.position()) {
@@ -143,7 +147,8 @@ public final class ResetPlanner {
   }
 
   /**
-   * Returns the pending tasks that the record cancels, because only discarded steps decide them.
+   * Returns the pending tasks that the record cancels, because only discarded steps decide them. It
+   * follows {@link #createRecord}.
    */
   public List<Task> listDiscardedTasks() {
     return storedTasks.listTasks().stream()
@@ -158,6 +163,7 @@ public final class ResetPlanner {
    * The record of a dry run omits the tasks that lack an action.
    */
   public StreamRecord createRecord(@Nullable WorkflowInstance previous, long timeMs) {
+    restoredTasks.unlinkLostStarts();
     restoredTasks.checkSignalOrder();
     StreamRecord.Builder record =
         StreamRecord.newBuilder()
@@ -197,7 +203,7 @@ public final class ResetPlanner {
 
   private void addRestoredTasks(StreamRecord.Builder record, List<Task> discardedTasks) {
     TaskChanges changes = new TaskChanges(request);
-    ResetChildren children = new ResetChildren(restoredTasks, changes, record);
+    ResetChildren children = new ResetChildren(restoredTasks, changes, record, completed);
     discardedTasks.forEach(children::closeIfChild);
     restoredTasks.listDisplacedTimers().forEach(changes::decideTask);
     for (RestoredTask task : restoredTasks.listTasks()) {
@@ -231,10 +237,7 @@ public final class ResetPlanner {
 
   /** Returns false, and leaves {@code task} to the operator, unless {@code outcome} ends it. */
   private boolean addOwnOutcome(RestoredTask task, Task stored, StreamRecord outcome) {
-    boolean isChildOutcome = outcome.getKind() == RecordKind.CHILD_FINISHED;
-    // A closed parent has stored no event for its child.
-    if (outcome.getKind() == RecordKind.LINK_CLOSED
-        || (isChildOutcome && storedStatus != StreamStatus.STREAM_OPEN)) {
+    if (!completed && losesChildOutcome(outcome)) {
       return false;
     }
     // A sender that was closed has stored SignalFailed without calling its logic.
@@ -254,8 +257,23 @@ public final class ResetPlanner {
       reapplyRecord(outcome);
     } else if (isUnhandledRefusal && !completed) {
       reapplyRefusal(stored, outcome);
+    } else if (outcome.getKind() == RecordKind.LINK_CLOSED) {
+      // The restored state has completed too, so the close policy is its own.
+      restoredTasks.addDecisions(outcome, outcome.getDecisionsList());
     }
     return true;
+  }
+
+  /** Returns whether {@code record} ends a link without an event that the restored logic needs. */
+  private boolean losesChildOutcome(StreamRecord record) {
+    if (record.getKind() != RecordKind.CHILD_FINISHED) {
+      return record.getKind() == RecordKind.LINK_CLOSED;
+    }
+    // Another logic version may lack the handler, and the record then has no outcome.
+    return storedStatus != StreamStatus.STREAM_OPEN
+        || (!Inputs.hasEvent(record)
+            && storedLogicVersion != target.pin().getLogicVersion()
+            && instance.getDefinition().handlesChildren());
   }
 
   private void addDiscardedOutcome(StreamRecord outcome) {

@@ -23,6 +23,9 @@ final class RestoredTask {
   /** The same decision, while the stored history has it pending. */
   @Nullable Task stored;
 
+  /** The latest value of {@link #stored}, also after its end. */
+  @Nullable Task lastStored;
+
   /** The position of the last record that ended {@link #stored}, or -1. */
   long endPosition = -1;
 

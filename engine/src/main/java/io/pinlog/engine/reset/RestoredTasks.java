@@ -37,6 +37,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Two decisions are the same only if they have equal bytes, including the due time, and either
  * one position, or the stored one is in a {@code RESET} record, which repeats decisions. No other
  * similarity counts: only the application knows whether two different requests are one payment.
+ *
+ * <p>A child's link and its start match only together. The link has the type and the data of the
+ * start, so a start of the same step with another schema version counts once it has an outcome.
  */
 final class RestoredTasks {
   private final String streamId;
@@ -83,10 +86,47 @@ final class RestoredTasks {
     return tasksByStoredId.get(storedTaskId);
   }
 
-  /** Returns the pending task whose decision follows that of {@code task} in its step. */
-  @Nullable RestoredTask findNextTask(RestoredTask task) {
+  /** Returns the start of the child of {@code link}, unless it has ended. */
+  @Nullable RestoredTask findStart(RestoredTask link) {
+    return findNeighbor(link, 1);
+  }
+
+  /** Returns the link of the child of {@code start}, unless it has ended. */
+  @Nullable RestoredTask findLink(RestoredTask start) {
+    return findNeighbor(start, -1);
+  }
+
+  private @Nullable RestoredTask findNeighbor(RestoredTask task, int indexOffset) {
     DeliveryId id = task.decisionId;
-    return tasks.get(RestoredTask.createDecisionId(id.getPosition(), id.getDecisionIndex() + 1));
+    return tasks.get(
+        RestoredTask.createDecisionId(id.getPosition(), id.getDecisionIndex() + indexOffset));
+  }
+
+  /** Follows the last record. Unlinks each start that will not be delivered, and its link. */
+  void unlinkLostStarts() {
+    for (RestoredTask start : tasks.values()) {
+      if (start.decision.getKind() != DecisionKind.START_CHILD) {
+        continue;
+      }
+      if (start.stored != null && !start.stored.getDecision().equals(start.decision)) {
+        start.absenceReason =
+            "has another schema version than the pending " + start.stored.getTaskId();
+        signalOrder.removeSignal(start);
+        unlinkPendingTask(start);
+      }
+      RestoredTask link = findLink(start);
+      if (start.stored == null && link != null) {
+        unlinkPendingTask(link);
+      }
+    }
+  }
+
+  private void unlinkPendingTask(RestoredTask task) {
+    if (task.stored != null) {
+      tasksByStoredId.remove(task.stored.getTaskId());
+      task.stored = null;
+      task.lastStored = null;
+    }
   }
 
   /** Returns the pending tasks in the order of their decisions. */
@@ -211,19 +251,36 @@ final class RestoredTasks {
   /** Links each task that the stored {@code record} creates to the same restored decision. */
   void linkCreatedTasks(StreamRecord record) {
     DeliveryId firstId = RestoredTask.createDecisionId(record.getPosition(), 0);
-    Map<Decision, Deque<RestoredTask>> candidates = new HashMap<>();
+    Map<List<Decision>, Deque<RestoredTask>> candidates = new HashMap<>();
     for (RestoredTask task :
         (record.getKind() == RecordKind.RESET ? tasks : tasks.tailMap(firstId)).values()) {
-      if (task.stored == null) {
-        candidates.computeIfAbsent(task.decision, decision -> new ArrayDeque<>()).add(task);
+      RestoredTask start = task.kind == TaskKind.CHILD ? findStart(task) : null;
+      boolean isCandidate =
+          task.kind == TaskKind.CHILD
+              ? start != null && start.stored == null
+              : task.decision.getKind() != DecisionKind.START_CHILD;
+      if (task.stored == null && isCandidate) {
+        candidates
+            .computeIfAbsent(
+                createMatchKey(record, task.decision, start == null ? null : start.decision),
+                key -> new ArrayDeque<>())
+            .add(task);
       }
     }
+    RestoredTask matchedStart = null;
     for (Task stored : TaskTable.listCreatedTasks(streamId, List.of(record))) {
       TaskKind kind = TaskKind.getKind(stored);
       checkResettable(kind, record.getPosition());
-      Deque<RestoredTask> equalTasks = candidates.get(stored.getDecision());
-      if (equalTasks != null && !equalTasks.isEmpty()) {
-        linkTask(equalTasks.remove(), stored);
+      Decision start =
+          kind == TaskKind.CHILD
+              ? record.getDecisions(Tasks.parseDecisionIndex(stored.getTaskId()) + 1)
+              : null;
+      Deque<RestoredTask> equalTasks =
+          candidates.get(createMatchKey(record, stored.getDecision(), start));
+      RestoredTask match = equalTasks == null ? matchedStart : equalTasks.poll();
+      matchedStart = match != null && kind == TaskKind.CHILD ? findStart(match) : null;
+      if (match != null) {
+        linkTask(match, stored);
       } else if (kind.getOrder() != TaskKind.Order.DUE_TIME) {
         discardedTaskDescriptions.put(
             RestoredTask.getName(kind, stored.getDecision()),
@@ -231,6 +288,14 @@ final class RestoredTasks {
                 .formatted(stored.getTaskId()));
       }
     }
+  }
+
+  /** A link has no time, so only its {@code start} tells which step a reset repeats. */
+  private static List<Decision> createMatchKey(
+      StreamRecord record, Decision decision, @Nullable Decision start) {
+    return start != null && record.getKind() == RecordKind.RESET
+        ? List.of(decision, start)
+        : List.of(decision);
   }
 
   /** Notes the stored firing of a timer that the restored state lacks. */
@@ -285,6 +350,7 @@ final class RestoredTasks {
 
   private void linkTask(RestoredTask task, Task stored) {
     task.stored = stored;
+    task.lastStored = stored;
     tasksByStoredId.put(stored.getTaskId(), task);
     if (task.kind.getOrder() == TaskKind.Order.PER_RECEIVER) {
       signalOrder.addSignal(task, stored);

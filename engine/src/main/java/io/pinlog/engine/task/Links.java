@@ -99,6 +99,11 @@ public final class Links {
     };
   }
 
+  /** Returns the reason with which a parent's close applies the policy of {@code link}. */
+  public static String describeParentClose(Task link) {
+    return "The parent " + link.getStreamId() + " has closed";
+  }
+
   /** {@code state} is the closed child's query result, or empty if it has none. */
   static Decision notifyParent(Task link, StreamStatus status, ByteString state, long timeMs) {
     Map<String, JsonValue> fields = new HashMap<>();
@@ -164,9 +169,12 @@ public final class Links {
 
   /** Returns whether {@code delivery} applies a close policy, and so needs {@link #checkParent}. */
   public static boolean closesChild(SignalRequest delivery) {
-    return delivery.getDecisionKind() == DecisionKind.TERMINATE_CHILD
-        || (delivery.getDecisionKind() == DecisionKind.REQUEST_CANCEL
-            && !getLinkId(delivery.getPayload()).isEmpty());
+    return closesChild(delivery.getDecisionKind(), delivery.getPayload());
+  }
+
+  public static boolean closesChild(DecisionKind kind, Payload payload) {
+    return kind == DecisionKind.TERMINATE_CHILD
+        || (kind == DecisionKind.REQUEST_CANCEL && !getLinkId(payload).isEmpty());
   }
 
   /**

@@ -186,7 +186,7 @@ public final class TaskMachine {
   }
 
   private AttemptResult closeChild() throws InterruptedException {
-    String reason = "The parent " + task.getStreamId() + " has closed";
+    String reason = Links.describeParentClose(task);
     host.appendOutcome(
         timeMs ->
             TaskRecords.createLinkClosed(task, Links.closeChild(task, reason, timeMs), timeMs));
