@@ -20,7 +20,8 @@ public final class ResetActions {
       TaskKind.ALL.stream().map(TaskKind::getIdPrefix).collect(Collectors.joining("|", "(", ")"));
   private static final Pattern SELECTOR_PATTERN =
       Pattern.compile(KIND_PATTERN + "[A-Za-z0-9_.-]+(:([0-9]+(:discarded)?|overdue|late))?");
-  private static final Pattern POSITIONAL_PATTERN = Pattern.compile(KIND_PATTERN + "[0-9]+:[0-9]+(:discarded)?");
+  private static final Pattern POSITIONAL_PATTERN =
+      Pattern.compile(KIND_PATTERN + "[0-9]+:[0-9]+(:discarded)?");
 
   private final Map<String, ResetAction> actionsBySelector = new HashMap<>();
 

@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -227,6 +228,28 @@ class ResetTest extends WorkerTestBase {
     assertThat(Deliveries.isDelivered(partition.readRecords(STREAM).getLast()))
         .isEqualTo(isInterrupted);
     assertThat(partition.readRecords(OTHER_STREAM)).hasSize(isInterrupted ? 2 : 1);
+  }
+
+  @Test
+  void resetRefusesPendingSignalsConcurrently() {
+    worker.sendDeposit(STREAM, 0);
+    CountDownLatch refusalLatch = new CountDownLatch(20);
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    worker.network =
+        request -> {
+          if (request.getStoreCommand().hasRefuseDelivery()) {
+            refusalLatch.countDown();
+            return released.thenCompose(_ -> partition.execute(request));
+          }
+          return request.hasWorkflow() ? new CompletableFuture<>() : partition.execute(request);
+        };
+    worker.sendSignal(STREAM, "Transfer", "{'target':'account/b','count':20}");
+    var reset = startReset(createRequest().setToPosition(0));
+    waitUntil(() -> refusalLatch.getCount() == 0);
+    released.complete(null);
+    Futures.await(reset);
+
+    assertThat(partition.getState().getRefusedDeliveryCount()).isEqualTo(20);
   }
 
   @Test

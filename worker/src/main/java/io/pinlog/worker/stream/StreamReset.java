@@ -1,5 +1,6 @@
 package io.pinlog.worker.stream;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.Deployments;
@@ -36,6 +37,7 @@ import java.util.List;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +46,7 @@ import org.slf4j.LoggerFactory;
 final class StreamReset {
   private static final Logger LOG = LoggerFactory.getLogger(StreamReset.class);
   private static final int PAGE_TASK_COUNT = 1000;
+  private static final int CONCURRENT_REFUSAL_COUNT = 256;
 
   private final StreamSession session;
   private final ResetWorkflowRequest request;
@@ -194,10 +197,18 @@ final class StreamReset {
     if (session.getFeatureLevel() < FeatureLevels.FOURTH_LEVEL) {
       record.getResetBuilder().clearTasks().clearOmittedTaskCount();
     }
-    for (Task task : discardedTasks) {
-      if (TaskKind.getKind(task).getOnReset() == TaskKind.OnReset.CANCEL_AT_RECEIVER
-          && !tryRefuseDelivery(task)) {
-        record.getResetBuilder().addIrreversibleTaskIds(task.getTaskId());
+    List<Task> deliveries =
+        discardedTasks.stream()
+            .filter(
+                task -> TaskKind.getKind(task).getOnReset() == TaskKind.OnReset.CANCEL_AT_RECEIVER)
+            .toList();
+    for (List<Task> batch : Lists.partition(deliveries, CONCURRENT_REFUSAL_COUNT)) {
+      List<Delivery> outcomes =
+          Futures.await(Futures.collectResults(batch.stream().map(this::refuseDelivery).toList()));
+      for (int index = 0; index < batch.size(); index++) {
+        if (outcomes.get(index).getStatus() == DeliveryStatus.DELIVERY_APPLIED) {
+          record.getResetBuilder().addIrreversibleTaskIds(batch.get(index).getTaskId());
+        }
       }
     }
     if (!session.writer.appendRecords(List.of(record.build()))) {
@@ -215,14 +226,13 @@ final class StreamReset {
    * The receiver's log decides, so that an attempt in flight cannot be applied after the reset. If
    * the record is not stored, the task's next attempt withdraws the refusal.
    */
-  private boolean tryRefuseDelivery(Task task) {
+  private CompletableFuture<Delivery> refuseDelivery(Task task) {
     Delivery refusal =
         Deliveries.fromTask(task).toBuilder()
             .setTimeMs(session.getTimeMs())
             .setFailure(Deliveries.createOperatorRefusal("its sender was reset"))
             .setRevocable(true)
             .build();
-    return Futures.await(store.refuseDelivery(refusal)).getStatus()
-        != DeliveryStatus.DELIVERY_APPLIED;
+    return store.refuseDelivery(refusal);
   }
 }
