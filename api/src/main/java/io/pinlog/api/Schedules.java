@@ -1,6 +1,7 @@
 package io.pinlog.api;
 
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.ListSchedulesRequest;
 import io.pinlog.api.v1.MissedRunRule;
 import io.pinlog.api.v1.OverlapRule;
@@ -28,7 +29,16 @@ public final class Schedules {
   /** The start of 2001. A smaller number is probably in seconds. */
   private static final long MIN_TIME_MS = 978_307_200_000L;
 
+  /** Starts the ID of a cancellation whose {@link #isRepairableRefusal} is not stored. */
+  public static final String RETRY_ID_PREFIX = "schedule-retry:";
+
   private Schedules() {}
+
+  /** Returns whether a deploy or a migration can end this refusal of a cancellation. */
+  public static boolean isRepairableRefusal(Failure failure) {
+    return failure.getReason().equals("PROJECTOR_INCOMPLETE")
+        || failure.getReason().equals("NO_CANCELLATION_HANDLER");
+  }
 
   public static ScheduleName createName(String streamType, String name) {
     return ScheduleName.newBuilder().setStreamType(streamType).setName(name).build();

@@ -84,7 +84,8 @@ public final class ScheduleEdits {
           schedule,
           ErrorCode.CONFLICT,
           "expected a new name or the stored definition, found another. To change it, pass --replace, or set replace");
-    } else if (times.findNextTime(timeMs) == ScheduleTimes.NEVER) {
+    } else if (times.findNextTime(timeMs) == ScheduleTimes.NEVER
+        && stored.getStatus().getWaitingTimesMsCount() == 0) {
       throw createException(
           schedule,
           ErrorCode.INVALID_ARGUMENT,
@@ -102,6 +103,9 @@ public final class ScheduleEdits {
     // A change must not start runs for times that only the new definition has had.
     if (changesTimes) {
       next.setActiveSinceMs(Math.max(next.getActiveSinceMs(), timeMs));
+    }
+    if (schedule.getOverlap() != previous.getOverlap()) {
+      next.clearOverlapSinceMs();
     }
     next.getStatusBuilder().setSchedule(schedule);
     return new ScheduleTimes(next).buildSchedule(next);

@@ -2,6 +2,7 @@ package io.pinlog.engine.schedule;
 
 import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Schedules;
 import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.MissedRunRule;
@@ -14,6 +15,7 @@ import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.StoredSchedule;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Takes a schedule one step further, for the worker and the test kit alike. The caller stores the
@@ -36,6 +38,7 @@ public final class ScheduleMachine {
 
   private static final int MAX_RECENT_COUNT = 20;
   private static final int MAX_COUNTED_MISSES = 10_000;
+  private static final int MAX_MESSAGE_LENGTH = 500;
 
   /**
    * So the recent runs cover two seconds, which a backup's cut of the partitions must not exceed.
@@ -109,18 +112,38 @@ public final class ScheduleMachine {
 
   /**
    * A backup may have a run as started, and yet lack its workflow, whose partition was cut earlier.
-   * So a restored schedule repeats its recent signals. Throws if one should be repeated again.
+   * It may lack the close of an earlier run likewise. So a restored schedule repeats its recent
+   * signals and cancellations. Throws if one should be repeated again.
+   *
+   * @param hasReset whether an operator has reset a workflow, which may have reopened it
    */
-  public static void confirmRecentRuns(StoredSchedule schedule, Host host) {
-    for (ScheduleRun run : schedule.getStatus().getRecentRunsList()) {
-      Optional<Failure> failure =
-          run.hasFailure()
-              ? Optional.empty()
-              : host.sendSignal(
-                  ScheduleEdits.createSignal(schedule.getStatus().getSchedule(), run.getTimeMs()));
-      if (failure.isPresent() && Failures.isRetryable(failure.get().getCode())) {
-        throw new PinlogException(failure.get());
+  public static void confirmRecentRuns(
+      StoredSchedule stored, Host host, Predicate<String> hasReset) {
+    Schedule schedule = stored.getStatus().getSchedule();
+    for (ScheduleRun run : stored.getStatus().getRecentRunsList()) {
+      if (run.hasFailure()) {
+        continue;
       }
+      SignalRequest signal = ScheduleEdits.createSignal(schedule, run.getTimeMs());
+      host.sendSignal(signal).ifPresent(ScheduleMachine::throwIfRetryable);
+      String streamId = signal.getStreamId();
+      boolean wasSeenClosed =
+          stored.getOverlapSinceMs() > 0
+              && run.getStartTimeMs() >= stored.getOverlapSinceMs()
+              && !streamId.equals(stored.getOpenStreamId());
+      if (wasSeenClosed
+          && cancelsRuns(schedule)
+          && host.isOpen(streamId)
+          && !hasReset.test(streamId)) {
+        cancelRun(schedule, streamId, run.getTimeMs(), host)
+            .ifPresent(ScheduleMachine::throwIfRetryable);
+      }
+    }
+  }
+
+  private static void throwIfRetryable(Failure failure) {
+    if (Failures.isRetryable(failure.getCode())) {
+      throw new PinlogException(failure);
     }
   }
 
@@ -225,21 +248,34 @@ public final class ScheduleMachine {
   }
 
   private void cancelPreviousRun(long timeMs) {
-    boolean terminates = schedule.getOverlap() == OverlapRule.OVERLAP_TERMINATE;
-    if (!terminates && schedule.getOverlap() != OverlapRule.OVERLAP_REQUEST_CANCEL) {
-      return;
+    if (cancelsRuns(schedule)) {
+      cancelRun(schedule, stored.getOpenStreamId(), timeMs, host)
+          .filter(failure -> !failure.getReason().equals("WORKFLOW_CLOSED"))
+          .ifPresent(failure -> setProblem("Cannot cancel the previous run", failure));
     }
+  }
+
+  private static boolean cancelsRuns(Schedule schedule) {
+    return schedule.getOverlap() == OverlapRule.OVERLAP_TERMINATE
+        || schedule.getOverlap() == OverlapRule.OVERLAP_REQUEST_CANCEL;
+  }
+
+  private static Optional<Failure> cancelRun(
+      Schedule schedule, String streamId, long timeMs, Host host) {
+    boolean terminates = schedule.getOverlap() == OverlapRule.OVERLAP_TERMINATE;
     // A logic gets one request. An operator may reopen a workflow, which must then close again.
     String requestId = terminates ? "schedule-termination:" + timeMs : "schedule-cancellation";
-    host.cancelWorkflow(
-            CancelWorkflowRequest.newBuilder()
-                .setStreamId(stored.getOpenStreamId())
-                .setRequestId(requestId)
-                .setReason("The next run of schedule " + schedule.getName() + " is due")
-                .build(),
-            terminates)
-        .filter(failure -> !failure.getReason().equals("WORKFLOW_CLOSED"))
-        .ifPresent(failure -> setProblem("Cannot cancel the previous run", failure));
+    CancelWorkflowRequest.Builder request =
+        CancelWorkflowRequest.newBuilder()
+            .setStreamId(streamId)
+            .setReason("The next run of schedule " + schedule.getName() + " is due");
+    Optional<Failure> failure =
+        host.cancelWorkflow(request.setRequestId(requestId).build(), terminates);
+    // The stored refusal of requestId outlasts the deploy or the migration that ends its cause.
+    return failure.filter(Failure::getFinal).filter(Schedules::isRepairableRefusal).isPresent()
+        ? host.cancelWorkflow(
+            request.setRequestId(Schedules.RETRY_ID_PREFIX + requestId).build(), terminates)
+        : failure;
   }
 
   private void startRun() {
@@ -261,7 +297,7 @@ public final class ScheduleMachine {
       stored.setOpenStreamId(signal.getStreamId());
     } else {
       status.setRefusedCount(status.getRefusedCount() + 1);
-      run.setFailure(failure.toBuilder().setMessage("%.500s".formatted(failure.getMessage())));
+      run.setFailure(failure.toBuilder().setMessage(truncateMessage(failure)));
     }
     if (status.getRecentRunsCount() > MAX_RECENT_COUNT) {
       status.removeRecentRuns(0);
@@ -289,7 +325,19 @@ public final class ScheduleMachine {
   }
 
   private void setProblem(String action, Failure failure) {
-    status.setProblem("%s: %s: %.500s".formatted(action, failure.getCode(), failure.getMessage()));
+    status.setProblem("%s: %s: %s".formatted(action, failure.getCode(), truncateMessage(failure)));
+  }
+
+  /** Omits unpaired surrogates, so that the store returns the text that it was given. */
+  private static String truncateMessage(Failure failure) {
+    StringBuilder message = new StringBuilder();
+    failure
+        .getMessage()
+        .codePoints()
+        .filter(codePoint -> Character.getType(codePoint) != Character.SURROGATE)
+        .limit(MAX_MESSAGE_LENGTH)
+        .forEach(message::appendCodePoint);
+    return message.toString();
   }
 
   /** A wait is checked after a tenth of the time for which it has lasted. */

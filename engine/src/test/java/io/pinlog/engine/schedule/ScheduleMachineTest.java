@@ -220,6 +220,66 @@ class ScheduleMachineTest implements ScheduleMachine.Host {
         .hasMessageContainingAll("trigger another second", "holiday");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "x"})
+  void storedProblemEqualsTheComputedOne(String prefix) throws Exception {
+    createSchedule("SKIP", "LATEST");
+    failure = Failures.createFailure(ErrorCode.LOGIC_FAILED, prefix + "\uD83D\uDE00".repeat(600));
+    runUntil(1.5);
+    assertThat(StoredSchedule.parseFrom(stored.toByteString())).isEqualTo(stored);
+
+    failure = Outcomes.markFinal(failure);
+    runUntil(1.6);
+    assertThat(stored.getStatus().getRefusedCount()).isOne();
+    assertThat(StoredSchedule.parseFrom(stored.toByteString())).isEqualTo(stored);
+  }
+
+  @Test
+  void replacementRepairsAStuckRunAfterTheEndTime() {
+    createSchedule("SKIP", "LATEST");
+    var request = PutScheduleRequest.newBuilder().setReplace(true);
+    request.setSchedule(stored.getStatus().getSchedule().toBuilder().setEndTimeMs(toTimeMs(1)));
+    applyRequest(ScheduleRequest.newBuilder().setPut(request));
+    failure = Failures.createFailure(ErrorCode.LOGIC_FAILED, "bug");
+    runUntil(1.5);
+    request.getScheduleBuilder().getSignalBuilder().setType("Fixed");
+    applyRequest(ScheduleRequest.newBuilder().setPut(request));
+    failure = null;
+    runUntil(3);
+
+    assertThat(formatStartedHours()).isEqualTo("1");
+  }
+
+  /** The backup has three runs as started, and lacks the close of the first two. */
+  @ParameterizedTest
+  @CsvSource({
+    "TERMINATE, 1, 0, 3",
+    "TERMINATE, 1, 1, 1 3",
+    "TERMINATE, 1.5, 0, 1 3",
+    "TERMINATE, -1, 0, 1 2 3",
+    "ALLOW, 1, 0, 1 2 3"
+  })
+  void restoreClosesOnlyTheRunsThatTheRuleHasClosed(
+      String rule, double ruleSinceHour, int resetHour, String expectedOpenHours) {
+    runDurationMs = 100 * HOUR_MS;
+    createSchedule(rule, "LATEST");
+    runUntil(3.5);
+    closeTimesMs.clear();
+    startedHours.clear();
+    var schedule = stored.getStatus().getSchedule();
+
+    ScheduleMachine.confirmRecentRuns(
+        stored.toBuilder()
+            .setOverlapSinceMs(ruleSinceHour < 0 ? 0 : toTimeMs(ruleSinceHour))
+            .build(),
+        this,
+        Schedules.createStreamId(schedule, toTimeMs(resetHour))::equals);
+
+    startedHours.removeIf(
+        hour -> !isOpen(Schedules.createStreamId(schedule, START_MS + hour * HOUR_MS)));
+    assertThat(formatStartedHours()).isEqualTo(expectedOpenHours);
+  }
+
   private void createSchedule(String overlap, String missedRuns) {
     var request = ScheduleRequest.newBuilder();
     request

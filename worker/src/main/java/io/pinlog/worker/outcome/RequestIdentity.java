@@ -3,6 +3,7 @@ package io.pinlog.worker.outcome;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.Outcomes;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.Schedules;
 import io.pinlog.api.WorkflowRequests;
 import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.DeleteStreamRequest;
@@ -102,6 +103,9 @@ public record RequestIdentity(
 
   /** Returns whether {@code failure} is, or must become, the stored outcome of the request ID. */
   boolean isStoredRefusal(Failure failure) {
+    if (requestId.startsWith(Schedules.RETRY_ID_PREFIX) && Schedules.isRepairableRefusal(failure)) {
+      return false;
+    }
     return Outcomes.isStoredRefusal(failure.getCode())
         || (failure.getCode() == ErrorCode.NOT_CUT_OVER
             && (finalIfNotCutOver || failure.getFinal()));

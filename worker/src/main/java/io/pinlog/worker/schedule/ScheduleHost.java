@@ -9,6 +9,7 @@ import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.FindRequestsRequest;
 import io.pinlog.api.v1.FindRequestsResponse;
 import io.pinlog.api.v1.LoadStreamResponse;
+import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StreamStatus;
@@ -49,6 +50,11 @@ final class ScheduleHost implements ScheduleMachine.Host {
       }
       return false;
     }
+  }
+
+  /** Reads the whole history. */
+  boolean hasReset(String streamId) {
+    return store.scanRecords(streamId, 0).anyMatch(record -> record.getKind() == RecordKind.RESET);
   }
 
   @Override

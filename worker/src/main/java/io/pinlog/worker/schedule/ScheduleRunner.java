@@ -27,6 +27,7 @@ import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.ownership.OwnedPartition;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -36,8 +37,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Edits and runs the schedules of one partition. It holds only their names and wakeup times, and
- * has no thread until there is one. Each step reads the store, and ends with a compare-and-set.
- * Thread-safe.
+ * has no thread for an application without one. Each step reads the store, and ends with a
+ * compare-and-set. Thread-safe.
  */
 public final class ScheduleRunner {
   private static final Logger LOG = LoggerFactory.getLogger(ScheduleRunner.class);
@@ -53,10 +54,11 @@ public final class ScheduleRunner {
   private final RequestExecutor localExecutor;
   private final ScheduleHost host;
   private final StartSignalCheck signalCheck;
-  private final WakeupQueue queue = new WakeupQueue();
-  private final WakeupSignal queueChanges;
-  private final AtomicBoolean isStarted = new AtomicBoolean();
+  private final Map<String, Dispatcher> dispatchersByApplication = new ConcurrentHashMap<>();
   private final Set<String> loadedApplications = ConcurrentHashMap.newKeySet();
+
+  /** The steps of one application, which never wait for those of another. */
+  private record Dispatcher(WakeupQueue queue, WakeupSignal changes, AtomicBoolean isStarted) {}
 
   /** {@code localExecutor} reaches only this node, which refuses once it is deposed. */
   public ScheduleRunner(
@@ -69,7 +71,6 @@ public final class ScheduleRunner {
     this.signalCheck = signalCheck;
     environment = partition.getEnvironment();
     host = new ScheduleHost(environment, cluster);
-    queueChanges = new WakeupSignal(environment);
   }
 
   /** Call it after each handoff, which fences the former owner's edits. It does not block. */
@@ -92,7 +93,7 @@ public final class ScheduleRunner {
         for (StoredSchedule schedule : page.getSchedulesList()) {
           String name = Schedules.formatName(Schedules.getName(schedule.getStatus().getSchedule()));
           boolean isRestored = schedule.getRestoreCount() != page.getRestoreCount();
-          addWakeup(name, isRestored ? 0 : ScheduleMachine.getFirstStepTime(schedule));
+          addWakeup(schedule, name, isRestored ? 0 : ScheduleMachine.getFirstStepTime(schedule));
           request.setCursor(name);
         }
         hasMore = page.getHasMore();
@@ -112,7 +113,7 @@ public final class ScheduleRunner {
       StoredSchedule next = ScheduleEdits.applyRequest(stored, request, host.getTimeMs());
       if (next.equals(stored)) {
         // An earlier attempt may have stored this without learning of it.
-        addWakeup(Schedules.formatName(name), ScheduleMachine.getFirstStepTime(stored));
+        addWakeup(stored, Schedules.formatName(name), ScheduleMachine.getFirstStepTime(stored));
         return stored.getStatus();
       } else if (request.hasPut()) {
         next = checkDefinition(stored, next);
@@ -124,7 +125,7 @@ public final class ScheduleRunner {
       }
       page = writeSchedule(name, next, edit);
       if (getSchedule(page).getStatus().equals(next.getStatus())) {
-        addWakeup(Schedules.formatName(name), ScheduleMachine.getFirstStepTime(next));
+        addWakeup(next, Schedules.formatName(name), ScheduleMachine.getFirstStepTime(next));
         return next.getStatus();
       }
     }
@@ -133,7 +134,7 @@ public final class ScheduleRunner {
   /** Returns {@code next} with its application. */
   private StoredSchedule checkDefinition(StoredSchedule stored, StoredSchedule next) {
     Schedule schedule = next.getStatus().getSchedule();
-    if (!stored.hasStatus() && queue.countSchedules() >= MAX_SCHEDULE_COUNT) {
+    if (!stored.hasStatus() && countSchedules() >= MAX_SCHEDULE_COUNT) {
       throw new PinlogException(
           ErrorCode.LIMIT_EXCEEDED,
           "Schedule %s: expected fewer than %d active schedules in partition %d, found that many"
@@ -144,17 +145,31 @@ public final class ScheduleRunner {
     return next.toBuilder().setApplication(deployment.getApplication()).build();
   }
 
-  private void addWakeup(String name, long timeMs) {
-    if (timeMs != ScheduleMachine.NEVER) {
-      queue.addWakeup(name, timeMs);
-      queueChanges.wakeUp();
-      if (isStarted.compareAndSet(false, true)) {
-        partition.startThread(this::dispatchSteps);
-      }
+  private int countSchedules() {
+    return dispatchersByApplication.values().stream()
+        .mapToInt(dispatcher -> dispatcher.queue().countSchedules())
+        .sum();
+  }
+
+  private void addWakeup(StoredSchedule schedule, String name, long timeMs) {
+    if (timeMs == ScheduleMachine.NEVER) {
+      return;
+    }
+    Dispatcher dispatcher =
+        dispatchersByApplication.computeIfAbsent(
+            schedule.getApplication(),
+            _ ->
+                new Dispatcher(
+                    new WakeupQueue(), new WakeupSignal(environment), new AtomicBoolean()));
+    dispatcher.queue().addWakeup(name, timeMs);
+    dispatcher.changes().wakeUp();
+    if (dispatcher.isStarted().compareAndSet(false, true)) {
+      partition.startThread(() -> dispatchSteps(dispatcher.queue(), dispatcher.changes()));
     }
   }
 
-  private void dispatchSteps() throws InterruptedException {
+  private void dispatchSteps(WakeupQueue queue, WakeupSignal queueChanges)
+      throws InterruptedException {
     Semaphore permits = new Semaphore(MAX_RUNNING_COUNT);
     while (!partition.isRevoked()) {
       long nowMs = environment.getTimeMs();
@@ -190,7 +205,7 @@ public final class ScheduleRunner {
     SchedulePage page = executeQuery(ScheduleQuery.newBuilder().setGet(name));
     StoredSchedule stored = getSchedule(page);
     if (stored.getRestoreCount() != page.getRestoreCount()) {
-      ScheduleMachine.confirmRecentRuns(stored, host);
+      ScheduleMachine.confirmRecentRuns(stored, host, host::hasReset);
       writeSchedule(name, stored.toBuilder().setRestoreCount(page.getRestoreCount()).build());
       return 0;
     }
@@ -240,11 +255,16 @@ public final class ScheduleRunner {
         .setName(name)
         .setSchedule(next)
         .setOwner(partition.getOwner());
+    if (next.hasStatus()
+        && next.getOverlapSinceMs() == 0
+        && partition.getFeatureLevel() >= FeatureLevels.FIFTH_LEVEL) {
+      command.getWriteScheduleBuilder().getScheduleBuilder().setOverlapSinceMs(host.getTimeMs());
+    }
     try {
       return executeRequest(Request.newBuilder().setStoreCommand(command));
     } catch (PinlogException e) {
       // The command may still commit.
-      addWakeup(Schedules.formatName(name), environment.getTimeMs() + RETRY_DELAY.toMillis());
+      addWakeup(next, Schedules.formatName(name), environment.getTimeMs() + RETRY_DELAY.toMillis());
       throw e;
     }
   }
