@@ -12,7 +12,7 @@ Both come from replacing every set and map by a tree in JSON order. Any fix chan
 | Sets of objects | A hash table, with a tree of JSON texts for the order | Insertion order: the manual promises sorted iteration, and a `HashSet` that the logic stores has no repeatable order |
 | Sets of scalars, and of immutable records with the compiler's `equals` | The shared tree of version 1, because equal JSON and `equals` agree there | One class for all: each step would copy a large set of IDs |
 | Entries | A tree of entry objects (`NodeMap`) | An entry that looks its key up again: it is wrong once the key is removed and added. Rebuilding the tree for each replayed record: both runs would refund the same wrong invoice |
-| `TreeMap` or `HashMap` of decimals or enums | Each copy keeps the kind. JSON marks it by a space before the bracket | See below |
+| `TreeMap` or `HashMap` of decimals or enums | Each copy keeps the kind. JSON marks it by a space before the bracket, and an `EnumSet` or `EnumMap` by two | See below |
 | An element without `equals` that has a second reference | The live step fails, and names the fix | Falling back to equal JSON, which guesses. Doing nothing: `open.remove(byId.get(id))` worked in version 1, and would silently stop |
 
 A field's type is only `Map`, so the kind must be stored in snapshots, and in the states of migrations and resets. The field's initializer does not cover records or nested maps.

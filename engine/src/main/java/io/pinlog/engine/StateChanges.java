@@ -1,5 +1,10 @@
 package io.pinlog.engine;
 
+import io.pinlog.api.ProjectionBuilds;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.StreamStatus;
+import java.util.Locale;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
@@ -27,6 +32,42 @@ public final class StateChanges {
     } catch (PinlogException e) {
       return ByteString.EMPTY;
     }
+  }
+
+  /** Throws if a record of {@code kind} would stop {@code projector}, or might leave rows wrong. */
+  public static void checkProjector(
+      String streamId, ProjectionDefinition projector, RecordKind kind) {
+    String cause;
+    if (projector.isStateUseUndeclared()) {
+      cause =
+          "the projector of %s does not declare whether that changes its rows. %s"
+              .formatted(projector.getManifest().getName(), ProjectionBuilds.STATE_USE_ADVICE);
+    } else if (kind == RecordKind.CANCELLED && projector.missesCancellations()) {
+      cause = ProjectionDefinition.describeMissingMethod(projector.getManifest());
+    } else {
+      return;
+    }
+    throw new PinlogException(
+        Failure.newBuilder()
+            .setCode(ErrorCode.CONFLICT)
+            .setReason("PROJECTOR_INCOMPLETE")
+            .setMessage(
+                "Stream %s cannot be %s: %s"
+                    .formatted(streamId, kind.name().toLowerCase(Locale.ROOT), cause))
+            .build());
+  }
+
+  /** Returns the refusal of the {@code CANCELLED} record {@code input} by a closed workflow. */
+  public static PinlogException createClosedException(
+      String streamId, StreamRecord input, StreamStatus status) {
+    return new PinlogException(
+        Failure.newBuilder()
+            .setCode(input.hasDeliveryId() ? ErrorCode.REJECTED : ErrorCode.CONFLICT)
+            .setReason("WORKFLOW_CLOSED")
+            .setMessage(
+                "Stream %s: expected an open workflow to cancel, found %s"
+                    .formatted(streamId, status))
+            .build());
   }
 
   static ByteString limitSize(ByteString state) {

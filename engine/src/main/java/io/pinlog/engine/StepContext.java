@@ -1,5 +1,6 @@
 package io.pinlog.engine;
 
+import io.pinlog.api.EngineVersions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.pinlog.api.PinlogException;
@@ -126,8 +127,13 @@ final class StepContext implements Context {
           "Timer %s: expected an event of this logic, found %s"
               .formatted(name, event.getClass().getName()));
     }
+    // Engine version 1 rounds down, which its digests cover.
+    boolean roundsUp =
+        definition.getPin().getEngineVersion() != EngineVersions.FIRST_VERSION
+            && dueTime.getNano() % 1_000_000 != 0;
+    long dueTimeMs = Math.addExact(dueTime.toEpochMilli(), roundsUp ? 1 : 0);
     // The store orders tasks by a due time that is not negative.
-    addDecision(DecisionKind.START_TIMER, name, event, Math.max(0, dueTime.toEpochMilli()));
+    addDecision(DecisionKind.START_TIMER, name, event, Math.max(0, dueTimeMs));
   }
 
   @Override

@@ -179,8 +179,8 @@ final class MemoryTasks {
     runOrPark(new TaskQueue.Entry(task, timeMs, /* sequence= */ 0));
   }
 
-  boolean isParked(Task task) {
-    return parkedEntries.containsKey(task.getStreamId());
+  boolean isParked(String streamId) {
+    return parkedEntries.containsKey(streamId);
   }
 
   void unparkAllStreams() {

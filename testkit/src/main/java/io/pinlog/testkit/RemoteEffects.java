@@ -44,7 +44,7 @@ public final class RemoteEffects {
       Task stored = tasks.getStoredTask(task);
       if (Tasks.isQueued(stored)
           && EffectRequests.getName(task).equals(effect)
-          && !tasks.isParked(task)) {
+          && !tasks.isParked(task.getStreamId())) {
         EffectDefinition definition = getDefinition(task);
         long leaseId = stored.getAttempts().getFailedCount() + 1L;
         Task leased = Leases.startLease(stored, definition, leaseId, "", tasks.getTimeMs());

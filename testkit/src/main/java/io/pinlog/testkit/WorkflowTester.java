@@ -1,5 +1,7 @@
 package io.pinlog.testkit;
 
+import io.pinlog.api.v1.RecordKind;
+import io.pinlog.engine.check.SchemaRegistry;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -87,6 +89,7 @@ public final class WorkflowTester implements AutoCloseable {
   /** The current release is first. */
   private final Deque<Release> releases = new ArrayDeque<>();
 
+  private final SchemaRegistry schemas = new SchemaRegistry();
   private final Map<String, WorkflowInstance> instances = new HashMap<>();
   private final Map<String, List<StreamRecord>> histories = new HashMap<>();
   private final Map<String, List<LogMessage>> logMessages = new HashMap<>();
@@ -97,13 +100,22 @@ public final class WorkflowTester implements AutoCloseable {
   private int engineVersion = EngineVersions.LATEST_VERSION;
 
   private WorkflowTester(Release release) {
-    releases.add(release);
+    addRelease(release);
+  }
+
+  /** Runs the checks of a deploy that need no bytecode. */
+  private void addRelease(Release release) {
+    ReleaseChecks.checkDeclarations(release);
+    ReleaseChecks.refuseViolations(
+        "is incompatible with the deployed schemas",
+        schemas.findConflicts(release.getManifest(), List.of()));
+    schemas.addRelease(release.getManifest());
+    releases.addFirst(release);
   }
 
   /** Creates a tester from workflow, effect handler and projection classes. */
   public static WorkflowTester fromClasses(Class<?>... components) {
     Release release = Release.fromClasses(components);
-    ReleaseChecks.checkDeclarations(release);
     ReleaseChecks.checkLogging(release);
     return new WorkflowTester(release);
   }
@@ -128,7 +140,7 @@ public final class WorkflowTester implements AutoCloseable {
 
   /** Makes {@code release} current. Existing workflows stay on the release that they run on. */
   public void deployRelease(Release release) {
-    releases.addFirst(release);
+    addRelease(release);
     tasks.unparkAllStreams();
     tasks.offerQueuedEffects();
   }
@@ -254,6 +266,7 @@ public final class WorkflowTester implements AutoCloseable {
             .getWorkflow(StreamIds.getType(streamId), logicVersion)
             .getVariant(engineVersion);
     WorkflowInstance source = getInstance(streamId);
+    checkProjectors(streamId, RecordKind.MIGRATED);
     StepResult.Accepted migration =
         source.migrateTo(target, createRequestId(), tasks.getTimeMs()).requireAccepted();
     List<FieldChange> unnamed =
@@ -304,6 +317,7 @@ public final class WorkflowTester implements AutoCloseable {
     String streamId =
         WorkflowRequests.validateRequest(WorkflowRequest.newBuilder().setReset(request).build());
     WorkflowInstance current = getInstance(streamId);
+    checkProjectors(streamId, RecordKind.RESET);
     List<StreamRecord> history = getHistory(streamId);
     ResetTarget target = ResetTarget.findTarget(request, history.iterator());
     WorkflowDefinition definition =
@@ -430,6 +444,11 @@ public final class WorkflowTester implements AutoCloseable {
     return getInstance(streamId).getStatus();
   }
 
+  /** A parked workflow keeps its {@link #getStatus}, as in the Java client's {@code StreamHead}. */
+  public boolean isParked(String streamId) {
+    return tasks.isParked(getInstance(streamId).getStreamId());
+  }
+
   public List<StreamRecord> getHistory(String streamId) {
     return List.copyOf(histories.getOrDefault(streamId, List.of()));
   }
@@ -490,10 +509,24 @@ public final class WorkflowTester implements AutoCloseable {
   private StepResult.Accepted executeInput(String streamId, StreamRecord input) {
     WorkflowInstance instance =
         instances.containsKey(streamId) ? getInstance(streamId) : createInstance(streamId);
+    if (input.getKind() == RecordKind.CANCELLED) {
+      if (instance.getStatus() != StreamStatus.STREAM_OPEN) {
+        throw StateChanges.createClosedException(streamId, input, instance.getStatus());
+      }
+      checkProjectors(streamId, RecordKind.CANCELLED);
+    }
     return instance
         .executeInput(
             createConverter(streamId).convertInput(input, List.of(instance.getDefinition())))
         .requireAccepted();
+  }
+
+  private void checkProjectors(String streamId, RecordKind kind) {
+    Release current = releases.getFirst();
+    current.getManifest().getProjectionsList().stream()
+        .filter(projection -> projection.getStreamType().equals(StreamIds.getType(streamId)))
+        .flatMap(projection -> current.findProjection(projection.getName()).stream())
+        .forEach(projector -> StateChanges.checkProjector(streamId, projector, kind));
   }
 
   private WorkflowDefinition findWriter(String streamId, StreamRecord record, Pin pin) {

@@ -316,7 +316,7 @@ class CollectionSemanticsTest {
         .isEqualTo("[[null, 10:1, 2:0, 9:0] [FUEL, TOLL] [TOLL, FUEL]]");
     assertThat(step.instance().encodeState().getData().toStringUtf8().replace('"', '\''))
         .isEqualTo(
-            "{'declared': ['TOLL','FUEL'],'invoices':[null,{'attemptCount':0,'id':2},{'attemptCount':0,'id':9},{'attemptCount':1,'id':10}],"
+            "{'declared':  ['TOLL','FUEL'],'invoices':[null,{'attemptCount':0,'id':2},{'attemptCount':0,'id':9},{'attemptCount':1,'id':10}],"
                 + "'named':['FUEL','TOLL'],'parcels':[{'weight':5},{'weight':5}],'tariffs': {'10':1}}");
   }
 

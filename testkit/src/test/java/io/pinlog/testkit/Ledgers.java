@@ -21,7 +21,9 @@ final class Ledgers {
 
   static String readSource() {
     try {
-      return Files.readString(GOLDEN_DIRECTORY.resolve("Ledger.java.txt"));
+      return Files.readString(GOLDEN_DIRECTORY.resolve("Ledger.java.txt"))
+          // The frozen source is older than the declaration that migrations need.
+          .replace("name = \"balances\"", "name = \"balances\", ignoresStateChanges = true");
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -266,7 +266,7 @@ public final class Codecs {
         ? new NaturalOrderCodec(
             canonical,
             factory.apply(new KeyOrder(keyCodec, keyClass, true)),
-            keyClass == BigDecimal.class)
+            keyClass)
         : canonical;
   }
 

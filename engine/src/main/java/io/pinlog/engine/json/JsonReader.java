@@ -52,9 +52,13 @@ final class JsonReader {
     return token == expected;
   }
 
-  /** Returns whether a space precedes the token. See {@link NaturalOrderCodec}. */
-  boolean hasLeadingSpace() {
-    return tokenIndex > 0 && bytes[tokenIndex - 1] == ' ';
+  /** Counts the spaces before the token. See {@link NaturalOrderCodec}. */
+  int countLeadingSpaces() {
+    int count = 0;
+    while (count < tokenIndex && bytes[tokenIndex - count - 1] == ' ') {
+      count++;
+    }
+    return count;
   }
 
   /** Returns the value of a string token, or the source text of any other. */

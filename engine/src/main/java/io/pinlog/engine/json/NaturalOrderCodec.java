@@ -17,15 +17,16 @@ import org.jspecify.annotations.Nullable;
  * their declaration. Each copy therefore keeps the kind of its original.
  *
  * <p>The JSON of a collection in natural order starts with a space, which queries, projectors and
- * engine version 1 ignore (journal/engine-version-2.md).
+ * engine version 1 ignore (journal/engine-version-2.md). An {@code EnumSet} or {@code EnumMap} has
+ * two, and keeps its class, because the JDK copies an empty one only from that class.
  */
 final class NaturalOrderCodec extends Codec {
   private final Codec canonical;
   private final Codec natural;
-  private final boolean hasDecimalKeys;
+  private final Class<?> keyClass;
 
-  NaturalOrderCodec(Codec canonical, Codec natural, boolean hasDecimalKeys) {
-    this.hasDecimalKeys = hasDecimalKeys;
+  NaturalOrderCodec(Codec canonical, Codec natural, Class<?> keyClass) {
+    this.keyClass = keyClass;
     this.canonical = canonical;
     this.natural = natural;
   }
@@ -36,10 +37,25 @@ final class NaturalOrderCodec extends Codec {
     } else if (value instanceof SortedSet<?> set) {
       return isNaturalOrder(set.comparator());
     }
-    return value instanceof EnumMap
-        || value instanceof EnumSet
+    return isEnumCollection(value)
         || ignoresScale(
             value instanceof Map<?, ?> map ? map.keySet() : (Set<?>) requireValue(value));
+  }
+
+  private static boolean isEnumCollection(@Nullable Object value) {
+    return value instanceof EnumMap || value instanceof EnumSet;
+  }
+
+  @SuppressWarnings({"unchecked", "rawtypes"}) // keyClass is the enum of the keys.
+  private Object createEnumCollection(@Nullable Object tree) {
+    if (tree instanceof Map entries) {
+      EnumMap map = new EnumMap(keyClass);
+      map.putAll(entries);
+      return map;
+    }
+    EnumSet set = EnumSet.noneOf((Class) keyClass);
+    set.addAll((Set) requireValue(tree));
+    return set;
   }
 
   /** Recognizes a tree of decimals behind a wrapper, such as an unmodifiable map. */
@@ -70,16 +86,21 @@ final class NaturalOrderCodec extends Codec {
 
   @Override
   @Nullable Object readValue(JsonReader reader) {
-    return (reader.hasLeadingSpace() ? natural : canonical).readValue(reader);
+    int spaceCount = reader.countLeadingSpaces();
+    Object tree = (spaceCount > 0 ? natural : canonical).readValue(reader);
+    return spaceCount > 1 && keyClass.isEnum() ? createEnumCollection(tree) : tree;
   }
 
   @Override
   void writeValue(@Nullable Object value, JsonWriter writer) {
-    if (hasDecimalKeys && isFirstVersionTree(value)) {
+    if (keyClass == BigDecimal.class && isFirstVersionTree(value)) {
       throw new JsonException(
           "expected a TreeMap or TreeSet, in which 2.5 and 2.50 are one key, or a HashMap or HashSet, in which they are two; found a collection of engine version 1, which the migration must copy into one of those");
     }
     if (hasNaturalOrder(value)) {
+      writer.writeLeadingSpace();
+    }
+    if (isEnumCollection(value)) {
       writer.writeLeadingSpace();
     }
     selectCodec(value).writeValue(value, writer);
@@ -88,12 +109,14 @@ final class NaturalOrderCodec extends Codec {
   @Override
   @Nullable Object copyValue(
       @Nullable Object value, @Nullable Set<Object> reused, @Nullable Sharing sharing) {
-    return selectCodec(value).copyValue(value, reused, sharing);
+    Object tree = selectCodec(value).copyValue(value, reused, sharing);
+    return isEnumCollection(value) ? createEnumCollection(tree) : tree;
   }
 
   @Override
   boolean haveSameContent(Object left, Object right) {
     return hasNaturalOrder(left) == hasNaturalOrder(right)
+        && isEnumCollection(left) == isEnumCollection(right)
         && selectCodec(left).haveSameContent(left, right);
   }
 

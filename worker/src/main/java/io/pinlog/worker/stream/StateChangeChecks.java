@@ -41,32 +41,10 @@ final class StateChangeChecks {
           bindings
               .findMainProjector(projection)
               .flatMap(id -> releases.getRelease(id).findProjection(projection.getName()))
-              .ifPresent(projector -> checkProjector(session.streamId, projector, kind));
+              .ifPresent(projector -> StateChanges.checkProjector(session.streamId, projector, kind));
         }
       }
     }
-  }
-
-  private static void checkProjector(
-      String streamId, ProjectionDefinition projector, RecordKind kind) {
-    String cause;
-    if (projector.isStateUseUndeclared()) {
-      cause =
-          "the projector of %s does not declare whether that changes its rows. %s"
-              .formatted(projector.getManifest().getName(), ProjectionBuilds.STATE_USE_ADVICE);
-    } else if (kind == RecordKind.CANCELLED && projector.missesCancellations()) {
-      cause = ProjectionDefinition.describeMissingMethod(projector.getManifest());
-    } else {
-      return;
-    }
-    throw new PinlogException(
-        Failure.newBuilder()
-            .setCode(ErrorCode.CONFLICT)
-            .setReason("PROJECTOR_INCOMPLETE")
-            .setMessage(
-                "Stream %s cannot be %s: %s"
-                    .formatted(streamId, kind.name().toLowerCase(Locale.ROOT), cause))
-            .build());
   }
 
   /** Returns nothing for a stream that is parked or cannot be replayed, which must still close. */

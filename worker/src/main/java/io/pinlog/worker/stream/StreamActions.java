@@ -1,5 +1,6 @@
 package io.pinlog.worker.stream;
 
+import io.pinlog.engine.StateChanges;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Digests;
@@ -64,14 +65,7 @@ final class StreamActions {
       return StepBatch.createOriginalResponse(original);
     }
     if (!session.isOpen()) {
-      throw new PinlogException(
-          Failure.newBuilder()
-              .setCode(input.hasDeliveryId() ? ErrorCode.REJECTED : ErrorCode.CONFLICT)
-              .setReason("WORKFLOW_CLOSED")
-              .setMessage(
-                  "Stream %s: expected an open workflow to cancel, found %s"
-                      .formatted(session.streamId, session.getHead().getStatus()))
-              .build());
+      throw StateChanges.createClosedException(session.streamId, input, session.getHead().getStatus());
     }
     requireNoQuarantine(session);
     StateChangeChecks.checkProjectors(partition, session, RecordKind.CANCELLED);

@@ -1,5 +1,6 @@
 package io.pinlog.worker.deploy.plan;
 
+import io.pinlog.engine.check.SchemaRegistry;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;

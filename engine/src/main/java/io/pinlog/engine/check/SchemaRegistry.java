@@ -1,4 +1,4 @@
-package io.pinlog.worker.deploy.plan;
+package io.pinlog.engine.check;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
@@ -12,7 +12,6 @@ import io.pinlog.api.v1.OutputManifest;
 import io.pinlog.api.v1.ProjectorManifest;
 import io.pinlog.api.v1.RegisteredSchema;
 import io.pinlog.api.v1.ReleaseManifest;
-import io.pinlog.engine.check.SchemaKey;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -28,18 +27,16 @@ import java.util.stream.Stream;
  * version. Shapes are never removed, because records outlive their releases. A key has several
  * shapes only if Pinlog 0.1.0 accepted them, or if they are signals for different receivers.
  */
-final class SchemaRegistry {
+public final class SchemaRegistry {
   private record Key(String streamType, SchemaKey schema, boolean outgoing) {}
 
   private final Map<Key, Set<EventSchema>> schemasByKey = new LinkedHashMap<>();
-
-  private SchemaRegistry() {}
 
   /**
    * Returns the stored shapes and those of the committed deployment. A release that never commits
    * therefore registers nothing, and a state without stored shapes needs no conversion.
    */
-  static SchemaRegistry loadRegistry(
+  public static SchemaRegistry loadRegistry(
       ApplicationState state, Function<ByteString, ReleaseManifest> manifests) {
     SchemaRegistry registry = new SchemaRegistry();
     state
@@ -53,7 +50,7 @@ final class SchemaRegistry {
     return registry;
   }
 
-  List<RegisteredSchema> listSchemas() {
+  public List<RegisteredSchema> listSchemas() {
     List<RegisteredSchema> registered = new ArrayList<>();
     schemasByKey.forEach(
         (key, schemas) -> {
@@ -72,7 +69,7 @@ final class SchemaRegistry {
   /**
    * Describes each shape of {@code release} that contradicts the registry or the release itself.
    */
-  List<String> findConflicts(ReleaseManifest release, List<LogicManifest> foreignLogic) {
+  public List<String> findConflicts(ReleaseManifest release, List<LogicManifest> foreignLogic) {
     SchemaRegistry candidate = new SchemaRegistry();
     candidate.addRelease(release);
     Set<EventSchema> receivedSchemas =
@@ -104,8 +101,8 @@ final class SchemaRegistry {
                 "%s has changed its shape: expected %s, found %s. Give the new shape a higher schema version."
                     .formatted(
                         subject,
-                        List.copyOf(registered).getLast().getShape(),
-                        newShapes.getFirst()));
+                        List.copyOf(registered).get(registered.size() - 1).getShape(),
+                        newShapes.get(0)));
           } else if (newShapes.size() > 1 && !key.outgoing()) {
             conflicts.add(
                 "%s has two shapes in this release: %s and %s. Give one of them another @Schema name or version."
@@ -126,7 +123,7 @@ final class SchemaRegistry {
                     && (output.getTarget().isEmpty() || output.getTarget().equals(receiverType)));
   }
 
-  private void addRelease(ReleaseManifest release) {
+  public void addRelease(ReleaseManifest release) {
     for (LogicManifest logic : release.getLogicList()) {
       String streamType = logic.getStreamType();
       addSchemas(streamType, logic.getEventsList());
@@ -153,7 +150,7 @@ final class SchemaRegistry {
   private void addSchema(String streamType, EventSchema schema, boolean outgoing) {
     schemasByKey
         .computeIfAbsent(
-            new Key(streamType, new SchemaKey(schema), outgoing), _ -> new LinkedHashSet<>())
+            new Key(streamType, new SchemaKey(schema), outgoing), unused -> new LinkedHashSet<>())
         .add(schema);
   }
 }
