@@ -29,12 +29,91 @@ async function searchStreams(page, text) {
   return (await readRows(getCard(page, "Matching streams"))).map(([streamId]) => streamId);
 }
 
+async function assertTablesFit(page) {
+  await page.setViewportSize({ width: 1200, height: 760 });
+  const hiddenWidths = await page
+    .locator(".scrollable")
+    .evaluateAll((tables) => tables.map((table) => table.scrollWidth - table.clientWidth));
+  assert.equal(Math.max(...hiddenWidths), 0);
+}
+
 testPage("nodes without a worker", async (page) => {
   const responses = await openMockConsole(page, "imports");
   for (const node of responses["/v1/cluster"].nodes) node.leadershipEligible = false;
   await openFragment(page, "cluster");
   assert.equal((await readRows(getCard(page, "Nodes")))[1][3], "No worker");
   await waitForText(page, "No worker in 2,048 of 2,048 partitions");
+});
+
+/** Each case changes the nodes of a cluster with three, which all hold its one partition. */
+const WRITE_STATES = [
+  ["Safe", "3 of 3", () => {}],
+  ["Safe", "2 of 3", ([first]) => (first.workerAvailable = false)],
+  [
+    "At risk",
+    "1 of 3",
+    ([first, second]) => (first.workerAvailable = second.workerAvailable = false),
+  ],
+  ["At risk", "3 of 3", ([first]) => (first.disk.full = true)],
+  ["At risk", "3 of 3", ([first]) => (first.disk.writeBlocked = true)],
+  [
+    "At risk",
+    "3 of 3",
+    ([first, second]) => (first.clockContradicted = second.clockContradicted = true),
+  ],
+  [
+    "Workflows stopped",
+    "0 of 3",
+    (nodes) => {
+      nodes[0].node.draining = true;
+      for (const node of nodes) node.workerAvailable = false;
+    },
+  ],
+  ["Standby", "3 of 3", ([first]) => (first.replicas[0].standby = {})],
+  ["Fenced", "3 of 3", ([first]) => (first.replicas[0].fencedBy = "standby")],
+];
+
+testPage("writes are safe only if workflows survive the failure of any node", async (page) => {
+  const responses = await openMockConsole(page, "imports");
+  const { nodes, groups } = responses["/v1/cluster"];
+  for (const [expectedState, expectedReady, changeNodes] of WRITE_STATES) {
+    const voters = structuredClone(nodes.slice(1, 4));
+    for (const node of voters) {
+      node.workerAvailable = true;
+      node.replicas = node.replicas.filter(({ groupId }) => groupId === 1);
+    }
+    changeNodes(voters);
+    Object.assign(responses["/v1/cluster"], { nodes: voters, groups: [groups[1]] });
+    await openFragment(page, "cluster");
+    const getValue = (label) => page.locator(`dt:text-is("${label}") + dd`);
+    assert.equal(await getValue("Writes").locator(".badge").innerText(), expectedState);
+    assert.equal(await getValue("Ready nodes").innerText(), expectedReady);
+    await openFragment(page, "imports");
+    await getValue("Writes").waitFor({ state: "detached" });
+  }
+});
+
+testPage("disk use names the unreachable nodes", async (page) => {
+  await openMockConsole(page, "cluster");
+  await waitForText(page, "Disk use omits 1 of 1,000 nodes");
+});
+
+testPage("search for a deleted key", async (page) => {
+  await openMockConsole(page, "imports");
+  await failStreamRead(page, "claim/a", "STREAM_DELETED");
+  assert.deepEqual(await searchStreams(page, "a"), ["Deleted: claim/a"]);
+});
+
+testPage("refresh keeps the state expanded, and shows a wait for a poll", async (page) => {
+  const responses = await openMockConsole(page, "imports");
+  const state = { name: "Ann".repeat(50) };
+  addWorkflow(responses, "claim/a", { state });
+  await openFragment(page, "history?streamId=claim/a");
+  await getCard(page, "State").locator("summary").click();
+  const tasks = [{ taskId: "t", kind: "SCHEDULE_EFFECT", remote: { queued: true } }];
+  addWorkflow(responses, "claim/a", { state, tasks });
+  await waitForText(page, "Waits for a poll");
+  assert.equal(await getCard(page, "State").locator("details[open]").count(), 1);
 });
 
 testPage("search for a key that is deleted in another type", async (page) => {
@@ -103,4 +182,8 @@ testPage("remedies", async (page) => {
   for (const row of await readRows(getCard(page, "Matching streams"))) {
     assert.match(row.at(-1), remediesByReason[row.at(-2)]);
   }
+  await assertTablesFit(page);
+  await openFragment(page, "cluster");
+  await readRows(getCard(page, "Nodes"));
+  await assertTablesFit(page);
 });

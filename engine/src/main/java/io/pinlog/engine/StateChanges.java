@@ -1,20 +1,20 @@
 package io.pinlog.engine;
 
-import io.pinlog.api.ProjectionBuilds;
-import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.api.v1.Failure;
-import io.pinlog.api.v1.StreamStatus;
-import java.util.Locale;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.ProjectionBuilds;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.ResetSummary;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.engine.json.JsonValueCodec;
 import io.pinlog.sdk.JsonValue;
 import io.pinlog.sdk.StateMigration;
 import io.pinlog.sdk.StateReset;
+import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.Stream;
 

@@ -1,8 +1,8 @@
 package io.pinlog.engine;
 
-import io.pinlog.api.EngineVersions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.pinlog.api.EngineVersions;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.StreamIds;
@@ -130,7 +130,7 @@ final class StepContext implements Context {
     // Engine version 1 rounds down, which its digests cover.
     boolean roundsUp =
         definition.getPin().getEngineVersion() != EngineVersions.FIRST_VERSION
-            && dueTime.getNano() % 1_000_000 != 0;
+            && dueTime.isAfter(Instant.ofEpochMilli(dueTime.toEpochMilli()));
     long dueTimeMs = Math.addExact(dueTime.toEpochMilli(), roundsUp ? 1 : 0);
     // The store orders tasks by a due time that is not negative.
     addDecision(DecisionKind.START_TIMER, name, event, Math.max(0, dueTimeMs));

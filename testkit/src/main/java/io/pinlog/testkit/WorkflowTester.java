@@ -1,7 +1,5 @@
 package io.pinlog.testkit;
 
-import io.pinlog.api.v1.RecordKind;
-import io.pinlog.engine.check.SchemaRegistry;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
@@ -27,6 +25,7 @@ import io.pinlog.api.v1.FieldRange;
 import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Pin;
+import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.ReplyStatus;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.StreamRecord;
@@ -46,6 +45,7 @@ import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.engine.check.ReleaseChecks;
+import io.pinlog.engine.check.SchemaRegistry;
 import io.pinlog.engine.json.Codecs;
 import io.pinlog.engine.reset.ResetPlanner;
 import io.pinlog.engine.reset.ResetTarget;

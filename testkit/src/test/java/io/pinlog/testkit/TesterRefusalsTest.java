@@ -26,7 +26,8 @@ class TesterRefusalsTest {
   void workflowIsParkedAfterTheStepOfItsTimerHasFailed() {
     try (WorkflowTester tester = startClaim("")) {
       assertThat(tester.isParked("claim/1")).isFalse();
-      assertThatThrownBy(() -> tester.advanceTime(Duration.ofDays(1))).hasMessageContaining("Injected");
+      assertThatThrownBy(() -> tester.advanceTime(Duration.ofDays(1)))
+          .hasMessageContaining("Injected");
       assertThat(tester.isParked("claim/1")).isTrue();
       tester.cancelWorkflow("claim/1", "first");
       assertThat(tester.getStatus("claim/1")).isEqualTo(StreamStatus.STREAM_CANCELLED);

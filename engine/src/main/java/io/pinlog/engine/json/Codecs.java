@@ -264,9 +264,7 @@ public final class Codecs {
     // An event has one canonical text, whichever collection the logic has passed.
     return key.allowsNull() && (keyClass.isEnum() || keyClass == BigDecimal.class)
         ? new NaturalOrderCodec(
-            canonical,
-            factory.apply(new KeyOrder(keyCodec, keyClass, true)),
-            keyClass)
+            canonical, factory.apply(new KeyOrder(keyCodec, keyClass, true)), keyClass)
         : canonical;
   }
 

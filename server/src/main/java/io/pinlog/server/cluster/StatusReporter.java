@@ -114,6 +114,7 @@ final class StatusReporter {
         .setInitializationRefusal(membership.findInitializationRefusal())
         .setMapVersion(membership.getMap().getVersion())
         .setLeadershipEligible(membership.isLeadershipEligible())
+        .setWorkerAvailable(membership.isWorkerEligible())
         .setDegradation(leadership.getReport().getDegradation())
         .setPeerRoundTripMs(leadership.getReport().getRoundTripMs())
         .setResources(resources.getResources())

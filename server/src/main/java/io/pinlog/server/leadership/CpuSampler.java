@@ -5,8 +5,12 @@ import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Measures the use of the cores on which the node may run, by all processes and by the hypervisor.
@@ -30,6 +34,11 @@ final class CpuSampler {
   private static final int NICENESS_INDEX = 16;
 
   private final Path procDirectory;
+
+  /** These are read once, because a thread's priority never rises again. */
+  private final Set<Path> nicedThreads = new HashSet<>();
+
+  private final Map<Path, Long> exemptTicksByThread = new HashMap<>();
   private long nextSampleMs = Long.MIN_VALUE;
   private long sampledBusyTicks;
   private long sampledStolenTicks;
@@ -93,13 +102,49 @@ final class CpuSampler {
     sampledTicks = ticks;
   }
 
-  /** Returns the store's user time if it runs at a lowered priority, as it does on one core. */
+  /**
+   * Returns the user time of the store's threads that run at a lowered priority, as most do on one
+   * core. The time of the others is already in the core's user column.
+   */
   private long readOwnNiceTicks() throws IOException {
-    String line = Files.readString(procDirectory.resolve("self/stat"));
-    List<String> fields = Splitter.on(' ').splitToList(line.substring(line.lastIndexOf(')') + 2));
-    return Integer.parseInt(fields.get(NICENESS_INDEX)) > 0
-        ? Long.parseLong(fields.get(USER_TIME_INDEX))
-        : 0;
+    List<String> process = readStat(procDirectory.resolve("self"));
+    if (!isNiced(process)) {
+      return 0;
+    }
+    List<Path> threads;
+    try (Stream<Path> entries = Files.list(procDirectory.resolve("self/task"))) {
+      threads = entries.toList();
+    }
+    nicedThreads.retainAll(Set.copyOf(threads));
+    for (Path thread : threads) {
+      try {
+        if (!nicedThreads.contains(thread)) {
+          List<String> fields = readStat(thread);
+          if (isNiced(fields)) {
+            nicedThreads.add(thread);
+          } else {
+            exemptTicksByThread.put(thread, getUserTicks(fields));
+          }
+        }
+      } catch (IOException e) {
+        // The thread has ended, and keeps its last count.
+      }
+    }
+    return getUserTicks(process)
+        - exemptTicksByThread.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  private static List<String> readStat(Path directory) throws IOException {
+    String line = Files.readString(directory.resolve("stat"));
+    return Splitter.on(' ').splitToList(line.substring(line.lastIndexOf(')') + 2));
+  }
+
+  private static boolean isNiced(List<String> fields) {
+    return Integer.parseInt(fields.get(NICENESS_INDEX)) > 0;
+  }
+
+  private static long getUserTicks(List<String> fields) {
+    return Long.parseLong(fields.get(USER_TIME_INDEX));
   }
 
   private BigInteger readAllowedCores() throws IOException {

@@ -266,6 +266,10 @@ public final class Membership {
     return startNanos != null && System.nanoTime() - startNanos > SAVE_STALL_TIME.toNanos();
   }
 
+  public boolean isWorkerEligible() {
+    return workerEligible;
+  }
+
   public boolean canServe() {
     return workerEligible && !diskSlow;
   }

@@ -23,9 +23,10 @@ class CpuSamplerTest {
           directory.resolve("stat"),
           "cpu  0 0 0 0 0 0 0 0 0 0\ncpu0 %d 0 0 0 0 0 0 0 0 0\ncpu1 %d %d 0 0 0 0 0 %d 0 0\nctxt 7\n"
               .formatted(100 * second, 30 * second, 60 * second, 10 * second));
-      Files.writeString(
-          directory.resolve("self/stat"),
-          "7 (a b) S 1 7 7 0 -1 0 0 0 0 0 %d 0 0 0 26 6 30 0\n".formatted(20 * second));
+      // The core's user column has the time of the thread without a lowered priority.
+      writeStat("self", 25 * second, 6);
+      writeStat("self/task/7", 20 * second, 6);
+      writeStat("self/task/8", 5 * second, 0);
       percent = sampler.samplePercent(1_000L * second);
     }
     assertThat(percent).isBetween(59, 60);
@@ -35,5 +36,11 @@ class CpuSamplerTest {
   @Test
   void reportsNoUseWithoutCounters() {
     assertThat(new CpuSampler(directory).samplePercent(0)).isZero();
+  }
+
+  private void writeStat(String name, int userTicks, int niceness) throws IOException {
+    Files.writeString(
+        Files.createDirectories(directory.resolve(name)).resolve("stat"),
+        "7 (a b) S 1 7 7 0 -1 0 0 0 0 0 %d 0 0 0 26 %d 30 0\n".formatted(userTicks, niceness));
   }
 }

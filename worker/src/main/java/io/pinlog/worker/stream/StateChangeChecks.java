@@ -3,12 +3,8 @@ package io.pinlog.worker.stream;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
-import io.pinlog.api.ProjectionBuilds;
-import io.pinlog.api.v1.ErrorCode;
-import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.RecordKind;
-import io.pinlog.engine.ProjectionDefinition;
 import io.pinlog.engine.StateChanges;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.engine.check.Bindings;
@@ -18,7 +14,6 @@ import io.pinlog.worker.logic.LogicRunner.CallKind;
 import io.pinlog.worker.logic.ReleaseCache;
 import io.pinlog.worker.ownership.OwnedApplication;
 import io.pinlog.worker.ownership.OwnedPartition;
-import java.util.Locale;
 
 /** What projections need of a workflow's reset, migration or cancellation. */
 final class StateChangeChecks {
@@ -41,7 +36,8 @@ final class StateChangeChecks {
           bindings
               .findMainProjector(projection)
               .flatMap(id -> releases.getRelease(id).findProjection(projection.getName()))
-              .ifPresent(projector -> StateChanges.checkProjector(session.streamId, projector, kind));
+              .ifPresent(
+                  projector -> StateChanges.checkProjector(session.streamId, projector, kind));
         }
       }
     }

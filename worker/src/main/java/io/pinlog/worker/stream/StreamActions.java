@@ -1,6 +1,5 @@
 package io.pinlog.worker.stream;
 
-import io.pinlog.engine.StateChanges;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Digests;
@@ -23,6 +22,7 @@ import io.pinlog.api.v1.Task;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.Futures;
 import io.pinlog.engine.Inputs;
+import io.pinlog.engine.StateChanges;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.engine.task.TaskHost;
 import io.pinlog.engine.task.TaskRecords;
@@ -65,7 +65,8 @@ final class StreamActions {
       return StepBatch.createOriginalResponse(original);
     }
     if (!session.isOpen()) {
-      throw StateChanges.createClosedException(session.streamId, input, session.getHead().getStatus());
+      throw StateChanges.createClosedException(
+          session.streamId, input, session.getHead().getStatus());
     }
     requireNoQuarantine(session);
     StateChangeChecks.checkProjectors(partition, session, RecordKind.CANCELLED);

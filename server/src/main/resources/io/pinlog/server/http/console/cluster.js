@@ -87,9 +87,9 @@ function getHealthState({ healthy, available, group }) {
     : { severity: "error", label: "Unavailable" };
 }
 
-/** Returns whether a ready node avoids leadership only because its worker is not attached. */
-function isWorkerMissing({ node, ready, leadershipEligible, disk }) {
-  return ready && !leadershipEligible && !node.draining && !disk?.slow && !disk?.writeBlocked;
+/** A node of an earlier release reports only that it avoids leadership, and some other reasons. */
+function isWorkerMissing({ node, workerAvailable, leadershipEligible, disk }) {
+  return !(workerAvailable ?? (leadershipEligible || node.draining || disk?.slow));
 }
 
 function getNodeState(status) {
@@ -99,6 +99,7 @@ function getNodeState(status) {
   if (disk?.full) return { severity: "error", label: "Disk full", detail };
   if (scrub?.unrepairedProblems.length) return { severity: "error", label: "Corrupt data", detail };
   if (status.clockContradicted) return { severity: "error", label: "Clock skew", detail };
+  if (disk?.writeBlocked) return { severity: "error", label: "Writes blocked", detail };
   if (!ready) return { severity: "warning", label: "Not ready", detail };
   if (isWorkerMissing(status)) return { severity: "warning", label: "No worker" };
   if (disk?.slow) return { severity: "warning", label: "Slow disk" };
@@ -106,52 +107,69 @@ function getNodeState(status) {
   return { severity: "success", label: "Ready" };
 }
 
-/** A replica counts towards a quorum only if it is reachable, has recovered and has disk space. */
-function renderWriteRisk({ nodes, groups }) {
+/**
+ * Returns how many nodes of each partition can fail before it loses its quorum, and before it loses
+ * its last worker. A replica counts only if it is reachable, has recovered and can write.
+ */
+function countSpareNodes({ nodes, groups }) {
   const votersByGroup = Map.groupBy(
     nodes
-      .filter(({ reachable, disk }) => reachable && !disk?.full)
-      .flatMap(({ node, replicas }) =>
-        replicas.filter(
-          (replica) => !replica.recovering && replica.voterNodeIds.includes(node.nodeId),
-        ),
+      .filter(({ reachable, disk }) => reachable && !disk?.full && !disk?.writeBlocked)
+      .flatMap((status) =>
+        status.replicas
+          .filter(
+            (replica) => !replica.recovering && replica.voterNodeIds.includes(status.node.nodeId),
+          )
+          .map((replica) => ({
+            ...replica,
+            runsSteps: !isWorkerMissing(status) && !status.clockContradicted,
+          })),
       ),
     (replica) => replica.groupId,
   );
-  const spareCounts = groups
+  return groups
     .filter(({ group }) => group.groupId !== 0)
     .map(({ available, group }) => {
-      const replicas = votersByGroup.get(group.groupId);
-      if (!available || !replicas) return -1;
-      return replicas.length - Math.floor(replicas[0].voterNodeIds.length / 2) - 1;
+      const voters = votersByGroup.get(group.groupId) ?? [];
+      return {
+        voterCount:
+          available && voters.length > 0
+            ? voters.length - Math.floor(voters[0].voterNodeIds.length / 2) - 1
+            : -1,
+        workerCount: countWithFlag(voters, "runsSteps") - 1,
+      };
     });
-  const stoppedCount = spareCounts.filter((count) => count < 0).length;
-  const exposedCount = spareCounts.filter((count) => count === 0).length;
-  const describeCount = (count) => `${formatFraction(count, spareCounts.length)} partitions`;
-  if (stoppedCount > 0 || spareCounts.length === 0) {
-    return [createBadge("error", "Stopped"), createCaption(`In ${describeCount(stoppedCount)}`)];
+}
+
+function renderWriteRisk(cluster) {
+  const replicas = cluster.nodes.flatMap((status) => status.replicas);
+  if (replicas.some((replica) => replica.fencedBy)) {
+    return [createBadge("error", "Fenced"), createCaption("A standby has been promoted")];
   }
-  const workerNodeIds = new Set(
-    nodes
-      .filter((status) => status.reachable && !isWorkerMissing(status))
-      .map(({ node }) => node.nodeId),
-  );
-  const workerlessCount = groups.filter(
-    ({ group }) =>
-      group.groupId !== 0 && !group.replicaNodeIds.some((nodeId) => workerNodeIds.has(nodeId)),
-  ).length;
-  if (workerlessCount > 0) {
-    return [
-      createBadge("error", "Workflows stopped"),
-      createCaption(`No worker in ${describeCount(workerlessCount)}`),
-    ];
+  if (replicas.some((replica) => replica.standby)) {
+    return [createBadge("info", "Standby"), createCaption("Refused until its promotion")];
   }
-  return exposedCount > 0
-    ? [
-        createBadge("warning", "At risk"),
-        createCaption(`One more failure stops ${describeCount(exposedCount)}`),
-      ]
-    : [createBadge("success", "Safe"), createCaption("Any one node can fail")];
+  const spares = countSpareNodes(cluster);
+  const risks = [
+    ["error", "Stopped", "In", ({ voterCount }) => voterCount < 0],
+    ["error", "Workflows stopped", "No worker in", ({ workerCount }) => workerCount < 0],
+    [
+      "warning",
+      "At risk",
+      "One more failure stops",
+      ({ voterCount, workerCount }) => voterCount === 0 || workerCount === 0,
+    ],
+  ];
+  for (const [severity, label, prefix, isAffected] of risks) {
+    const count = spares.filter(isAffected).length;
+    if (count > 0 || spares.length === 0) {
+      return [
+        createBadge(severity, label),
+        createCaption(`${prefix} ${formatFraction(count, spares.length)} partitions`),
+      ];
+    }
+  }
+  return [createBadge("success", "Safe"), createCaption("Any one node can fail")];
 }
 
 function sortBySeverity(rows) {
@@ -198,10 +216,11 @@ export function createClusterPage(parameters, refreshSignal) {
     STREAM_TYPE_COLUMNS,
     "No records have been flushed, or the token is limited to some applications.",
   );
+  const diskCaption = createCaption();
   return createPanel({
     refreshSignal,
     maxRefreshDelayMs: MAX_REFRESH_DELAY_MS,
-    persistentContent: [nodeTable.element, groupTable.element, typeTable.element],
+    persistentContent: [nodeTable.element, groupTable.element, typeTable.element, diskCaption],
     loadData: () => fetchJson("cluster"),
     renderData(cluster) {
       const { nodes, groups } = cluster;
@@ -210,13 +229,19 @@ export function createClusterPage(parameters, refreshSignal) {
       );
       groupTable.setRows(sortBySeverity(createGroupRows(cluster)));
       typeTable.setRows(createStreamTypeRows(nodes));
+      const readyCount = nodes.filter((status) => status.ready && !isWorkerMissing(status)).length;
+      const unreachableCount = nodes.length - countWithFlag(nodes, "reachable");
+      diskCaption.textContent =
+        unreachableCount > 0
+          ? `Disk use omits ${formatFraction(unreachableCount, nodes.length)} nodes, which are unreachable.`
+          : "";
       const state = cluster.clusterId
-        ? getHealthState(cluster)
+        ? getHealthState({ ...cluster, healthy: cluster.healthy && readyCount === nodes.length })
         : { severity: "warning", label: "Not initialized" };
       return createStatistics({
         Health: createBadge(state.severity, state.label),
         Writes: renderWriteRisk(cluster),
-        "Ready nodes": formatFraction(countWithFlag(nodes, "ready"), nodes.length),
+        "Ready nodes": formatFraction(readyCount, nodes.length),
         "Available groups": formatFraction(countWithFlag(groups, "available"), groups.length),
         "Healthy groups": formatFraction(countWithFlag(groups, "healthy"), groups.length),
         Leaders: cluster.balanced ? "Balanced" : "Unbalanced",

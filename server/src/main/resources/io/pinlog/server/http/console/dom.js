@@ -28,6 +28,15 @@ export function replaceContent(element, ...content) {
   element.replaceChildren(...flattenContent(content));
 }
 
+/** An expanded element stays so if the new content has one at the same index. */
+function replaceKeepingDetails(element, content) {
+  const openFlags = Array.from(element.querySelectorAll("details"), (details) => details.open);
+  replaceContent(element, content);
+  element.querySelectorAll("details").forEach((details, index) => {
+    details.open ||= openFlags[index];
+  });
+}
+
 export function createLink(page, parameters, content) {
   return createElement("a", { href: `#${appendQuery(page, parameters)}` }, content);
 }
@@ -152,7 +161,7 @@ export function createPanel({
       const data = await loadData();
       delayMs = Math.max(delayMs, REFRESH_DELAY_PER_LOAD_TIME * (performance.now() - startTimeMs));
       const json = JSON.stringify(data);
-      if (json !== renderedJson) replaceContent(rendered, renderData(data));
+      if (json !== renderedJson) replaceKeepingDetails(rendered, renderData(data));
       renderedJson = json;
       replaceContent(status);
       updateTime.textContent = `As of ${formatTime(Date.now())} UTC`;

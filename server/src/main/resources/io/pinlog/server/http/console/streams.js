@@ -1,6 +1,6 @@
 // Lists of streams, which the server filters and pages.
 
-import { fetchJson } from "./api.js";
+import { fetchApplications, fetchJson } from "./api.js";
 import {
   createBadge,
   createButton,
@@ -21,7 +21,7 @@ import {
   PAGE_SIZE,
 } from "./table.js";
 
-const NO_MATCH_CODES = ["NOT_FOUND", "STREAM_DELETED", "INVALID_ARGUMENT", "PERMISSION_DENIED"];
+const NO_MATCH_CODES = ["NOT_FOUND", "INVALID_ARGUMENT", "PERMISSION_DENIED"];
 
 const SEVERITIES_BY_STATUS = {
   OPEN: "success",
@@ -110,11 +110,12 @@ function describeSearch({ missingCounts, lagMs, refreshing }) {
     .join(" ");
 }
 
-/** Returns null if `streamId` names no stream that the token can read. */
+/** Returns null if `streamId` names no stream that the token can read, and never has. */
 async function fetchHead(streamId) {
   try {
     return (await fetchJson(`streams/${encodeURIComponent(streamId)}`, { limit: 1 })).head;
   } catch (error) {
+    if (error.code === "STREAM_DELETED") return { streamId, isDeleted: true };
     if (NO_MATCH_CODES.includes(error.code)) return null;
     throw error;
   }
@@ -122,10 +123,20 @@ async function fetchHead(streamId) {
 
 /** Looks up `key` in every workflow type. */
 async function fetchStreamsByKey(key) {
-  const { counts } = await fetchJson("version-counts");
-  const types = [...new Set(counts.map((count) => count.streamType))];
-  const heads = await Promise.all(types.map((type) => fetchHead(`${type}/${key}`)));
-  return { streams: heads.filter(Boolean) };
+  // A type whose streams are all deleted has no count.
+  const types = new Set(
+    (await fetchApplications()).flatMap(({ deployment }) =>
+      (deployment?.streamTypes ?? []).map(({ streamType }) => streamType),
+    ),
+  );
+  for (const { streamType } of (await fetchJson("version-counts")).counts) types.add(streamType);
+  const heads = (await Promise.all([...types].map((type) => fetchHead(`${type}/${key}`)))).filter(
+    Boolean,
+  );
+  return {
+    streams: heads.filter((head) => !head.isDeleted),
+    deletedIds: heads.filter((head) => head.isDeleted).map((head) => head.streamId),
+  };
 }
 
 /** Text with a slash is a stream ID, unless it matches only as a key. */
@@ -141,7 +152,8 @@ async function openStream({ streamId }) {
   else openPage("history", { streamId: text });
 }
 
-function describeEmptyList({ key, cursor }) {
+function describeEmptyList({ key, cursor }, deletedIds) {
+  if (deletedIds?.length) return `Deleted: ${deletedIds.join(", ")}`;
   if (key) return "No workflow has this key. For a stream without workflow code, enter TYPE/KEY.";
   return cursor ? "No further stream matches." : "No stream matches.";
 }
@@ -151,7 +163,7 @@ function createListPanel(page, columns, parameters, signal) {
     refreshSignal: signal,
     loadData: () =>
       parameters.key ? fetchStreamsByKey(parameters.key) : fetchFullPage(parameters, signal),
-    renderData: ({ streams, cursor, search }) =>
+    renderData: ({ streams, cursor, search, deletedIds }) =>
       createCard(
         "Matching streams",
         [
@@ -162,7 +174,7 @@ function createListPanel(page, columns, parameters, signal) {
           ),
           createButton("Next", () => openPage(page, { ...parameters, cursor }), Boolean(cursor)),
         ],
-        createTable(columns, streams, describeEmptyList(parameters)),
+        createTable(columns, streams, describeEmptyList(parameters, deletedIds)),
         search && createElement("p", {}, describeSearch(search)),
       ),
   });

@@ -17,9 +17,19 @@ import { createTable } from "./table.js";
 
 const TASK_COLUMNS = [
   { title: "Task", renderCell: ({ taskId }) => createElement("code", {}, taskId) },
-  { title: "Decision", className: "wrapping", renderCell: renderDecision },
+  { title: "Decision", className: "wrapping", renderCell: renderTask },
   { title: "Failed attempts", className: "wrapping", renderCell: renderAttempts },
 ];
+
+function renderTask(task) {
+  const { remote } = task;
+  return [
+    renderDecision(task),
+    remote?.queued && createBadge("warning", "Waits for a poll"),
+    remote?.leaseExpiryTimeMs &&
+      createCaption(`Leased by ${remote.worker} until ${formatTime(remote.leaseExpiryTimeMs)} UTC`),
+  ];
+}
 
 function renderAttempts({ failedAttemptCount, keptResult, lastFailure, nextAttemptTimeMs }) {
   if (!lastFailure) return "None";

@@ -1,6 +1,5 @@
 package io.pinlog.worker.deploy.plan;
 
-import io.pinlog.engine.check.SchemaRegistry;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
@@ -22,6 +21,7 @@ import io.pinlog.engine.check.Findings.Finding;
 import io.pinlog.engine.check.ReleaseChecks;
 import io.pinlog.engine.check.SchemaCheck;
 import io.pinlog.engine.check.SchemaKey;
+import io.pinlog.engine.check.SchemaRegistry;
 import io.pinlog.engine.check.Shapes;
 import java.util.ArrayList;
 import java.util.List;
