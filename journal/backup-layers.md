@@ -108,8 +108,14 @@ The run at 15M was not divided in this way, and the benchmark was left as it is.
 
 ## Checking the chain
 
-An increment cannot both read every earlier file and read at most twice the new bytes. It now lists them, compares their sizes, and reads those that are newer than their manifest.
-That finds a missing, truncated or overwritten file. Only `backup verify` finds silent corruption, which `create` used to find.
+An increment cannot both read every earlier file and read at most twice the new bytes.
+
+| Option | Verdict |
+|---|---|
+| Compare the sizes, and read the files that are newer than their manifest | The default of 0.4.0, now `--skip-verification`. It misses silent corruption, after which every later backup is unrestorable, and exits with 0 |
+| Read a bounded part in turn | Rejected on paper for increments: with 1% of new data, 100 backups could succeed on a corrupt chain. The shipper does this, since it cannot read everything each second |
+| Trust a bucket's own checksums | A listing does not show that an object is still readable |
+| **Read every file that the new backup needs** | Chosen, as in 0.3.0. An exit status of 0 means that the backup was restorable |
 
 ## Directories that nodes do not share
 

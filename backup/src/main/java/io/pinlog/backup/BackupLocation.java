@@ -42,7 +42,6 @@ public final class BackupLocation {
 
   private static final int THIRD_LEVEL_FORMAT_VERSION = 2;
   private static final int FORMAT_VERSION = 3;
-  private static final int MAX_UPLOAD_COUNT = 3;
   static final String CUT_DIRECTORY = "cuts";
   private static final Pattern MANIFEST_NAME = Pattern.compile("(?:cuts/)?(\\d{6,9})\\.manifest");
   private static final Pattern FILE_NAME =
@@ -218,7 +217,7 @@ public final class BackupLocation {
         ChecksummedFile.encodeContent(
             manifest.toByteArray(),
             hasLayers(manifest) ? FORMAT_VERSION : THIRD_LEVEL_FORMAT_VERSION);
-    retryUpload(
+    runUpload(
         content,
         () -> {
           // An attempt that has failed may have stored it.
@@ -241,7 +240,7 @@ public final class BackupLocation {
   }
 
   void writeObject(String name, byte[] content) throws IOException {
-    retryUpload(content, () -> store.putObject(checkName(name), content));
+    runUpload(content, () -> store.putObject(checkName(name), content));
   }
 
   List<ObjectInfo> describeObjects(String directoryName) throws IOException {
@@ -265,6 +264,7 @@ public final class BackupLocation {
 
   /** Does not verify the file. One in a directory may be larger than the heap. */
   InputStream openFile(BackupFile file) throws IOException {
+    readBytes.addAndGet(directory.isPresent() ? file.getSizeBytes() : 0);
     return directory.isPresent()
         ? Files.newInputStream(directory.get().resolve(checkName(file.getName())))
         : new ByteArrayInputStream(readFile(file));
@@ -282,6 +282,11 @@ public final class BackupLocation {
         ErrorCode.INVALID_ARGUMENT,
         "Backup file %s is damaged: expected %s, found %s"
             .formatted(formatPath(file.getName()), expected, found));
+  }
+
+  /** Returns whether {@code error} reports a missing or corrupt file, and no failed request. */
+  static boolean isDamageError(PinlogException error) {
+    return error.getCode() == ErrorCode.INVALID_ARGUMENT;
   }
 
   static String checkName(String name) {
@@ -317,21 +322,21 @@ public final class BackupLocation {
     void runUpload() throws IOException;
   }
 
-  /** A directory gets one attempt: after a failed fsync, another could succeed without writing. */
-  private void retryUpload(byte[] content, Upload upload) throws IOException {
-    for (int attempt = 1; ; attempt++) {
-      try {
-        callStore(
-            () -> {
-              upload.runUpload();
-              return writtenBytes.addAndGet(content.length);
-            });
-        return;
-      } catch (PinlogException e) {
-        if (attempt == MAX_UPLOAD_COUNT || !e.isRetryable()) {
-          throw e;
-        }
-      }
+  private void runUpload(byte[] content, Upload upload) throws IOException {
+    callStore(
+        () -> {
+          upload.runUpload();
+          return writtenBytes.addAndGet(content.length);
+        });
+  }
+
+  /** Only a conditional upload excludes a second shipper, or a concurrent promotion. */
+  void checkConditionalUploads(String existingName) throws IOException {
+    if (directory.isEmpty() && callStore(() -> store.createObject(existingName, new byte[0]))) {
+      throw new PinlogException(
+          ErrorCode.INVALID_ARGUMENT,
+          "%s ignores the header If-None-Match: expected status 412 for an existing object, found success. Two standbys could be promoted, so use another store"
+              .formatted(this));
     }
   }
 

@@ -14,8 +14,18 @@ import java.io.IOException;
 import java.util.UUID;
 import java.util.function.Consumer;
 
-/** Adds backups to a location, in the format of the cluster's feature level. */
-public record BackupWriter(PinlogClient client, BackupLocation location) {
+/**
+ * Adds backups to a location, in the format of the cluster's feature level.
+ *
+ * @param skipsVerification from feature level 4, trusts the earlier files that have their sizes and
+ *     modification times, so that an increment reads only the new data
+ */
+public record BackupWriter(
+    PinlogClient client, BackupLocation location, boolean skipsVerification) {
+  public BackupWriter(PinlogClient client, BackupLocation location) {
+    this(client, location, /* skipsVerification= */ false);
+  }
+
   /**
    * A complete backup, and its traffic.
    *
@@ -38,7 +48,12 @@ public record BackupWriter(PinlogClient client, BackupLocation location) {
       BackupManifest.Builder manifest = startManifest(previous, map, token);
       if (manifest.getFeatureLevel() >= FeatureLevels.FOURTH_LEVEL) {
         new LayerWriter(
-                client, location, previous, map.getClusterId(), /* isContinuous= */ false, progress)
+                client,
+                location,
+                previous,
+                map.getClusterId(),
+                skipsVerification ? LayerWriter.Mode.UNVERIFIED : LayerWriter.Mode.VERIFIED,
+                progress)
             .writeBackup(manifest);
       } else {
         new ThirdLevelWriter(client, location, previous, manifest).writeBackup();

@@ -16,6 +16,7 @@ import io.pinlog.api.v1.PrimaryFence;
 import io.pinlog.api.v1.Request;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.PinlogClient;
+import io.pinlog.objectstore.ObjectStores;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -43,8 +44,8 @@ public final class CutShipper {
   private static final Duration CUT_RETRY_DELAY = Duration.ofMillis(50);
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
 
-  /** An obstacle that lasts this long is reported, and again after each such period. */
-  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(5);
+  /** Failing deletions take at most this share of the time, which the cuts lack. */
+  private static final int FAILED_DELETION_TIME_DIVISOR = 10;
 
   private final PinlogClient client;
   private final BackupLocation root;
@@ -54,27 +55,42 @@ public final class CutShipper {
   private final String token;
   private final Consumer<String> progress;
   private final NodeRequests nodes;
-  private final Stopwatch sinceReport = Stopwatch.createStarted();
+  private final FailureReporter cutFailures;
+  private final FailureReporter compactionFailures;
+  private final FailureReporter deletionFailures;
 
   private BackupManifest latest = BackupManifest.getDefaultInstance();
 
   /** Stopped while a marker is due. */
   private Stopwatch tailAge = Stopwatch.createUnstarted();
 
+  private long deletionDueNanos = System.nanoTime();
   private boolean reportsNextCut = true;
   private boolean isMetadataWatching;
 
   /** {@code token} is the one with which the client authenticates, or "" without security. */
   public CutShipper(
       PinlogClient client, BackupLocation root, String token, Consumer<String> progress) {
+    this(client, root, token, progress, FILE_RETENTION);
+  }
+
+  CutShipper(
+      PinlogClient client,
+      BackupLocation root,
+      String token,
+      Consumer<String> progress,
+      Duration fileRetention) {
     this.client = client;
     this.root = root;
     this.token = token;
     this.progress = progress;
     location = new StandbyLocation(root);
     manifests = new BackupWriter(client, location.cuts);
-    collector = new CutCollector(root, FILE_RETENTION);
+    collector = new CutCollector(root, fileRetention);
     nodes = new NodeRequests(client, progress);
+    cutFailures = new FailureReporter("ship a cut", progress);
+    compactionFailures = new FailureReporter("merge small layers", progress);
+    deletionFailures = new FailureReporter("delete unused files", progress);
   }
 
   static PinlogException createMixedLocationError(BackupLocation location) {
@@ -102,7 +118,7 @@ public final class CutShipper {
               location.cuts,
               latest,
               map.getClusterId(),
-              /* isContinuous= */ true,
+              LayerWriter.Mode.CONTINUOUS,
               progress);
       writer.startUploads();
       sendToPartitions(BackupRequest.newBuilder().setWatchFence(root.getUrl()));
@@ -182,10 +198,32 @@ public final class CutShipper {
     }
     if (tailAge.elapsed().plus(CUT_INTERVAL).compareTo(MARKER_INTERVAL) >= 0) {
       tailAge.reset();
-      writer.compactChains();
+      var _ = tryMaintenance(writer::compactChains, compactionFailures);
     }
-    collector.deleteUnusedFiles(latest);
+    long startNanos = System.nanoTime();
+    if (startNanos - deletionDueNanos >= 0
+        && !tryMaintenance(() -> collector.deleteUnusedFiles(latest), deletionFailures)) {
+      deletionDueNanos =
+          startNanos + FAILED_DELETION_TIME_DIVISOR * (System.nanoTime() - startNanos);
+    }
     return true;
+  }
+
+  private interface Maintenance {
+    void runMaintenance() throws IOException;
+  }
+
+  /** Returns whether {@code maintenance}, without which the cuts continue, has succeeded. */
+  private static boolean tryMaintenance(Maintenance maintenance, FailureReporter failures) {
+    try {
+      maintenance.runMaintenance();
+      failures.recordSuccess();
+      return true;
+    } catch (IOException | UncheckedIOException | PinlogException e) {
+      checkRepeatable(e);
+      failures.recordFailure(describeError(e));
+      return false;
+    }
   }
 
   /** Repeats a failed write, which may have stored the manifest, until its outcome is known. */
@@ -204,29 +242,35 @@ public final class CutShipper {
       }
     }
     latest = cut;
-    sinceReport.reset().start();
+    cutFailures.recordSuccess();
     if (reportsNextCut) {
       reportsNextCut = false;
       progress.accept("Shipped cut %s to %s; continuing".formatted(cut.getNumber(), location));
     }
   }
 
-  /** Throws {@code error} if no later attempt can succeed. */
   private void reportFailure(Exception error) {
+    checkRepeatable(error);
+    reportObstacle(describeError(error));
+  }
+
+  private static String describeError(Exception error) {
+    return error instanceof IOException failure
+        ? ObjectStores.describeError(failure)
+        : String.valueOf(error.getMessage());
+  }
+
+  /** Throws {@code error} if no later attempt can succeed. */
+  private static void checkRepeatable(Exception error) {
     if (error instanceof PinlogException failure
         && !CutChoice.canRepeat(failure)
         && Throwables.getCausalChain(error).stream().noneMatch(IOException.class::isInstance)) {
       throw failure;
     }
-    reportObstacle(String.valueOf(error.getMessage()));
   }
 
   private void reportObstacle(String obstacle) {
-    if (sinceReport.elapsed().compareTo(REPORT_INTERVAL) >= 0) {
-      sinceReport.reset().start();
-      reportsNextCut = true;
-      progress.accept("Cannot ship a cut, and will try again: " + obstacle);
-    }
+    reportsNextCut |= cutFailures.recordFailure(obstacle);
   }
 
   private void sendToMetadataGroup(BackupRequest.Builder request) {

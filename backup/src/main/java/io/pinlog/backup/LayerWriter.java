@@ -25,6 +25,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -48,6 +49,16 @@ final class LayerWriter {
   /** Under a load near the location's bandwidth, more rounds would not shorten the tails. */
   private static final int MAX_ROUND_COUNT = 5;
 
+  enum Mode {
+    /** Reads every earlier file that the new backup needs, and fails if one is damaged. */
+    VERIFIED,
+    /** Reads only the files that were modified after their manifest. */
+    UNVERIFIED,
+    /** Reads the files in turn while it adds cuts, and copies the data of a damaged one again. */
+    CONTINUOUS
+  }
+
+  private final Mode mode;
   private final PinlogClient client;
   private final ClusterReader reader;
   private final BackupLocation location;
@@ -61,14 +72,18 @@ final class LayerWriter {
   private boolean pausesDeletions;
   private String obstacle = "";
 
+  /** Whether the cluster's own activity has prevented the last cut, and no failure. */
+  private boolean isObstacleActivity;
+
   LayerWriter(
       PinlogClient client,
       BackupLocation location,
       BackupManifest previous,
       String clusterId,
-      boolean isContinuous,
+      Mode mode,
       Consumer<String> progress)
       throws IOException {
+    this.mode = mode;
     this.client = client;
     this.location = location;
     this.previous = previous;
@@ -82,15 +97,19 @@ final class LayerWriter {
             location,
             new ProgressFiles(location, clusterId, previous.getBackupId()),
             BackupPieces.PROBE_PREFIX + UUID.randomUUID(),
-            isContinuous);
+            mode == Mode.CONTINUOUS);
   }
 
   void writeBackup(BackupManifest.Builder manifest) throws IOException, InterruptedException {
     startUploads();
     Stopwatch tailAge = runRounds();
     List<PartitionIndex> indexes = tryWriteCut(manifest);
-    for (int attempt = 1; indexes.isEmpty(); attempt++) {
-      if (attempt == MAX_ATTEMPT_COUNT) {
+    FailureReporter failures = new FailureReporter("choose a consistent cut", progress);
+    int failureCount = 0;
+    while (indexes.isEmpty()) {
+      failures.recordFailure(obstacle);
+      // A cutover changes import fences for as long as it lasts.
+      if (!isObstacleActivity && ++failureCount == MAX_ATTEMPT_COUNT) {
         throw new PinlogException(
             ErrorCode.UNAVAILABLE,
             "None of %d attempts found a consistent cut; repeat the backup, which continues. The last obstacle: %s"
@@ -151,7 +170,15 @@ final class LayerWriter {
 
   /** A round must follow. */
   void compactChains() {
-    Parallel.runAll(uploads, PartitionUpload::compactChain);
+    Parallel.runAll(uploads, upload -> upload.compactChain(this::reportDamageOrThrow));
+  }
+
+  /** Returns only if a continuous backup can copy the data of a damaged file again. */
+  private void reportDamageOrThrow(PinlogException error) {
+    if (mode != Mode.CONTINUOUS || !BackupLocation.isDamageError(error)) {
+      throw error;
+    }
+    progress.accept(error.getFailure().getMessage() + "; copying its data again");
   }
 
   void followSplits() {
@@ -163,21 +190,30 @@ final class LayerWriter {
     return obstacle;
   }
 
-  /** Reads no piece of the previous backup, unless it was modified after its manifest. */
+  /** Checks the files of the previous backup as the {@link Mode} says. */
   void startUploads() throws IOException {
     List<GroupInfo> partitions = listPartitions();
     if (Parallel.mapAll(partitions, reader::isRestoring).contains(true)) {
       throw new PinlogException(
           ErrorCode.CONFLICT, "The cluster is a standby, or has an unfinished restore");
     }
-    Instant intactTime = location.readManifestTime(previous.getNumber());
-    if (previous.getNumber() > 0) {
-      verifier.checkFiles(
-          BackupVerifier.listFiles(previous.toBuilder().clearPartitions().build()), intactTime);
-    }
+    Instant intactTime =
+        mode == Mode.VERIFIED ? Instant.MIN : location.readManifestTime(previous.getNumber());
     uploads = Parallel.mapAll(partitions, partition -> startUpload(partition, intactTime));
+    try {
+      if (previous.getNumber() > 0) {
+        verifier.checkFiles(
+            BackupVerifier.listFiles(previous.toBuilder().clearPartitions().build()), intactTime);
+      }
+    } catch (PinlogException e) {
+      reportDamageOrThrow(e);
+      previous = BackupManifest.getDefaultInstance();
+    }
     location.writeObject(context.probeName(), new byte[0]);
     location.setProbeName(context.probeName());
+    if (mode == Mode.CONTINUOUS) {
+      location.checkConditionalUploads(context.probeName());
+    }
   }
 
   private PartitionUpload startUpload(GroupInfo partition, Instant intactTime) throws IOException {
@@ -189,13 +225,22 @@ final class LayerWriter {
     PartitionProgress.Builder completed = PartitionProgress.newBuilder();
     if (earlier.hasIndexFile()) {
       completed.setChain(verifier.readIndex(earlier).getChain());
-      verifier.checkPieces(completed.getChain().getLayersList(), intactTime);
     }
-    return new PartitionUpload(
-        context,
-        partition,
-        context.progressFiles().findProgress(partition.getSlots()).orElse(completed.build()),
-        earlier.getLogIndex());
+    Optional<PartitionProgress> resumed =
+        context.progressFiles().findProgress(partition.getSlots(), mode == Mode.VERIFIED);
+    PartitionUpload upload =
+        new PartitionUpload(
+            context, partition, resumed.orElse(completed.build()), earlier.getLogIndex());
+    try {
+      // The check of a progress file has covered its whole chain.
+      if (resumed.isEmpty()) {
+        verifier.checkPieces(completed.getChain().getLayersList(), intactTime);
+      }
+    } catch (PinlogException e) {
+      reportDamageOrThrow(e);
+      upload.discardLayers();
+    }
+    return upload;
   }
 
   /** Returns a stopwatch that started with the last round. */
@@ -278,6 +323,7 @@ final class LayerWriter {
         throw e;
       }
       obstacle = e.getFailure().getMessage();
+      isObstacleActivity = false;
       return List.of();
     }
     metadata.writeFiles(client, location, catalogs, previous, manifest);
@@ -292,6 +338,7 @@ final class LayerWriter {
     try (var _ = pausesDeletions ? new DeletionPause(client.withTimeout(PAUSE_TIMEOUT)) : null) {
       outcome = choice.chooseCut();
     }
+    isObstacleActivity = true;
     pausesDeletions |= outcome == CutChoice.Outcome.STREAM_DELETED;
     obstacle =
         outcome == CutChoice.Outcome.STREAM_DELETED

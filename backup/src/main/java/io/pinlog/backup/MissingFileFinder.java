@@ -12,6 +12,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 
 /**
  * Checks that a location has the files of a cut, before the cut is published. Listing a large
@@ -33,6 +34,8 @@ final class MissingFileFinder {
   private Set<BackupFile> foundFiles = Set.of();
   private long listingDueNanos = System.nanoTime();
   private long readDueNanos = System.nanoTime();
+
+  /** Empty until the first read. That is of a random file, so that restarts starve no file. */
   private String lastReadName = "";
 
   MissingFileFinder(BackupLocation location) {
@@ -78,10 +81,13 @@ final class MissingFileFinder {
   /** Returns the file if it is damaged. */
   private Optional<BackupFile> readNextFile(List<BackupFile> files) throws IOException {
     BackupFile file =
-        Collections.min(
-            files,
-            Comparator.comparing((BackupFile other) -> other.getName().compareTo(lastReadName) <= 0)
-                .thenComparing(BackupFile::getName));
+        lastReadName.isEmpty()
+            ? files.get(ThreadLocalRandom.current().nextInt(files.size()))
+            : Collections.min(
+                files,
+                Comparator.comparing(
+                        (BackupFile other) -> other.getName().compareTo(lastReadName) <= 0)
+                    .thenComparing(BackupFile::getName));
     lastReadName = file.getName();
     readDueNanos =
         System.nanoTime()

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * Directs the leaders of one partition through the layers of a backup. Its progress is valid on
@@ -103,11 +104,20 @@ final class PartitionUpload {
         || !LayerChains.hasKind(progress.getChain(), LayerKind.LAYER_STATE);
   }
 
-  /** Replaces the chain's layers with equivalent ones. */
-  void compactChain() throws IOException {
-    if (!hasOpenLayers()) {
+  /** Replaces the chain's layers with equivalent ones, or discards them if a piece is damaged. */
+  void compactChain(Consumer<PinlogException> damageHandler) throws IOException {
+    if (hasOpenLayers()) {
+      return;
+    }
+    try {
       progress.setChain(
           LayerCompaction.compactChain(context.location(), partition, progress.getChain()));
+    } catch (PinlogException e) {
+      if (!BackupLocation.isDamageError(e)) {
+        throw e;
+      }
+      damageHandler.accept(e);
+      discardLayers();
     }
   }
 

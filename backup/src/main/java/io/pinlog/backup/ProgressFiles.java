@@ -10,6 +10,7 @@ import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.objectstore.ObjectStore.ObjectInfo;
 import io.pinlog.storage.wal.ChecksummedFile;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -45,12 +46,19 @@ final class ProgressFiles {
             .collect(Collectors.toMap(ObjectInfo::name, Function.identity()));
   }
 
-  /** Returns the progress of the smallest range that contains {@code slots}, if any is usable. */
-  Optional<PartitionProgress> findProgress(SlotRange slots) throws IOException {
+  /**
+   * Returns the progress of the smallest range that contains {@code slots}, if any is usable.
+   * Without {@code readsAllPieces}, it reads only those that were modified after the progress file.
+   */
+  Optional<PartitionProgress> findProgress(SlotRange slots, boolean readsAllPieces)
+      throws IOException {
     for (int slotCount = Slots.countSlots(slots); slotCount <= Slots.COUNT; slotCount *= 2) {
       int start = slots.getStart() / slotCount * slotCount;
       ObjectInfo file = initialFiles.get(formatName(Slots.createRange(start, start + slotCount)));
-      Optional<PartitionProgress> progress = file == null ? Optional.empty() : readProgress(file);
+      Optional<PartitionProgress> progress =
+          file == null
+              ? Optional.empty()
+              : readProgress(file, readsAllPieces ? Instant.MIN : file.modificationTime());
       if (progress.isPresent()) {
         return progress;
       }
@@ -77,7 +85,8 @@ final class ProgressFiles {
   }
 
   /** Damage costs only the progress, because the cluster still has the data. */
-  private Optional<PartitionProgress> readProgress(ObjectInfo file) throws IOException {
+  private Optional<PartitionProgress> readProgress(ObjectInfo file, Instant intactTime)
+      throws IOException {
     byte[] bytes = location.findObject(file.name()).orElse(new byte[0]);
     try {
       if (ChecksummedFile.decodeVersion(bytes) != FORMAT_VERSION) {
@@ -92,7 +101,7 @@ final class ProgressFiles {
       }
       List<BackupLayer> layers = new ArrayList<>(progress.getChain().getLayersList());
       layers.addAll(List.of(progress.getState().getLayer(), progress.getRecords().getLayer()));
-      new BackupVerifier(location).checkPieces(layers, file.modificationTime());
+      new BackupVerifier(location).checkPieces(layers, intactTime);
       return Optional.of(progress);
     } catch (CorruptDataException | InvalidProtocolBufferException e) {
       return Optional.empty();

@@ -21,8 +21,10 @@ import io.pinlog.storage.wal.ChecksummedFile;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.UserPrincipal;
 import java.util.List;
 import java.util.Optional;
 
@@ -150,6 +152,31 @@ public final class StandbyLocation {
     return cuts.toString();
   }
 
+  /**
+   * Fails with {@code CONFLICT} unless this process's files in a directory get the owner of the
+   * cuts. They are private, so the shipper and the nodes could not read them.
+   */
+  void checkFileOwner() throws IOException {
+    Optional<Path> directory = cuts.findDirectory();
+    if (directory.isEmpty()) {
+      return;
+    }
+    UserPrincipal expected = Files.getOwner(directory.get().resolve(BackupLocation.CUT_DIRECTORY));
+    // A network file system may map the user to another.
+    Path probe = Files.createTempFile(directory.get(), "promotion", ".tmp");
+    try {
+      UserPrincipal found = Files.getOwner(probe);
+      if (!found.equals(expected)) {
+        throw new PinlogException(
+            ErrorCode.CONFLICT,
+            "Expected to run as user %s, who owns the cuts in %s, found user %s, whose fence the nodes could not read"
+                .formatted(expected.getName(), cuts, found.getName()));
+      }
+    } finally {
+      Files.delete(probe);
+    }
+  }
+
   /** Returns the fence that was created first. */
   PrimaryFence createFence(PrimaryFence fence) throws IOException {
     return createMessage(FENCE_NAME, fence, PrimaryFence.parser());
@@ -165,7 +192,10 @@ public final class StandbyLocation {
     byte[] content = ChecksummedFile.encodeContent(message.toByteArray(), FORMAT_VERSION);
     Optional<Path> directory = cuts.findDirectory();
     if (directory.isEmpty()) {
-      cuts.callStore(() -> cuts.store.createObject(name, content));
+      // A store that ignores If-None-Match would replace it.
+      if (cuts.findObject(name).isEmpty()) {
+        cuts.callStore(() -> cuts.store.createObject(name, content));
+      }
     } else {
       synchronized (CREATION_LOCK) {
         try (FileChannel channel =

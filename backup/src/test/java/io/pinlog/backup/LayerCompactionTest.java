@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Ints;
 import io.pinlog.api.BackupPieces;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.BackupFile;
 import io.pinlog.api.v1.BackupLayer;
@@ -11,15 +12,18 @@ import io.pinlog.api.v1.BackupPiece;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.LayerChain;
 import io.pinlog.api.v1.LayerKind;
+import io.pinlog.api.v1.PartitionProgress;
 import io.pinlog.storage.runs.file.Cursor;
 import io.pinlog.storage.runs.file.PieceCursor;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,6 +62,27 @@ class LayerCompactionTest {
       assertThat(layer.getHighIndex()).isEqualTo(keys.size());
     }
     assertThat(keys).isEqualTo(IntStream.rangeClosed(1, markerCount).boxed().toList());
+  }
+
+  @Test
+  void corruptPieceMakesTheUploadCopyThePartitionAgain() throws IOException {
+    BackupLocation location = new BackupLocation(directory);
+    BackupLayer corrupt = writeLayer(location, 1, 20_000);
+    PartitionProgress.Builder start = PartitionProgress.newBuilder();
+    start.getChainBuilder().addLayers(corrupt).addLayers(writeLayer(location, 2, 20_000));
+    Files.write(directory.resolve(BackupPieces.formatName(corrupt.getPieces(0))), new byte[1]);
+    PartitionUpload upload =
+        new PartitionUpload(
+            new PartitionUpload.Context(null, location, null, "", /* isContinuous= */ true),
+            PARTITION,
+            start.build(),
+            /* previousLogIndex= */ 2);
+    List<PinlogException> errors = new ArrayList<>();
+
+    upload.compactChain(errors::add);
+    upload.compactChain(errors::add);
+
+    assertThat(errors).singleElement().asString().contains("is damaged");
   }
 
   /** Returns a layer whose only key is {@code logIndex}. */

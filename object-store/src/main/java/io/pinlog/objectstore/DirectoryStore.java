@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryIteratorException;
 import java.nio.file.DirectoryStream;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
@@ -35,7 +36,7 @@ record DirectoryStore(Path root) implements ObjectStore {
   }
 
   @Override
-  public void putObject(String name, byte[] content) throws IOException {
+  public void putObjectOnce(String name, byte[] content) throws IOException {
     writeObject(
         name,
         content,
@@ -149,6 +150,8 @@ record DirectoryStore(Path root) implements ObjectStore {
       return ImmutableList.copyOf(files);
     } catch (NoSuchFileException e) {
       return List.of();
+    } catch (DirectoryIteratorException e) {
+      throw e.getCause();
     }
   }
 

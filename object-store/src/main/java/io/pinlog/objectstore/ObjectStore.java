@@ -9,10 +9,25 @@ import java.util.Optional;
 public interface ObjectStore {
   record ObjectInfo(String name, long sizeBytes, Instant modificationTime) {}
 
-  /** Atomically creates or replaces the object in one attempt, and returns when it is durable. */
-  void putObject(String name, byte[] content) throws IOException;
+  /**
+   * Atomically creates or replaces the object, and returns when it is durable. A failed attempt may
+   * still be stored later.
+   */
+  default void putObject(String name, byte[] content) throws IOException {
+    Retries.retryRequest(
+        () -> {
+          putObjectOnce(name, content);
+          return true;
+        });
+  }
 
-  /** Like {@link #putObject}, but returns false and changes nothing if the object exists. */
+  /** One attempt of {@link #putObject}, for a caller that gives each attempt its own content. */
+  void putObjectOnce(String name, byte[] content) throws IOException;
+
+  /**
+   * Like {@link #putObject}, but returns false and changes nothing if the object exists. A failed
+   * attempt of the same call may have created it.
+   */
   boolean createObject(String name, byte[] content) throws IOException;
 
   /** Makes an existing object durable, which an interrupted {@link #putObject} may not have. */

@@ -111,6 +111,14 @@ public final class BackupCommand implements TopLevelCommand {
             "Keep running, and add a cut every second for a standby to follow. Ends when that standby is promoted.")
     private boolean isContinuous;
 
+    // Makes an increment's cost follow its own size. It is off because the new backup can then be
+    // unrestorable; turn it on if `backup verify` runs regularly (journal/backup-layers.md).
+    @Option(
+        names = "--skip-verification",
+        description =
+            "Do not read the earlier files that the new backup needs. Only `pinlog backup verify` then finds silent corruption.")
+    private boolean skipsVerification;
+
     @Override
     protected void runCommand(PinlogClient client) throws IOException, InterruptedException {
       if (isContinuous) {
@@ -122,7 +130,7 @@ public final class BackupCommand implements TopLevelCommand {
         return;
       }
       BackupWriter.Result result =
-          new BackupWriter(client, openLocation(location))
+          new BackupWriter(client, openLocation(location), skipsVerification)
               .writeBackup(loadToken(), this::printProgress);
       Summary summary = new Summary(result.manifest());
       printResult(

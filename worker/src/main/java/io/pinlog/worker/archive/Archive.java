@@ -13,6 +13,7 @@ import io.pinlog.api.v1.ArchivePart;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.objectstore.ObjectStore;
 import io.pinlog.objectstore.ObjectStores;
+import io.pinlog.objectstore.Retries;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -25,8 +26,6 @@ import java.util.function.Supplier;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One cluster's histories and releases under an archive URL; docs/internals/formats/archive.md has
@@ -39,9 +38,6 @@ import org.slf4j.LoggerFactory;
 public final class Archive {
   static final int FORMAT_VERSION = 1;
 
-  private static final Logger LOG = LoggerFactory.getLogger(Archive.class);
-
-  private static final int MAX_UPLOAD_COUNT = 3;
   private static final String MARKER_NAME = "pinlog-archive";
   private static final String MARKER = "Pinlog archive, format version " + FORMAT_VERSION;
 
@@ -206,19 +202,12 @@ public final class Archive {
         });
   }
 
-  private <T> T retryUpload(StoreCall<T> upload) {
-    for (int uploadCount = 1; uploadCount < MAX_UPLOAD_COUNT; uploadCount++) {
-      try {
-        return upload.call();
-      } catch (IOException e) {
-        LOG.debug("Archive {}: repeating an upload after {}", url, e.toString());
-      }
-    }
-    return callStore(upload);
+  private <T> T retryUpload(Retries.Attempt<T> upload) {
+    return callStore(() -> Retries.retryRequest(upload));
   }
 
   private void uploadObject(String name, byte[] content) throws IOException {
-    store.putObject(name, content);
+    store.putObjectOnce(name, content);
     if (!Arrays.equals(readObject(name), content)) {
       throw createError(name + " differs from what was just written", null);
     }

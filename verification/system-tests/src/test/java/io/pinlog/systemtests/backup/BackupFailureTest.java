@@ -18,6 +18,7 @@ import io.pinlog.systemtests.worker.AccountClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -110,7 +111,8 @@ class BackupFailureTest extends BackupTestBase {
     byte[] content = Files.readAllBytes(file);
     byte[] corrupted = Arrays.copyOf(content, content.length);
     corrupted[corrupted.length / 2]++;
-    Files.write(file, corrupted);
+    FileTime modificationTime = Files.getLastModifiedTime(file);
+    Files.setLastModifiedTime(Files.write(file, corrupted), modificationTime);
     assertFailure(runBackupCommand(target, "restore"), message);
     assertFailure(runBackupCommand(source, "create"), message);
     Files.write(file, content);

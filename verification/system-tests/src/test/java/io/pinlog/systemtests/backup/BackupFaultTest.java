@@ -83,7 +83,11 @@ class BackupFaultTest extends BackupTestBase {
 
     long newBytes = appendRecords(source, "second", 20);
     BackupWriter.Result increment =
-        createBackup(interceptOnce(source, this::uploadsRecords, this::splitAndKillLeader), URL);
+        new BackupWriter(
+                interceptOnce(source, this::uploadsRecords, this::splitAndKillLeader),
+                openLocation(URL),
+                /* skipsVerification= */ true)
+            .writeBackup("", messages::add);
     assertThat(increment.readBytes()).isBetween(newBytes, 2 * newBytes);
     assertThat(increment.writtenBytes()).isBetween(newBytes, 2 * newBytes);
     assertThat(increment.manifest().getPartitionsCount()).isEqualTo(3);

@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -155,6 +156,23 @@ class ShipperTest extends BackupTestBase {
 
     assertThatThrownBy(() -> runShipper(deleteFiles, stopAfterCut(2)))
         .hasMessageContaining(STOP_MESSAGE);
+    assertThat(verifyLatestCut().getPartitions(0).getRecordCount())
+        .isEqualTo(readHistories(PRIMARY).size());
+  }
+
+  @Test
+  void copiesAPartitionAgainIfARestartFindsItsPiecesDamaged() throws IOException {
+    createStreams(1);
+    assertThatThrownBy(() -> runShipper(stopAfterCut(1))).hasMessageContaining(STOP_MESSAGE);
+    try (Stream<Path> files = Files.walk(getBackupDirectory())) {
+      for (Path file : files.toList()) {
+        if (file.getFileName().toString().matches("[0-9a-f]{64}(\\.metadata)?")) {
+          Files.delete(file);
+        }
+      }
+    }
+
+    assertThatThrownBy(() -> runShipper(stopAfterCut(2))).hasMessageContaining(STOP_MESSAGE);
     assertThat(verifyLatestCut().getPartitions(0).getRecordCount())
         .isEqualTo(readHistories(PRIMARY).size());
   }
