@@ -101,6 +101,40 @@ class ProjectedStateTest extends WorkerTestBase {
   }
 
   @Test
+  void resetWhoseRecordLacksThePreviousStateGetsItByReplay() {
+    deployRelease(COMPLETE, FeatureLevels.FOURTH_LEVEL);
+    worker.sendDeposit(STREAM, 5);
+    worker.sendDeposit(STREAM, 1500);
+    resetStream("reset", reset -> reset.setToPosition(0));
+    StreamRecord.Builder reset = partition.readRecords(STREAM).getLast().toBuilder();
+    reset.getResetBuilder().clearPreviousState();
+
+    assertThat(projectRecords(COMPLETE, List.of(reset.build())))
+        .containsExactly("replace 1500 with 5");
+  }
+
+  @Test
+  void stateIsEmptyIfOnlyADeletedReleaseReplaysIt() {
+    deployRelease(COMPLETE, FeatureLevels.FOURTH_LEVEL);
+    worker.sendDeposit(STREAM, 1500);
+    await(worker.client.cancelWorkflow(STREAM, "cancellation", "fraud"));
+    ByteString failing =
+        AccountReleases.compileRelease(
+            COMPLETE_SOURCE
+                .replace("return new State(deposit.amount())", "throw new IllegalStateException()")
+                .replace("getBalance(state)", "state"));
+    deployRelease(failing, FeatureLevels.FOURTH_LEVEL);
+    restartWorker();
+    deployRelease(failing, FeatureLevels.FOURTH_LEVEL);
+    worker.downloadsFail = true;
+
+    StreamRecord cancellation = partition.readRecords(STREAM).getLast();
+    assertThat(
+            projectRecords(failing, List.of(cancellation.toBuilder().clearPreviousState().build())))
+        .containsExactly("cancel Optional.empty for fraud");
+  }
+
+  @Test
   void replayedStateIsTheShadowsIfATakeoverChangesIt() {
     deployRelease(COMPLETE, FeatureLevels.FOURTH_LEVEL);
     worker.sendDeposit(STREAM, 1500);

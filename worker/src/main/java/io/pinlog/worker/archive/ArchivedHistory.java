@@ -56,6 +56,14 @@ public final class ArchivedHistory {
             stream.getTombstone().getArchiveHash()));
   }
 
+  public String getStreamId() {
+    return streamId;
+  }
+
+  public ArchivedReleases getReleases() {
+    return new ArchivedReleases(archive, lastPart.getSegmentsList());
+  }
+
   /** A page ends with its part. */
   public ReadStreamResponse readPage(ReadStreamRequest request) {
     long position = request.getFromPosition();

@@ -39,6 +39,7 @@ import io.pinlog.engine.check.Bindings;
 import io.pinlog.engine.check.SchemaKey;
 import io.pinlog.worker.logic.Baselines;
 import io.pinlog.worker.logic.HistoryReplayer;
+import io.pinlog.worker.logic.ReleaseCache;
 import io.pinlog.worker.ownership.OwnedApplication;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -61,6 +62,11 @@ import org.jspecify.annotations.Nullable;
 public final class RecordConverter {
   /** The records that replay under one step timeout. */
   private static final int REPLAY_BATCH_RECORD_COUNT = 16;
+
+  /** Finds the release that replays a position of a stream that is read from an archive. */
+  public interface ArchivedReleaseFinder {
+    Optional<Release> findRelease(String streamId, long position);
+  }
 
   private record ConverterKey(boolean isUpcaster, SchemaKey source) {}
 
@@ -103,12 +109,22 @@ public final class RecordConverter {
   private final Deployment deployment;
   private final String streamType;
   private final EventConverter converter;
+  private final ArchivedReleaseFinder archivedReleases;
   private final Map<ByteString, List<WorkflowDefinition>> servedWorkflows = new HashMap<>();
   private final Map<String, StreamHead> heads = new HashMap<>();
   private final Set<String> archivedStreamIds = new HashSet<>();
   private @Nullable ConversionKey currentKey;
 
   public RecordConverter(WorkerContext context, Deployment deployment, String streamType) {
+    this(context, deployment, streamType, (_, _) -> Optional.empty());
+  }
+
+  public RecordConverter(
+      WorkerContext context,
+      Deployment deployment,
+      String streamType,
+      ArchivedReleaseFinder archivedReleases) {
+    this.archivedReleases = archivedReleases;
     this.context = context;
     this.deployment = deployment;
     this.streamType = streamType;
@@ -155,7 +171,12 @@ public final class RecordConverter {
   private StreamRecord describeStateChange(StreamChange change, ProjectionDefinition projector) {
     StreamRecord record = change.getRecord();
     if (record.getKind() == RecordKind.RESET) {
-      return StateChanges.addPreviousStatus(record, scanHistory(change.getStreamId()));
+      StreamRecord.Builder reset =
+          StateChanges.addPreviousStatus(record, scanHistory(change.getStreamId())).toBuilder();
+      if (reset.getReset().getPreviousState().isEmpty()) {
+        reset.getResetBuilder().setPreviousState(replayPreviousState(change));
+      }
+      return reset.build();
     } else if (record.getKind() == RecordKind.CANCELLED && projector.missesCancellations()) {
       // No deploy can add the method below feature level 4, so the record is skipped.
       return context.getAssignment().getGroupsList().stream()
@@ -169,12 +190,22 @@ public final class RecordConverter {
   }
 
   /**
-   * Returns the state from which a query's result would come. Returns nothing unless the version's
-   * release, one of its baselines or the last writer replays the history.
+   * Returns the state from which a query's result would come. Returns nothing unless the archived
+   * release, the version's release, one of its baselines or the last writer replays the history.
    */
   private ByteString replayPreviousState(StreamChange change) {
     long position = change.getRecord().getPosition() - 1;
     Segment segment = findSegment(change.getStreamId(), position);
+    ByteString archivedState =
+        callUnlessFailing(
+            () ->
+                archivedReleases
+                    .findRelease(change.getStreamId(), position)
+                    .map(release -> encodeState(replayPrevious(change, segment, release)))
+                    .orElse(ByteString.EMPTY));
+    if (archivedState != null && !archivedState.isEmpty()) {
+      return archivedState;
+    }
     VersionAssignment assignment =
         Objects.requireNonNullElse(
             Deployments.findReplayAssignment(
@@ -210,7 +241,11 @@ public final class RecordConverter {
     }
     return Stream.concat(
             Stream.of(assignment.getRelease()),
-            scanHistory(change.getStreamId()).skip(position).limit(1).map(StreamRecord::getRelease))
+            scanHistory(change.getStreamId())
+                .skip(position)
+                .limit(1)
+                .map(StreamRecord::getRelease)
+                .filter(this::isReleaseStored))
         .filter(release -> !release.isEmpty())
         .distinct()
         .map(
@@ -223,9 +258,24 @@ public final class RecordConverter {
 
   private WorkflowInstance replayPrevious(
       StreamChange change, Segment segment, ByteString release) {
-    int version = segment.pin().getLogicVersion();
+    return replayPrevious(change, segment, context.getRelease(release));
+  }
+
+  private WorkflowInstance replayPrevious(StreamChange change, Segment segment, Release release) {
     return replayPrefix(
-        change, segment, context.getRelease(release).getWorkflow(streamType, version));
+        change, segment, release.getWorkflow(streamType, segment.pin().getLogicVersion()));
+  }
+
+  /** The JAR of a record's writer is deleted once no version or rollback needs it. */
+  private boolean isReleaseStored(ByteString release) {
+    try {
+      return !release.isEmpty() && callUnlessFailing(() -> context.getRelease(release)) != null;
+    } catch (PinlogException e) {
+      if (!ReleaseCache.isJarMissing(e)) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   private boolean keepsQueryResult(
@@ -303,17 +353,23 @@ public final class RecordConverter {
       return List.of(record.getPayload());
     }
     Segment segment = findSegment(change.getStreamId(), record.getPosition());
+    Optional<Release> archived =
+        archivedReleases.findRelease(change.getStreamId(), record.getPosition());
+    if (archived.isPresent()) {
+      return deriveAppliedInputs(change, segment, archived.get(), isConsumed);
+    }
     VersionAssignment assignment =
         Deployments.findReplayAssignment(deployment, streamType, segment.pin().getLogicVersion());
     ByteString release = assignment == null ? record.getRelease() : assignment.getRelease();
     try {
-      return deriveAppliedInputs(change, segment, release, isConsumed);
+      return deriveAppliedInputs(change, segment, context.getRelease(release), isConsumed);
     } catch (PinlogException e) {
       if (e.isRetryable() || release.equals(record.getRelease())) {
         throw e;
       }
       // After a rollback, only the withdrawn release may be able to replay the stream.
-      return deriveAppliedInputs(change, segment, record.getRelease(), isConsumed);
+      return deriveAppliedInputs(
+          change, segment, context.getRelease(record.getRelease()), isConsumed);
     }
   }
 
@@ -359,11 +415,10 @@ public final class RecordConverter {
 
   /** A stored count refers to the upcasters of the record's writer. Any other release replays. */
   private List<Payload> deriveAppliedInputs(
-      StreamChange change, Segment segment, ByteString release, Predicate<Payload> isConsumed) {
+      StreamChange change, Segment segment, Release release, Predicate<Payload> isConsumed) {
     StreamRecord record = change.getRecord();
     WorkflowDefinition workflow =
-        context
-            .getRelease(release)
+        release
             .getWorkflow(streamType, segment.pin().getLogicVersion())
             .getLenientVariant(
                 Math.max(EngineVersions.FIRST_VERSION, segment.pin().getEngineVersion()));
@@ -371,7 +426,7 @@ public final class RecordConverter {
       return List.of(record.getPayload());
     }
     StreamRecord counted =
-        record.hasCompletion() && release.equals(record.getRelease())
+        record.hasCompletion() && release.getId().equals(record.getRelease())
             ? record
             : executeAgain(change, segment, workflow);
     return converter.listAppliedInputs(counted, workflow, isConsumed);

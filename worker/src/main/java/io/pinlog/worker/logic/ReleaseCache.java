@@ -3,6 +3,7 @@ package io.pinlog.worker.logic;
 import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.RemovalCause;
+import com.google.common.base.Throwables;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
@@ -18,6 +19,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Loads releases on demand, and unloads them when idle or above a size limit. Thread-safe. */
@@ -92,7 +94,32 @@ public final class ReleaseCache implements AutoCloseable {
     return Futures.await(startLoad(id));
   }
 
-  /** Like {@link #getRelease}, without blocking. */
+  /** Like {@link #getRelease(ByteString)}, for a release whose JAR the cluster need not store. */
+  public Release getRelease(ByteString id, Supplier<byte[]> jarReader) {
+    CompletableFuture<Release> cached = releases.getIfPresent(id);
+    if (cached != null) {
+      return Futures.await(cached);
+    }
+    Release evicted = evictedReleases.remove(id);
+    // Outside the cache, so that no other caller waits for jarReader or gets its failure.
+    Release loaded = evicted != null ? evicted : loadRelease(id, jarReader.get());
+    Release release =
+        Futures.await(releases.get(id, (_, _) -> CompletableFuture.completedFuture(loaded)));
+    if (!release.equals(loaded)) {
+      loaded.close();
+    }
+    return release;
+  }
+
+  /** Returns whether {@code error} of a load means that every node has answered without the JAR. */
+  public static boolean isJarMissing(PinlogException error) {
+    return Throwables.getCausalChain(error).stream()
+        .anyMatch(
+            cause ->
+                cause instanceof PinlogException found && found.getCode() == ErrorCode.NOT_FOUND);
+  }
+
+  /** Like {@link #getRelease(ByteString)}, without blocking. */
   public CompletableFuture<Release> startLoad(ByteString id) {
     return releases.get(id);
   }

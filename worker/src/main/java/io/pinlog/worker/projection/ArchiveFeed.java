@@ -20,6 +20,7 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.archive.Archive;
 import io.pinlog.worker.archive.ArchivedHistory;
+import io.pinlog.worker.archive.ArchivedReleases;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -51,6 +52,9 @@ final class ArchiveFeed {
   /** Empty for an archive that is unreachable, and that the build may do without. */
   private final Map<ArchiveLocation, Optional<Archive>> archives = new HashMap<>();
 
+  /** By stream ID, for the histories of the last page. */
+  private final Map<String, ArchivedReleases> releasesByStream = new HashMap<>();
+
   /** {@code store} must require the slots of the partition. */
   ArchiveFeed(StoreClient store, int groupId, WorkerEnvironment environment) {
     this.store = store;
@@ -73,9 +77,11 @@ final class ArchiveFeed {
 
   /**
    * Returns the next records, and moves the archive cursor of {@code build} past them. A stream
-   * that is deleted meanwhile marks the build when its notice is read.
+   * that is deleted meanwhile marks the build when its notice is read. A deletion is in the page of
+   * its stream's last record, even if it exceeds {@code maxRecordCount}.
    *
-   * @param mayOmitStreams skips an unreadable history, instead of failing
+   * @param mayOmitStreams skips an unreadable history, instead of failing, unless the build has
+   *     applied a part of it, and therefore needs its deletion
    */
   List<StreamChange> readPage(
       ProjectionBuild.Builder build, int maxRecordCount, boolean mayOmitStreams) {
@@ -83,7 +89,7 @@ final class ArchiveFeed {
     if (listed.getHasUnarchivedStreams()) {
       build.setOmitsDeletedStreams(true);
     }
-    archives.values().removeIf(archive -> archive.isEmpty() && !mayOmitStreams);
+    releasesByStream.clear();
     ArchiveCursor start = build.getArchiveCursor();
     List<ArchivedStream> streams = listed.getStreamsList();
     List<CompletableFuture<Optional<ArchivedHistory>>> downloads = new ArrayList<>();
@@ -91,7 +97,8 @@ final class ArchiveFeed {
     long pageBytes = 0;
     for (int index = 0; index < streams.size(); index++) {
       while (downloads.size() < Math.min(streams.size(), index + CONCURRENT_STREAM_COUNT)) {
-        downloads.add(startDownload(streams.get(downloads.size()), mayOmitStreams));
+        ArchivedStream next = streams.get(downloads.size());
+        downloads.add(startDownload(next, mayOmitStreams && getPosition(start, next) == 0));
       }
       ArchivedStream stream = streams.get(index);
       Optional<ArchivedHistory> history = await(downloads.set(index, new CompletableFuture<>()));
@@ -99,8 +106,8 @@ final class ArchiveFeed {
         build.setOmitsDeletedStreams(true);
         continue;
       }
-      // After a split, the first stream may follow the one at which the cursor stopped.
-      long position = stream.getKey().equals(start.getKey()) ? start.getPosition() : 0;
+      releasesByStream.put(history.get().getStreamId(), history.get().getReleases());
+      long position = getPosition(start, stream);
       while (position < stream.getTombstone().getRecordCount()) {
         if (changes.size() >= maxRecordCount || pageBytes >= MAX_PAGE_BYTES) {
           build.setArchiveCursor(createCursor(stream.getKey()).setPosition(position));
@@ -116,6 +123,16 @@ final class ArchiveFeed {
     build.setArchiveCursor(
         createCursor(listed.getNextKey()).setIsFinished(listed.getNextKey().isEmpty()));
     return changes;
+  }
+
+  /** Returns the releases of {@code streamId}, if the last page has read it from an archive. */
+  Optional<ArchivedReleases> findReleases(String streamId) {
+    return Optional.ofNullable(releasesByStream.get(streamId));
+  }
+
+  /** After a split, the first stream may follow the one at which the cursor stopped. */
+  private static long getPosition(ArchiveCursor cursor, ArchivedStream stream) {
+    return stream.getKey().equals(cursor.getKey()) ? cursor.getPosition() : 0;
   }
 
   private static ArchiveCursor.Builder createCursor(ByteString key) {
@@ -148,6 +165,7 @@ final class ArchiveFeed {
 
   private CompletableFuture<Optional<ArchivedHistory>> startDownload(
       ArchivedStream stream, boolean mayOmitStreams) {
+    archives.values().removeIf(archive -> archive.isEmpty() && !mayOmitStreams);
     Optional<Archive> archive =
         archives.computeIfAbsent(
             stream.getArchive(), location -> openArchive(location, mayOmitStreams));

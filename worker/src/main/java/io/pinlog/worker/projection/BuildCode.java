@@ -14,6 +14,7 @@ import io.pinlog.api.v1.StreamChange;
 import io.pinlog.engine.ProjectionDefinition;
 import io.pinlog.engine.ProjectionStep;
 import io.pinlog.engine.ProjectorSelection;
+import io.pinlog.engine.Release;
 import io.pinlog.engine.check.Bindings;
 import io.pinlog.engine.check.SchemaKey;
 import io.pinlog.worker.extension.RecordConverter;
@@ -32,8 +33,10 @@ final class BuildCode {
   private final Deployment deployment;
   private final String name;
   private final Bindings bindings;
+  private final ArchiveFeed archive;
 
-  BuildCode(WorkerContext context, BuildTargets targets) {
+  BuildCode(WorkerContext context, BuildTargets targets, ArchiveFeed archive) {
+    this.archive = archive;
     this.context = context;
     this.targets = targets;
     deployment = targets.deployment();
@@ -67,7 +70,10 @@ final class BuildCode {
     return context.getRelease(getMainRelease(build)).findProjection(name).orElseThrow();
   }
 
-  /** Converts each record, and selects the projector that applies it to {@code build}. */
+  /**
+   * Converts each record of the last page, and selects the projector that applies it to {@code
+   * build}. Confined to the thread that reads the pages.
+   */
   List<ProjectionStep> createSteps(ProjectionBuildOrBuilder build, List<StreamChange> changes) {
     if (changes.isEmpty()) {
       return List.of();
@@ -81,7 +87,8 @@ final class BuildCode {
     }
     // The stream type may belong to another application, or to none.
     RecordConverter converter =
-        new RecordConverter(context, typeDeployment.orElse(deployment), streamType);
+        new RecordConverter(
+            context, typeDeployment.orElse(deployment), streamType, this::findArchivedRelease);
     ProjectionDefinition main = getDefinition(build);
     Map<SchemaKey, ProjectionDefinition> projectorsByEvent = new HashMap<>();
     ProjectorSelection projectors =
@@ -99,6 +106,12 @@ final class BuildCode {
       }
     }
     return steps;
+  }
+
+  private Optional<Release> findArchivedRelease(String streamId, long position) {
+    return archive
+        .findReleases(streamId)
+        .flatMap(releases -> releases.findRelease(context.getReleaseCache(), position));
   }
 
   private boolean isDeclared(ProjectionBuildOrBuilder build) {

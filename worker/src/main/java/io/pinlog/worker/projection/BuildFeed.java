@@ -25,7 +25,15 @@ import java.util.function.BooleanSupplier;
  */
 final class BuildFeed {
   /** {@code isLast} means that no record follows at present. */
-  record Page(List<StreamChange> changes, boolean isLast) {}
+  record Page(List<StreamChange> changes, boolean isLast) {
+    /**
+     * Returns the record count that gives a smaller page, or 0 if none does. A page of an archive
+     * may exceed {@code requestedCount} by a deletion.
+     */
+    int computeHalfCount(int requestedCount) {
+      return Math.min(requestedCount, changes.size()) / 2;
+    }
+  }
 
   private final StoreClient store;
   private final WorkerEnvironment environment;
@@ -85,8 +93,11 @@ final class BuildFeed {
   long readLagMs(ProjectionBuild build) {
     ProjectionBuild.Builder probe = build.toBuilder();
     ReadChangesResponse page = readSkippingMissedDeletions(probe, Long.MAX_VALUE, 1);
+    // The first page of a build decides whether the archives have records for it.
+    boolean mayNeedArchive = hasReadNothing(build) && page.getCursor().getDeletionIndex() > 0;
     return page.getChangesCount() == 0
             && page.getCaughtUp()
+            && !mayNeedArchive
             && !ArchiveFeed.isReading(build)
             && probe.build().equals(build)
         ? 0

@@ -457,11 +457,17 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     try {
       statements = projector.createStatements(code.createSteps(next, page.changes()));
     } catch (PinlogException e) {
-      int halfCount = Math.min(pageRecordCount, page.changes().size()) / 2;
-      if (e.getCode() != ErrorCode.LIMIT_EXCEEDED || halfCount == 0) {
+      int halfCount = page.computeHalfCount(pageRecordCount);
+      if (e.getCode() != ErrorCode.LIMIT_EXCEEDED || page.changes().size() <= 1) {
         throw e;
+      } else if (halfCount > 0) {
+        return applyPage(role, stored, halfCount);
       }
-      return applyPage(role, stored, halfCount);
+      // The last record of an archived history, and its deletion.
+      statements =
+          code.createSteps(next, page.changes()).stream()
+              .flatMap(step -> projector.createStatements(List.of(step)).stream())
+              .toList();
     }
     catalog.commitPage(stored, next.build(), statements);
     refreshBuilds();

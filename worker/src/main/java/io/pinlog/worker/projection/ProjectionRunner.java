@@ -67,7 +67,7 @@ abstract class ProjectionRunner implements AutoCloseable {
     targets = new BuildTargets(ownership.deployment(), manifest);
     feed = new BuildFeed(store, context.getEnvironment());
     archive = new ArchiveFeed(store, ownership.groupId(), context.getEnvironment());
-    code = new BuildCode(context, targets);
+    code = new BuildCode(context, targets, archive);
     missedChanges =
         new MissedStateChanges(store, ownership.groupId(), archive, code, this::usesRows);
     String name = "projection-" + manifest.getName() + "-" + ownership.groupId();

@@ -31,7 +31,7 @@ final class RowBatch {
   /** Approximates the memory that a key needs besides its characters. */
   private static final int KEY_OVERHEAD_BYTES = 64;
 
-  /** The page has several records, and reads or changes too many bytes. */
+  /** The page can be divided, and reads or changes too many bytes. */
   static final class PageSizeException extends RuntimeException {
     private static final long serialVersionUID = 1;
   }
@@ -84,19 +84,26 @@ final class RowBatch {
   private final Map<RowKey, Optional<ByteString>> loadedRows;
   private final Map<RowKey, Optional<ByteString>> changedRows = new HashMap<>();
   private final List<ProjectionStep> steps;
+  private final boolean isDivisible;
   private final RowReader reader;
   private long readBytes;
   private long changedBytes;
 
-  /** {@code loadedRows} has stored rows that need no read, and gets those that are read. */
+  /**
+   * {@code loadedRows} has stored rows that need no read, and gets those that are read.
+   *
+   * @param isDivisible whether a smaller page can be read. If not, its size has no limit
+   */
   RowBatch(
       WorkerContext context,
       List<ProjectionStep> steps,
+      boolean isDivisible,
       RowReader reader,
       Map<RowKey, Optional<ByteString>> loadedRows) {
     this.loadedRows = loadedRows;
     this.context = context;
     this.steps = steps;
+    this.isDivisible = isDivisible;
     this.reader = reader;
   }
 
@@ -176,7 +183,12 @@ final class RowBatch {
     return steps.stream()
         .anyMatch(
             step ->
-                !new RowBatch(context, List.of(step), recorder, new HashMap<>())
+                !new RowBatch(
+                            context,
+                            List.of(step),
+                            /* isDivisible= */ false,
+                            recorder,
+                            new HashMap<>())
                         .applySteps()
                         .isEmpty()
                     || !readKeys.isEmpty());
@@ -206,7 +218,7 @@ final class RowBatch {
   }
 
   private void checkSize() {
-    if (steps.size() > 1 && (changedBytes > TARGET_COMMIT_BYTES || readBytes > MAX_READ_BYTES)) {
+    if (isDivisible && (changedBytes > TARGET_COMMIT_BYTES || readBytes > MAX_READ_BYTES)) {
       throw new PageSizeException();
     }
   }

@@ -298,17 +298,19 @@ final class RowProjectionRunner extends ProjectionRunner {
       return;
     }
     RowSet rowSet = RowFragments.getRowSet(build);
+    int halfCount = page.computeHalfCount(pageRecordCount);
     RowBatch batch =
         new RowBatch(
             context,
             code.createSteps(build, page.changes()),
+            /* isDivisible= */ halfCount > 0,
             tables.createReader(rowSet, requireNonNull(storedCheckpoint)),
             knownRows);
     Map<RowKey, Optional<ByteString>> rows;
     try {
       rows = batch.applySteps();
     } catch (RowBatch.PageSizeException _) {
-      pageRecordCounts.put(buildId, page.changes().size() / 2);
+      pageRecordCounts.put(buildId, halfCount);
       loop.wakeUp();
       return;
     } catch (PinlogException e) {
