@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.EngineVersions;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.ProjectionBuilds;
 import io.pinlog.api.v1.DowncasterManifest;
 import io.pinlog.api.v1.EffectManifest;
 import io.pinlog.api.v1.ErrorCode;
@@ -178,6 +179,29 @@ public final class ReleaseChecks {
     return violations.isEmpty()
         ? Optional.empty()
         : Optional.of(formatViolations(NONDETERMINISM_SUMMARY, violations));
+  }
+
+  /** Describes each projector for which a reset, a migration or a cancellation will be refused. */
+  public static List<String> listProjectorWarnings(Release release) {
+    List<String> warnings = new ArrayList<>();
+    for (ProjectionManifest projection : release.getManifest().getProjectionsList()) {
+      ProjectionDefinition projector = release.findProjection(projection.getName()).orElseThrow();
+      if (projector.isStateUseUndeclared()) {
+        warnings.add(
+            "no workflow of %s can be reset, migrated or cancelled until the projector of %s declares whether that changes its rows. %s"
+                .formatted(
+                    projection.getStreamType(),
+                    projection.getName(),
+                    ProjectionBuilds.STATE_USE_ADVICE));
+      } else if (projector.missesCancellations()) {
+        warnings.add(
+            "no workflow of %s can be cancelled: %s"
+                .formatted(
+                    projection.getStreamType(),
+                    ProjectionDefinition.describeMissingMethod(projection)));
+      }
+    }
+    return warnings;
   }
 
   /** Describes each logic version whose sets or maps will not behave as they are declared. */

@@ -163,9 +163,11 @@ final class ManifestCatalog {
                 engines::selectVersion,
                 () -> listReplacedReleases(release, engines.current()));
       }
-      return Stream.concat(
-              finding.stream(),
-              ReleaseChecks.listCollectionWarnings(release, engines::selectVersion).stream())
+      return Stream.of(
+              finding.stream().toList(),
+              ReleaseChecks.listCollectionWarnings(release, engines::selectVersion),
+              ReleaseChecks.listProjectorWarnings(release))
+          .flatMap(List::stream)
           .map(message -> "Warning: " + message)
           .toList();
     }

@@ -26,6 +26,8 @@ import io.pinlog.worker.deploy.plan.Plan;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ManifestCatalogTest {
   private static final String SOURCE =
@@ -153,6 +155,31 @@ class ManifestCatalogTest {
       assertThat(state.getDeployment().getStreamTypes(0).getVersionsList())
           .extracting(VersionAssignment::getRelease, VersionAssignment::getEngineVersion)
           .containsExactly(tuple(hotfix.getId(), EngineVersions.SECOND_VERSION));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void deployWarnsOfAProjectorThatWouldRefuseCancellations(boolean ignoresStateChanges) {
+    String source =
+        SOURCE.replace("rename.name() == \"\"", "rename.name().isEmpty()")
+            + """
+            @Projection(type = "sample", name = "renames", ignoresStateChanges = %s)
+            class Renames implements Projector<Rename, Long> {
+              public void applyEvent(Rename rename, RecordInfo record, Rows<Long> rows) {}
+              public Long mergeRows(Long left, Long right) { return left + right; }
+            }
+            """
+                .formatted(ignoresStateChanges);
+    try (Release release = Release.load(ReleaseCompiler.compileRelease(source))) {
+      var catalog =
+          new ManifestCatalog(
+              new ApplicationRepository(_ -> new CompletableFuture<>()), _ -> release);
+      var engines = new EngineSelection(Deployment.getDefaultInstance(), FeatureLevels.FIFTH_LEVEL);
+
+      assertThat(catalog.checkDeterminism(createDeploy(release), engines))
+          .hasSize(ignoresStateChanges ? 0 : 1)
+          .allMatch(warning -> warning.contains("projector of renames"));
     }
   }
 
