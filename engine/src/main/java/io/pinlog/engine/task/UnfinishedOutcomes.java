@@ -7,6 +7,9 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Task;
 import io.pinlog.api.v1.TaskAttempts;
+import io.pinlog.engine.json.JsonValueCodec;
+import io.pinlog.sdk.JsonValue;
+import java.util.Map;
 
 /**
  * How a task stores the end of an attempt that has no event yet, so that its handler does not run
@@ -22,11 +25,9 @@ public final class UnfinishedOutcomes {
 
   /** Returns the kept result of a handler that has succeeded, but whose event cannot be stored. */
   static Payload createInvalidResult(String cause) {
-    return Payload.newBuilder()
-        .setType(INVALID_RESULT_TYPE)
-        .setSchemaVersion(1)
-        .setData(ByteString.copyFromUtf8("%.1000s".formatted(cause)))
-        .build();
+    // A worker of release 0.4.0 appends it to a closed workflow, whose readers expect JSON.
+    String text = ByteString.copyFromUtf8("%.1000s".formatted(cause)).toStringUtf8();
+    return JsonValueCodec.createPayload(INVALID_RESULT_TYPE, Map.of("cause", JsonValue.of(text)));
   }
 
   static boolean isInvalidResult(Payload result) {
@@ -38,7 +39,10 @@ public final class UnfinishedOutcomes {
         ErrorCode.LOGIC_FAILED,
         "Stream %s: %s has succeeded, but its result is invalid. To run it again, fix its handler, run `pinlog workflow retry-task --discard-result %d`, and unpark the workflow. The cause: %s"
             .formatted(
-                task.getStreamId(), task.getTaskId(), attempt, result.getData().toStringUtf8()));
+                task.getStreamId(),
+                task.getTaskId(),
+                attempt,
+                JsonValueCodec.parseJson(result.getData()).getField("cause").asString()));
   }
 
   /** Returns the attempts of an effect that has finally failed, but has no failure event yet. */
