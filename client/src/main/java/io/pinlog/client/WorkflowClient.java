@@ -137,7 +137,18 @@ public final class WorkflowClient {
             workflow ->
                 isOpen(workflow.getHead())
                     ? awaitResult(streamId, poll)
-                    : CompletableFuture.completedFuture(workflow));
+                    : CompletableFuture.completedFuture(requireResult(workflow)));
+  }
+
+  /**
+   * An operator cancels a workflow whose logic fails, so only a completed one must have a state.
+   */
+  private static GetWorkflowResponse requireResult(GetWorkflowResponse workflow) {
+    if (workflow.hasStateFailure()
+        && workflow.getHead().getStatus() == StreamStatus.STREAM_COMPLETED) {
+      throw PinlogException.fromRemoteFailure(workflow.getStateFailure());
+    }
+    return workflow;
   }
 
   private static boolean isOpen(StreamHead head) {

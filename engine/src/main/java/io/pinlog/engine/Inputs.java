@@ -36,7 +36,7 @@ public final class Inputs {
     }
     StreamRecord.Builder delivery = input.setDeliveryId(signal.getDeliveryId());
     switch (signal.getDecisionKind()) {
-      case START_CHILD -> delivery.addDecisions(Links.createParentLink(signal.getDeliveryId()));
+      case START_CHILD -> delivery.addDecisions(Links.createParentLink(signal));
       case NOTIFY_PARENT ->
           delivery.setKind(RecordKind.CHILD_FINISHED).clearPayload().setNotice(signal.getPayload());
       case REQUEST_CANCEL ->

@@ -3,6 +3,8 @@ package io.pinlog.engine;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.TaskKind;
+import io.pinlog.api.v1.Decision;
+import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.PendingTask;
@@ -11,8 +13,10 @@ import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
+import io.pinlog.api.v1.TaskAttempts;
 import io.pinlog.engine.json.JsonException;
 import io.pinlog.engine.loading.UserCode;
+import io.pinlog.engine.task.Links;
 import io.pinlog.engine.task.TaskSet;
 import java.util.HashMap;
 import java.util.List;
@@ -181,6 +185,11 @@ public final class WorkflowInstance {
             || progress.tasks().hasTasks(TaskKind.PARENT));
   }
 
+  /** Returns false only if no parent awaits the workflow, which is open. */
+  public boolean mayHaveParent() {
+    return getStatus() != StreamStatus.STREAM_OPEN || progress.tasks().hasTasks(TaskKind.PARENT);
+  }
+
   /** Returns the position of the first cancellation request that the state includes, or 0. */
   public long getCancellationPosition() {
     return progress.tasks().getCancellationPosition();
@@ -197,6 +206,19 @@ public final class WorkflowInstance {
    */
   public boolean hasEarlierSignal(Task task) {
     return progress.tasks().hasEarlierSignal(task.getTaskId());
+  }
+
+  /**
+   * Returns whether the pending {@code task} terminates a started child, and the first signal to
+   * that child is stuck. {@code attemptsReader} returns the stored attempts of a task ID.
+   */
+  public boolean canOvertakeSignals(Task task, Function<String, TaskAttempts> attemptsReader) {
+    Decision decision = task.getDecision();
+    TaskSet tasks = progress.tasks();
+    return decision.getKind() == DecisionKind.TERMINATE_CHILD
+        && tasks.findTask(Links.getStartId(Links.getLinkId(decision.getPayload()))) == null
+        && Links.isSignalStuck(
+            attemptsReader.apply(tasks.getFirstSignal(decision.getName()).getTaskId()));
   }
 
   /** Returns whether another timer must fire before the pending timer {@code task}. */

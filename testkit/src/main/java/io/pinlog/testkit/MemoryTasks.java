@@ -352,9 +352,25 @@ final class MemoryTasks {
     /** A signal that an operator has refused need not wait for its predecessors. */
     @Override
     public boolean prepareTask() {
-      return streams.getInstance(task.getStreamId()).isTaskRunnable(task)
-          && (!streams.getInstance(task.getStreamId()).hasEarlierSignal(task)
-              || refusals.containsKey(getDeliveryId(task)));
+      WorkflowInstance instance = streams.getInstance(task.getStreamId());
+      return instance.isTaskRunnable(task)
+          && (!hasEarlierSignal()
+              || refusals.containsKey(getDeliveryId(task))
+              || instance.canOvertakeSignals(task, this::getSignalAttempts));
+    }
+
+    private TaskAttempts getSignalAttempts(String taskId) {
+      return pendingSignals.stream()
+          .filter(signal -> signal.getStreamId().equals(task.getStreamId()))
+          .filter(signal -> signal.getTaskId().equals(taskId))
+          .findFirst()
+          .map(MemoryTasks.this::getAttempts)
+          .orElse(TaskAttempts.getDefaultInstance());
+    }
+
+    @Override
+    public boolean hasEarlierSignal() {
+      return streams.getInstance(task.getStreamId()).hasEarlierSignal(task);
     }
 
     @Override
@@ -493,7 +509,15 @@ final class MemoryTasks {
         Links.checkParent(
             signal, history.isEmpty() ? StreamRecord.getDefaultInstance() : history.get(0));
       }
-      StreamRecord input = Inputs.createSignal(signal, timeMs);
+      SignalRequest.Builder delivery = signal.toBuilder();
+      if (signal.getDecisionKind() == DecisionKind.START_CHILD) {
+        List<StreamRecord> parent = streams.getHistory(task.getStreamId());
+        delivery.setChildDepth(
+            Links.computeChildDepths(parent.get(0), parent.get((int) task.getPosition()))
+                .applyAsInt(signal.getDeliveryId().getDecisionIndex()));
+        Links.checkDepth(delivery.build());
+      }
+      StreamRecord input = Inputs.createSignal(delivery.build(), timeMs);
       return input.getKind() == RecordKind.CANCELLED
           ? input.toBuilder()
               .setPreviousState(

@@ -18,10 +18,12 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.Task;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A parent gets each child's outcome once, and its close reaches only its own children. */
@@ -130,6 +132,63 @@ class ChildTest extends FamilyTestBase {
 
     waitForTasks(STREAM);
     assertThat(getStatus(OTHER_STREAM)).isEqualTo(StreamStatus.STREAM_OPEN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void terminationOvertakesAFailingSignalButNotTheStart(boolean failsAtStart) {
+    deployActions(
+        "case \"send\" -> context.sendSignal(words[1], new Run(List.of(words[2])));"
+            + " case \"throw\" -> throw new IllegalStateException();");
+    runActions(
+        STREAM,
+        "start %s TERMINATE %s".formatted(CHILD, failsAtStart ? "throw" : "note_running"),
+        "send %s throw".formatted(CHILD));
+    await(worker.client.cancelWorkflow(STREAM, "cancel", ""));
+    if (failsAtStart) {
+      waitUntil(
+          () -> listTasks(STREAM).stream().anyMatch(t -> t.getAttempts().getFailedCount() > 4));
+      deployActions(
+          "case \"send\" -> context.sendSignal(words[1], new Run(List.of(words[2])));"
+              + " case \"throw\" -> {}");
+    }
+
+    waitForTasks(STREAM);
+    assertThat(getStatus(CHILD)).isEqualTo(StreamStatus.STREAM_CANCELLED);
+    assertThat(partition.getState().getRefusedDeliveryCount()).isEqualTo(failsAtStart ? 0 : 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"TERMINATE, 5, 1000", "ABANDON, 5, 1002", "TERMINATE, 4, 1002"})
+  void onlyAChainOfTerminatedChildrenHasALimit(String policy, int featureLevel, int lastLevel) {
+    partition.featureLevel = featureLevel;
+    deployActions(
+        """
+        case "chain" -> {
+          int level = Integer.parseInt(words[1]) + 1;
+          if (level <= 1002) context.startChild("account/" + level, new Run(List.of("chain " + level)), ParentClosePolicy.%s);
+        }
+        """
+            .formatted(policy));
+    restartWorker();
+    runActions(STREAM, "chain 0");
+
+    String lastId = "account/" + lastLevel;
+    waitUntil(() -> partition.getHead(lastId).getNextPosition() > 0);
+    waitForTasks(lastId, "parent:0:0");
+    assertThat(getLog(lastId))
+        .isEqualTo(
+            lastLevel == 1000
+                ? List.of("account/1001 START_FAILED TOO_MANY_ANCESTORS")
+                : List.of());
+  }
+
+  private void deployActions(String cases) {
+    partition.deployVersions(
+        assignVersion(
+            1,
+            AccountReleases.compileRelease(
+                SOURCE.replace("case \"note\"", cases + " case \"note\""))));
   }
 
   @Test

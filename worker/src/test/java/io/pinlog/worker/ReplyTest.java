@@ -35,6 +35,24 @@ class ReplyTest extends FamilyTestBase {
   }
 
   @Test
+  void resultOfACompletedWorkflowFailsWithItsView() {
+    String view = "public Object createView(State s) { throw new IllegalStateException(\"bug\"); }";
+    partition.deployVersions(
+        TestPartition.assignVersion(
+            1, AccountReleases.compileRelease(SOURCE.replace("// MIGRATION", view))));
+    runActions(STREAM, "complete");
+    runActions(OTHER_STREAM, "note open");
+    await(worker.client.cancelWorkflow(OTHER_STREAM, "cancel", ""));
+
+    assertThat(
+            assertFailure(worker.client.awaitResult(STREAM, WAIT), ErrorCode.LOGIC_FAILED)
+                .getMessage())
+        .contains("bug");
+    assertThat(await(worker.client.awaitResult(OTHER_STREAM, WAIT)).getStateFailure().getMessage())
+        .contains("bug");
+  }
+
+  @Test
   void stepWithoutAReplySaysSoOnlyToACallerThatWaits() {
     assertThat(await(sendSignal("r", Duration.ZERO, "note a")).hasReplyStatus()).isFalse();
     SignalResponse retry = await(sendSignal("r", WAIT, "note a"));

@@ -74,6 +74,8 @@ final class WorkflowFilter {
   /** A stream that is used without the workflow SDK has no engine version. */
   boolean matchesWorkflow(StreamHead head) {
     return head.getPin().getEngineVersion() != 0
-        && (status == null || ApiJson.formatStatus(head).equals(status.name()));
+        && (status == null
+            || (status == Status.PARKED && head.hasParking())
+            || ApiJson.formatStatus(head).equals(status.name()));
   }
 }

@@ -9,6 +9,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StreamHead;
+import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
 import io.pinlog.api.v1.TaskAttempts;
 import io.pinlog.api.v1.TaskPage;
@@ -73,12 +74,18 @@ final class WorkflowOutput {
       table.addRow("Import:", "not cut over; the state may lag behind the legacy source");
     }
     if (head.hasParking()) {
-      table.addRow("Reason:", head.getParking().getReason());
+      table.addRow(
+          head.getStatus() == StreamStatus.STREAM_OPEN ? "Reason:" : "Parked:",
+          head.getParking().getReason());
     }
     table.addRow("Position:", head.getNextPosition() - 1);
     table.addRow("Logic version:", head.getPin().getLogicVersion());
     table.addRow("Schema version:", head.getPin().getSchemaVersion());
-    table.addRow("State:", formatState(workflow.getState()));
+    table.addRow(
+        "State:",
+        workflow.hasStateFailure()
+            ? "(%s)".formatted(workflow.getStateFailure().getMessage())
+            : formatState(workflow.getState()));
     if (workflow.hasTasks()) {
       table.addRow("Pending tasks:", workflow.getTasks().getTaskCount());
     }

@@ -21,6 +21,7 @@ import io.pinlog.api.v1.SearchResult;
 import io.pinlog.api.v1.StoredIndex;
 import io.pinlog.api.v1.StoredStream;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StoredMessages;
@@ -314,7 +315,9 @@ final class SearchScan {
 
   private boolean matchesFilter(StoredStream stream) {
     return listing.matchesStream(view, stream)
-        && (filter.getStatusesCount() == 0 || !stream.getHead().hasParking());
+        && (filter.getStatusesCount() == 0
+            || !stream.getHead().hasParking()
+            || stream.getHead().getStatus() != StreamStatus.STREAM_OPEN);
   }
 
   private int getFieldNumber(FieldRange range) {

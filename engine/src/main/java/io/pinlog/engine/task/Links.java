@@ -3,6 +3,7 @@ package io.pinlog.engine.task;
 import static io.pinlog.engine.json.JsonValueCodec.createPayload;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Failures;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.TaskKind;
@@ -17,13 +18,16 @@ import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
+import io.pinlog.api.v1.TaskAttempts;
 import io.pinlog.engine.json.JsonValueCodec;
 import io.pinlog.sdk.ChildOutcome;
 import io.pinlog.sdk.JsonValue;
 import io.pinlog.sdk.ParentClosePolicy;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntUnaryOperator;
 
 /**
  * The decisions and payloads between a parent and a child. Each has a link task, which the close of
@@ -35,6 +39,12 @@ public final class Links {
   /** A larger query result is omitted from an outcome. */
   private static final int MAX_STATE_BYTES = 1 << 20;
 
+  /** These take about 6 s, within which an ordinary rollout reaches the receiver's partition. */
+  private static final int ROLLOUT_ATTEMPT_COUNT = 7;
+
+  private static final int MAX_ANCESTOR_COUNT = 1_000;
+
+  private static final String DEPTH_FIELD = "depth";
   private static final String LINK_FIELD = "link";
   private static final String REASON_FIELD = "reason";
 
@@ -59,15 +69,80 @@ public final class Links {
         Tasks.NEVER_DUE_TIME_MS);
   }
 
-  /** Returns the first decision of the child that the delivery {@code start} creates. */
-  public static Decision createParentLink(DeliveryId start) {
+  /** Returns the first decision of the child that {@code delivery} starts. */
+  public static Decision createParentLink(SignalRequest delivery) {
+    DeliveryId start = delivery.getDeliveryId();
     String linkId =
         TaskKind.CHILD.createTaskId(start.getPosition(), start.getDecisionIndex() - 1, "");
+    Map<String, JsonValue> fields = new HashMap<>(Map.of(LINK_FIELD, JsonValue.of(linkId)));
+    if (delivery.getChildDepth() > 0) {
+      fields.put(DEPTH_FIELD, JsonValue.of(delivery.getChildDepth()));
+    }
     return createDecision(
         DecisionKind.AWAIT_PARENT,
         start.getSenderId(),
-        createPayload("ParentLink", Map.of(LINK_FIELD, JsonValue.of(linkId))),
+        createPayload("ParentLink", fields),
         Tasks.NEVER_DUE_TIME_MS);
+  }
+
+  /**
+   * Returns the {@code child_depth} of each start in {@code step} by its decision index, given the
+   * {@code firstRecord} of the same workflow.
+   */
+  public static IntUnaryOperator computeChildDepths(StreamRecord firstRecord, StreamRecord step) {
+    if (!startsChild(firstRecord)) {
+      return startIndex -> 0;
+    }
+    int depth =
+        JsonValueCodec.parseJson(firstRecord.getDecisions(0).getPayload().getData())
+            .findField(DEPTH_FIELD)
+            .map(field -> (int) field.asLong())
+            .orElse(0);
+    BitSet terminatedStarts = new BitSet();
+    for (int index = 0; index < step.getDecisionsCount(); index++) {
+      Decision link = step.getDecisions(index);
+      if (link.getKind() == DecisionKind.AWAIT_CHILD
+          && getPolicy(link) == ParentClosePolicy.TERMINATE) {
+        terminatedStarts.set(index + 1);
+      }
+    }
+    return startIndex -> terminatedStarts.get(startIndex) ? depth + 1 : 0;
+  }
+
+  /**
+   * Throws {@code REJECTED} if {@code delivery} starts a child too deep in a chain. A termination
+   * passes a level slower than a start, so it could never end a chain that keeps growing.
+   */
+  public static void checkDepth(SignalRequest delivery) {
+    if (delivery.getChildDepth() >= MAX_ANCESTOR_COUNT) {
+      throw new PinlogException(
+          Failure.newBuilder()
+              .setCode(ErrorCode.REJECTED)
+              .setReason("TOO_MANY_ANCESTORS")
+              .setMessage(
+                  "Stream %s: expected at most %d nested children with the policy TERMINATE, found more. Start a successor with ABANDON"
+                      .formatted(delivery.getStreamId(), MAX_ANCESTOR_COUNT))
+              .build());
+    }
+  }
+
+  private static ParentClosePolicy getPolicy(Decision link) {
+    return ParentClosePolicy.valueOf(readText(link.getPayload(), "policy"));
+  }
+
+  /** Returns the ID of the task that starts the child whose link has {@code linkId}. */
+  public static String getStartId(String linkId) {
+    return Tasks.SIGNAL_ID_PREFIX
+        + linkId.substring(TaskKind.CHILD.getIdPrefix().length(), linkId.lastIndexOf(':') + 1)
+        + (Tasks.parseDecisionIndex(linkId) + 1);
+  }
+
+  /** Returns whether a signal with {@code attempts} needs a repair, rather than another attempt. */
+  public static boolean isSignalStuck(TaskAttempts attempts) {
+    ErrorCode code = attempts.getLastFailure().getCode();
+    return !Failures.isRetryable(code)
+        && attempts.getFailedCount()
+            >= (code == ErrorCode.UNKNOWN_VERSION ? ROLLOUT_ATTEMPT_COUNT : 1);
   }
 
   public static boolean startsChild(StreamRecord record) {
@@ -80,7 +155,7 @@ public final class Links {
     Map<String, JsonValue> fields =
         Map.of(LINK_FIELD, JsonValue.of(link.getTaskId()), REASON_FIELD, JsonValue.of(reason));
     String childId = link.getDecision().getName();
-    return switch (ParentClosePolicy.valueOf(readText(link.getDecision().getPayload(), "policy"))) {
+    return switch (getPolicy(link.getDecision())) {
       case TERMINATE ->
           Optional.of(
               createDecision(

@@ -41,10 +41,13 @@ public interface TaskHost {
   boolean fireTimer();
 
   /**
-   * Returns whether the task is pending, its stream is not parked, and no task precedes it. It is
-   * called before the methods below.
+   * Returns whether the task is pending, its stream is not parked, and it waits for no earlier
+   * task. It is called before the methods below.
    */
   boolean prepareTask();
+
+  /** Returns whether the task is a termination that overtakes a failing signal. */
+  boolean hasEarlierSignal();
 
   /** Returns whether the workflow has accepted a cancellation request since it decided the task. */
   boolean isCancellationRequested();

@@ -269,6 +269,14 @@ public final class TaskMachine {
               SIGNAL_BACKOFF.computeDelayMs(attempt - 1),
               Math.max(host.getHandoffAgeMs(), SIGNAL_BACKOFF.initialMs())));
     }
+    if (failure == null && host.hasEarlierSignal()) {
+      // The closed child refuses the earlier signals. A receiver's deletion relies on their order.
+      return failAttempt(
+          Failures.createFailure(
+              ErrorCode.UNAVAILABLE,
+              "The child is terminated; this delivery ends after the earlier ones"),
+          SIGNAL_BACKOFF.computeDelayMs(attempt - 1));
+    }
     host.appendOutcome(timeMs -> TaskRecords.createSignalSent(task, failure, timeMs));
     return new AttemptResult.Finished();
   }

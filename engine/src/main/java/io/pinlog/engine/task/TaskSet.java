@@ -1,5 +1,7 @@
 package io.pinlog.engine.task;
 
+import static java.util.Objects.requireNonNull;
+
 import io.pinlog.api.TaskKind;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.Decision;
@@ -126,6 +128,11 @@ public final class TaskSet {
     }
     PendingTask previous = signals.lower(signal);
     return previous != null && previous.getName().equals(signal.getName());
+  }
+
+  /** Returns the first pending signal to {@code receiverId}, which must have one. */
+  public PendingTask getFirstSignal(String receiverId) {
+    return requireNonNull(signals.ceiling(PendingTask.newBuilder().setName(receiverId).build()));
   }
 
   public boolean hasEarlierTimer(String taskId) {

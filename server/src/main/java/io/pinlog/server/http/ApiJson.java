@@ -62,6 +62,9 @@ public final class ApiJson {
     if (response.getImporting()) {
       json.put("importing", true);
     }
+    if (response.hasStateFailure()) {
+      json.put("stateError", response.getStateFailure().getMessage());
+    }
     if (response.hasTasks()) {
       json.setAll(RepairJson.formatTasks(response.getTasks()));
     }
@@ -87,9 +90,11 @@ public final class ApiJson {
     return json;
   }
 
-  /** Returns {@code OPEN}, {@code PARKED}, {@code COMPLETED} or {@code CANCELLED}. */
+  /** Returns {@code OPEN}, {@code PARKED} or, even if parked, the status of a closed workflow. */
   public static String formatStatus(StreamHead head) {
-    return head.hasParking() ? "PARKED" : head.getStatus().name().replace("STREAM_", "");
+    return head.hasParking() && head.getStatus() == StreamStatus.STREAM_OPEN
+        ? "PARKED"
+        : head.getStatus().name().replace("STREAM_", "");
   }
 
   public static ObjectNode formatRecordPage(ReadStreamResponse page) {

@@ -216,7 +216,9 @@ final class StreamRoutes {
     // The store counts a parked stream as open, but its status in JSON is PARKED.
     List<StreamHead> heads =
         page.getHeadsList().stream()
-            .filter(head -> !head.hasParking() || request.getStatusesCount() == 0)
+            .filter(
+                head ->
+                    request.getStatusesCount() == 0 || !ApiJson.formatStatus(head).equals("PARKED"))
             .toList();
     ObjectNode json = JsonText.MAPPER.createObjectNode();
     json.set(collection, ApiJson.formatList(heads, ApiJson::formatHead));

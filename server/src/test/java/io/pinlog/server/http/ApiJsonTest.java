@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamStatus;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class ApiJsonTest {
@@ -18,5 +21,15 @@ class ApiJsonTest {
     record.setPreviousState(ByteString.copyFromUtf8("{\"balance\":1.10}"));
     assertThat(ApiJson.formatRecord(record.build()).toString())
         .contains("\"previousState\":{\"balance\":1.10}");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"STREAM_OPEN, PARKED", "STREAM_COMPLETED, COMPLETED", "STREAM_CANCELLED, CANCELLED"})
+  void parkingHidesOnlyTheStatusOfAnOpenWorkflow(StreamStatus status, String expectedStatus) {
+    StreamHead.Builder head = StreamHead.newBuilder().setStatus(status);
+    head.getParkingBuilder().setReason("withdrawn");
+
+    assertThat(ApiJson.formatHead(head.build()).toString())
+        .contains("\"status\":\"" + expectedStatus + "\"", "withdrawn");
   }
 }

@@ -7,6 +7,7 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.Retries;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.CancelTaskRequest;
+import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.FindRequestsResponse;
@@ -45,14 +46,19 @@ final class StreamActions {
   static GetWorkflowResponse getWorkflow(StreamSession session) {
     requireRecords(session);
     StepExecution execution = session.isOpen() ? StepExecution.beginUnlessParked(session) : null;
+    GetWorkflowResponse.Builder response = GetWorkflowResponse.newBuilder();
     ByteString state =
         ShadowQueries.computeResult(
             session,
             () ->
                 execution != null
                     ? encodeState(session, execution.getInstance())
-                    : readStateIfReplayable(session));
-    return GetWorkflowResponse.newBuilder().setHead(session.getHead()).setState(state).build();
+                    : readStateIfReplayable(session, response));
+    if (!state.isEmpty()) {
+      // A shadow has answered.
+      response.clearStateFailure();
+    }
+    return response.setHead(session.getHead()).setState(state).build();
   }
 
   /** Needs no release, so that a stream that cannot be replayed can still be closed. */
@@ -213,20 +219,49 @@ final class StreamActions {
     if (execution == null || !execution.getInstance().isTaskRunnable(task)) {
       return Optional.empty();
     }
-    if (execution.getInstance().hasEarlierSignal(task)) {
+    WorkflowInstance instance = execution.getInstance();
+    boolean hasEarlierSignal = instance.hasEarlierSignal(task);
+    if (hasEarlierSignal
+        && !instance.canOvertakeSignals(
+            task,
+            taskId ->
+                Futures.await(session.services.store().getTask(session.streamId, taskId))
+                    .getAttempts())) {
       return Optional.empty();
     }
     return Optional.of(
-        createTaskContext(
-            session, task.getPosition() < execution.getInstance().getCancellationPosition()));
+        new TaskContext(
+            session.getDeployment(),
+            getTaskAssignment(session),
+            task.getPosition() < instance.getCancellationPosition(),
+            hasEarlierSignal,
+            task.getDecision().getKind() == DecisionKind.START_CHILD && instance.mayHaveParent()));
+  }
+
+  /** Returns whether {@code task} precedes a cancellation request, also of a parked stream. */
+  static boolean isCancellationRequested(StreamSession session, Task task) {
+    session.confirmHead();
+    StepExecution execution = StepExecution.beginUnlessParked(session);
+    // The position of the request needs no release.
+    WorkflowInstance instance =
+        execution == null
+            ? session.getState(ByteString.EMPTY).getInstance()
+            : execution.getInstance();
+    return task.getPosition() < instance.getCancellationPosition();
   }
 
   static TaskContext createTaskContext(StreamSession session, boolean isCancellationRequested) {
     return new TaskContext(
         session.getDeployment(),
-        Objects.requireNonNullElse(
-            findReplayAssignment(session), VersionAssignment.getDefaultInstance()),
-        isCancellationRequested);
+        getTaskAssignment(session),
+        isCancellationRequested,
+        /* hasEarlierSignal= */ false,
+        /* mayHaveParent= */ false);
+  }
+
+  private static VersionAssignment getTaskAssignment(StreamSession session) {
+    return Objects.requireNonNullElse(
+        findReplayAssignment(session), VersionAssignment.getDefaultInstance());
   }
 
   /** Returns the releases of an existing stream's logic version, also if that is suspended. */
@@ -301,11 +336,14 @@ final class StreamActions {
         new CallKey(CallKind.QUERY, ByteString.EMPTY), instance::getStateJson);
   }
 
-  private static ByteString readStateIfReplayable(StreamSession session) {
+  /** If the view or the replay fails, adds that failure to {@code response}. */
+  private static ByteString readStateIfReplayable(
+      StreamSession session, GetWorkflowResponse.Builder response) {
     try {
       return encodeState(session, replayInstance(session));
     } catch (PinlogException e) {
       if (HistoryReplayer.isReplayFailure(e)) {
+        response.setStateFailure(e.getFailure());
         return ByteString.EMPTY;
       }
       throw e;

@@ -8,6 +8,12 @@ import io.pinlog.api.v1.VersionAssignment;
  *
  * @param assignment that of the stream's version; empty if the stream is cancelled and has none
  * @param isCancellationRequested whether the task precedes the first cancellation request
+ * @param hasEarlierSignal whether the task is a termination that overtakes a failing signal
+ * @param mayHaveParent whether the task is a start, and its workflow may be a child itself
  */
 public record TaskContext(
-    Deployment deployment, VersionAssignment assignment, boolean isCancellationRequested) {}
+    Deployment deployment,
+    VersionAssignment assignment,
+    boolean isCancellationRequested,
+    boolean hasEarlierSignal,
+    boolean mayHaveParent) {}

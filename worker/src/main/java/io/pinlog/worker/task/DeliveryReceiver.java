@@ -50,6 +50,11 @@ public final class DeliveryReceiver {
       OwnedPartition partition, SignalRequest signal) {
     // A lower bound for the generation that executes the signal.
     long generation = partition.getLastGeneration(StreamIds.getType(signal.getStreamId()));
+    try {
+      Links.checkDepth(signal);
+    } catch (PinlogException e) {
+      return CompletableFuture.failedFuture(e);
+    }
     if (generation >= signal.getMinGeneration()) {
       return Links.closesChild(signal)
           ? checkParent(signal).thenCompose(_ -> applyDelivery(partition, signal))

@@ -7,10 +7,12 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.pinlog.api.ClockLimits;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.TaskTable;
 import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.DeliveryStatus;
@@ -28,6 +30,7 @@ import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.engine.task.AttemptResult;
+import io.pinlog.engine.task.Links;
 import io.pinlog.engine.task.TaskHost;
 import io.pinlog.engine.task.TaskMachine;
 import io.pinlog.engine.task.UnfinishedOutcomes;
@@ -42,6 +45,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +59,7 @@ final class TaskRunner {
   // About 6 s after the first attempt, so an ordinary rollout logs nothing.
   private static final int LOGGED_SIGNAL_ATTEMPT = 7;
   private static final int MAX_FAILURE_BYTES = 4 << 20;
+  private static final int MAX_CACHED_STEP_COUNT = 256;
   private static final Duration RECORD_RETRY_DELAY = Duration.ofMillis(100);
 
   private final OwnedPartition partition;
@@ -84,6 +89,10 @@ final class TaskRunner {
               (String key, TaskAttempts attempts) -> key.length() + attempts.getSerializedSize())
           .executor(Runnable::run)
           .build();
+
+  /** By the delivery ID of a step, without an index. One step may start many children. */
+  private final Cache<DeliveryId, CompletableFuture<IntUnaryOperator>> childDepths =
+      Caffeine.newBuilder().maximumSize(MAX_CACHED_STEP_COUNT).executor(Runnable::run).build();
 
   private volatile long handoffNanos;
 
@@ -120,6 +129,22 @@ final class TaskRunner {
       streams.yieldToFailoverBacklog(partition);
     }
     return TaskMachine.runAttempt(task, attempt, new Attempt(task, queue, attempt));
+  }
+
+  private int getChildDepth(DeliveryId start) {
+    DeliveryId step = start.toBuilder().clearDecisionIndex().build();
+    CompletableFuture<IntUnaryOperator> depths = childDepths.getIfPresent(step);
+    if (depths == null || depths.isCompletedExceptionally()) {
+      CompletableFuture<StreamRecord> firstRecord = store.readRecord(step.getSenderId(), 0);
+      depths =
+          firstRecord.thenCombine(
+              step.getPosition() == 0
+                  ? firstRecord
+                  : store.readRecord(step.getSenderId(), step.getPosition()),
+              Links::computeChildDepths);
+      childDepths.put(step, depths);
+    }
+    return Futures.await(depths).applyAsInt(start.getDecisionIndex());
   }
 
   private static PinlogException createMissingHandlerException(Task task) {
@@ -187,6 +212,11 @@ final class TaskRunner {
     @Override
     public boolean isCancellationRequested() {
       return context != null && context.isCancellationRequested();
+    }
+
+    @Override
+    public boolean hasEarlierSignal() {
+      return requireNonNull(context).hasEarlierSignal();
     }
 
     @Override
@@ -280,6 +310,11 @@ final class TaskRunner {
       String receiverType = StreamIds.getType(signal.getStreamId());
       if (Deployments.findStreamType(getDeployment(), receiverType) != null) {
         request.setMinGeneration(getDeployment().getGeneration());
+      }
+      if (signal.getDecisionKind() == DecisionKind.START_CHILD
+          && requireNonNull(context).mayHaveParent()
+          && partition.getFeatureLevel() >= FeatureLevels.FIFTH_LEVEL) {
+        request.setChildDepth(getChildDepth(signal.getDeliveryId()));
       }
       try {
         Futures.await(workflows.sendSignal(request.build()));
