@@ -18,9 +18,18 @@ Closed results had changed in about a dozen ways, each fixed by one more conditi
 - A finalization changed a diverged stream's result from that of a restored shadow to that of its predecessor (seed 454). It now compares the two.
 - A field that a takeover named may still change under a later one, if the stream has kept its result from before the first (seed 6). That is accepted: the fix of a faulty takeover must not need its flags again.
 - A rollback takes back the fields that unfinalized takeovers added or named, also in streams that have diverged (seed 28). Accepted.
-- Open, and first seen at seed 28,372 (the test runs 5,000): a rollback to a generation whose release reproduced a diverged stream keeps the stream's current result instead of restoring the target's, if a release that was finalized since has added a field.
+- A rollback to a release that had reproduced a diverged stream [compared it with a later one](bugs/rollback-compares-with-later-release.md) (seed 28,372). Trying the target's withdrawn releases first is not enough: a stream that stays diverged would change its result at the rollback, and again at the finalization. So they decide only if a restored release keeps their result.
 
-Record times still order a diverged history and a takeover.
+## Ordering a step and a takeover
+
+A history that a shadow fails on has diverged if it precedes that shadow's takeover. Record times decided that, and [a clock correction changed a result](bugs/clock-correction-changes-closed-result.md).
+
+| Option | Outcome |
+|---|---|
+| Compare the record's epoch with that of the takeover's handoff | Each slot range would need a table of its epochs by generation, through splits and restores |
+| Use the release in the record | Ambiguous if that release served both before and after the takeover |
+| Store the generation in every record | Costs bytes where no takeover ever happens |
+| Store it in each append, from a version's first takeover on | Chosen. A step without one precedes every takeover that has one |
 
 ## Stored states
 

@@ -36,7 +36,7 @@ public enum TaskKind {
       Order.PER_RECEIVER,
       OnClose.CONTINUE,
       OnReset.CANCEL_AT_RECEIVER,
-      OnMigration.CONTINUE,
+      OnMigration.NEEDS_REFUSAL_HANDLER,
       OnDeletion.DELAYS_RECEIVER_TOO,
       OnRestore.MATCH_RECEIVER),
   /** A parent's link to a child. It ends with the child's outcome, or after the parent's close. */
@@ -102,6 +102,8 @@ public enum TaskKind {
     NEEDS_HANDLER,
     /** Its logic receives the outcomes of children, if the source's does. */
     NEEDS_CHILD_HANDLER,
+    /** Its logic receives the refusals of signals, if the source's does. */
+    NEEDS_REFUSAL_HANDLER,
     CONTINUE
   }
 

@@ -9,6 +9,7 @@ import io.pinlog.api.EngineVersions;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.TaskKind;
+import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.LogicManifest;
@@ -29,6 +30,7 @@ import io.pinlog.sdk.Internal;
 import io.pinlog.sdk.Logic;
 import io.pinlog.sdk.Migration;
 import io.pinlog.sdk.MigrationContext;
+import io.pinlog.sdk.RefusalHandler;
 import io.pinlog.sdk.Upcaster;
 import io.pinlog.sdk.Workflow;
 import java.lang.reflect.Constructor;
@@ -250,6 +252,11 @@ public final class WorkflowDefinition {
         .toList();
   }
 
+  /** Returns whether one of the payloads that {@code record} delivers passes an upcaster. */
+  public boolean upcastsInput(StreamRecord record) {
+    return DeliveredEvents.listPayloads(record).stream().anyMatch(this::needsUpcasting);
+  }
+
   /** Returns whether the logic may receive several events for {@code record}. */
   public boolean maySplitInput(StreamRecord record) {
     return DeliveredEvents.isBatch(record)
@@ -383,8 +390,9 @@ public final class WorkflowDefinition {
             .setType(task.getPayloadType())
             .setSchemaVersion(task.getSchemaVersion())
             .build();
+    TaskKind.OnMigration requirement = TaskKind.getKind(task.getKind()).getOnMigration();
     boolean isSupported =
-        switch (TaskKind.getKind(task.getKind()).getOnMigration()) {
+        switch (requirement) {
           case NEEDS_READABLE_EVENT -> canReadPayload(payload);
           case NEEDS_HANDLER ->
               release
@@ -395,19 +403,30 @@ public final class WorkflowDefinition {
                               && effect.hasResultsReadableBy(eventReader))
                   .isPresent();
           case NEEDS_CHILD_HANDLER -> handlesChildren() || !source.handlesChildren();
+          case NEEDS_REFUSAL_HANDLER ->
+              task.getKind() != DecisionKind.SEND_SIGNAL
+                  || handlesRefusals()
+                  || !source.handlesRefusals();
           case CONTINUE -> true;
         };
     if (!isSupported) {
       throw new PinlogException(
           ErrorCode.UNKNOWN_VERSION,
-          "logic version %s cannot finish the pending %s %s with %s (schema version %s)"
+          "logic version %s cannot finish the pending %s %s with %s (schema version %s)%s"
               .formatted(
                   pin.getLogicVersion(),
                   task.getKind(),
                   task.getName(),
                   payload.getType(),
-                  payload.getSchemaVersion()));
+                  payload.getSchemaVersion(),
+                  requirement == TaskKind.OnMigration.NEEDS_REFUSAL_HANDLER
+                      ? ", because it lacks a RefusalHandler. Repeat the migration after the delivery, or implement one"
+                      : ""));
     }
+  }
+
+  private boolean handlesRefusals() {
+    return RefusalHandler.class.isAssignableFrom(constructor.getDeclaringClass());
   }
 
   public boolean handlesChildren() {

@@ -11,11 +11,13 @@ import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.JobRequest;
+import io.pinlog.api.v1.LoadStreamRequest;
 import io.pinlog.api.v1.MigrationJob;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutPhase;
 import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.Futures;
 import java.util.Map;
 import java.util.Set;
@@ -352,6 +354,43 @@ class RolloutResultTest {
 
     assertCompleted(rollouts.deployRelease(compileRelease(2, PLAIN)));
     assertThat(runMigrationJob().getRecordCount()).isOne();
+  }
+
+  /** Every rollout has the time 0, so the clock says that each step follows each takeover. */
+  @Test
+  void resultOfADivergedStreamDoesNotDependOnTheClock() {
+    String emission = "context.emitEvent(new Close());";
+    rollouts.deployRelease(compileRelease(1, PLAIN));
+    assertCompleted(rollouts.deployRelease(compileRelease(1, 1, PLAIN, emission)));
+    assertCompleted(rollouts.finalizeTakeover());
+    closeStream(STREAM);
+    assertThat(partition.readRecords(STREAM))
+        .extracting(StreamRecord::getGeneration)
+        .containsOnly(rollouts.getGeneration());
+    assertCompleted(rollouts.rollBack(0));
+
+    assertCompleted(rollouts.deployRelease(compileRelease(1, 1, NEGATED, emission)));
+    assertCompleted(rollouts.deployRelease(compileRelease(1, 1, NEGATED, emission + OTHER_CODE)));
+    assertThat(worker.getBalance(STREAM)).isEqualTo(100);
+    assertRefused(rollouts.finalizeTakeover(), "balance (100 -> -100)");
+  }
+
+  /** An interval of 256 such steps would replay for minutes. */
+  @Test
+  void previousReleaseFollowsAStreamWhoseStepsAreSlow() {
+    String delay =
+        "if (event instanceof Annotate) try { Thread.sleep(600); } catch (InterruptedException e) { throw new IllegalStateException(e); }";
+    ByteString previous = compileRelease(1, PLAIN);
+    rollouts.deployRelease(previous);
+    assertCompleted(rollouts.deployRelease(compileRelease(1, 1, PLAIN, delay)));
+    assertCompleted(rollouts.finalizeTakeover());
+    worker.sendDeposit(STREAM, 1);
+    worker.sendSignal(STREAM, "Annotate", "{'text':''}");
+
+    LoadStreamRequest request =
+        LoadStreamRequest.newBuilder().setStreamId(STREAM).setRelease(previous).build();
+    WorkerTestBase.waitUntil(
+        () -> Futures.await(partition.store.loadStream(request)).getSnapshot().getPosition() == 1);
   }
 
   private JobProgress runMigrationJob() {

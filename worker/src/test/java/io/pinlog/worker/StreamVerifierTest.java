@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.worker.environment.SystemEnvironment;
@@ -20,6 +22,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A system property stands for whatever differs between two processes. */
@@ -78,6 +81,33 @@ class StreamVerifierTest extends WorkerTestBase {
     assertThat(results).isEmpty();
     verifyRecords(verifier, 2, 4);
     assertThat(results).containsExactly("verified 4");
+  }
+
+  /**
+   * The store requires the serving release in each record, even if that cannot replay the stream.
+   */
+  @ParameterizedTest
+  @EnumSource(names = {"TASK_CANCELLED", "CANCELLED", "EFFECT_FINISHED"})
+  void recordWithoutLogicDoesNotSelectTheRelease(RecordKind kind) {
+    ByteString writer = ByteString.copyFromUtf8("writer");
+    boolean completes = kind == RecordKind.EFFECT_FINISHED;
+    StreamRecord.Builder step =
+        StreamRecord.newBuilder().setKind(RecordKind.SIGNAL).setPosition(3).setRelease(writer);
+    if (completes) {
+      step.addDecisionsBuilder().setKind(DecisionKind.COMPLETE_WORKFLOW);
+    }
+    StreamRecord last =
+        StreamRecord.newBuilder()
+            .setKind(kind)
+            .setPosition(4)
+            .setRelease(AccountReleases.ORIGINAL)
+            .build();
+
+    assertThat(StreamVerifier.Change.fromRecords(STREAM, List.of(step.build(), last)))
+        .isEqualTo(new StreamVerifier.Change(STREAM, writer, 3, 4, completes));
+    if (!completes) {
+      assertThat(StreamVerifier.Change.fromRecords(STREAM, List.of(last)).release()).isEmpty();
+    }
   }
 
   @Test

@@ -17,6 +17,7 @@ import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.worker.deploy.job.PartitionJobs;
 import io.pinlog.worker.deploy.plan.DeployPlanner;
 import io.pinlog.worker.deploy.plan.Plan;
+import io.pinlog.worker.deploy.plan.QueryChecks;
 import io.pinlog.worker.deploy.plan.RetirementPlanner;
 import io.pinlog.worker.deploy.plan.RollbackPlanner;
 import io.pinlog.worker.deploy.plan.RolloutJobs;
@@ -103,7 +104,9 @@ final class TestRollouts implements AutoCloseable {
 
   private Rollout runRollout(RolloutRequest.Builder request, Plan plan) {
     request.setApplication("account").setRequestId(UUID.randomUUID().toString());
-    Transition transition = RolloutTransitions.startRollout(state, request.build(), plan, 0);
+    Transition transition =
+        RolloutTransitions.startRollout(
+            state, request.build(), QueryChecks.enableGenerationOrder(plan), 0);
     while (true) {
       state = transition.state();
       if (transition.generation() != null) {

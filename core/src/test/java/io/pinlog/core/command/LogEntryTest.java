@@ -28,7 +28,7 @@ final class LogEntryTest {
         decisions { name: "a" } decisions { name: "b" } pin { logic_version: 5 } task_id: "t"
         completion {} delivery_id {} refused_signal {} reset {} tombstone {} state_sample {}
         previous_state: "s" notice {} trace { span_id: 8 } caller: "c" effect_receipt: 9
-        migration_check {}
+        migration_check {} generation: 10
         """,
             StreamRecord.class);
     assertThat(record.getAllFields().keySet())
@@ -61,6 +61,7 @@ final class LogEntryTest {
                 .clearCaller()
                 .clearEffectReceipt()
                 .clearMigrationCheck()
+                .clearGeneration()
                 .clearTimeMs()
                 .clearCompletion()
                 .clearRefusedSignal()

@@ -23,6 +23,7 @@ import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
 import io.pinlog.engine.Inputs;
 import io.pinlog.engine.StepResult;
+import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.engine.json.JsonValueCodec;
 import io.pinlog.engine.task.TaskRecords;
@@ -327,12 +328,29 @@ public final class ResetPlanner {
     }
   }
 
+  /** A payload that was converted for another logic version may lack fields that this one reads. */
+  private StepResult reapplyInput(StreamRecord record) {
+    WorkflowDefinition definition = instance.getDefinition();
+    boolean isReadable = definition.canReadInput(record);
+    if (!record.hasDeliveredPayload()
+        || (isReadable && storedLogicVersion == target.pin().getLogicVersion())) {
+      return executor.reapplyInput(instance, record);
+    }
+    StepResult result =
+        executor.reapplyInput(instance, record.toBuilder().clearDeliveredPayload().build());
+    // Its converters may have been unbound since. No upcaster may follow a downcaster.
+    return result instanceof StepResult.Refused refused
+            && refused.failure().getCode() == ErrorCode.UNKNOWN_VERSION
+            && isReadable
+            && !definition.upcastsInput(record)
+        ? executor.reapplyInput(instance, record)
+        : result;
+  }
+
   private void reapplyRecord(StreamRecord record) {
     boolean isSignal = Inputs.isRequest(record.getKind());
     if (!completed) {
-      boolean isReadable = instance.getDefinition().canReadInput(record);
-      StreamRecord input = isReadable ? record : record.toBuilder().clearDeliveredPayload().build();
-      StepResult result = executor.reapplyInput(instance, input);
+      StepResult result = reapplyInput(record);
       if (result instanceof StepResult.Accepted accepted) {
         instance = accepted.instance();
         completed = ResetTarget.closesWorkflow(accepted.record());

@@ -32,6 +32,7 @@ import io.pinlog.worker.deploy.plan.EngineSelection;
 import io.pinlog.worker.deploy.plan.Plan;
 import io.pinlog.worker.deploy.plan.PlanChecker;
 import io.pinlog.worker.deploy.plan.ProjectorBindings;
+import io.pinlog.worker.deploy.plan.QueryChecks;
 import io.pinlog.worker.deploy.plan.RetirementPlanner;
 import io.pinlog.worker.deploy.plan.RollbackPlanner;
 import io.pinlog.worker.deploy.plan.RolloutConditions;
@@ -211,6 +212,9 @@ final class RolloutStarter {
       if ((request.hasRollback() || request.hasShadowMismatch())
           && readActiveLevel() >= FeatureLevels.FIFTH_LEVEL) {
         plan = Withdrawals.recordWithdrawals(state, request, generations, plan);
+      }
+      if (QueryChecks.hasTakeover(plan) && readActiveLevel() >= FeatureLevels.FIFTH_LEVEL) {
+        plan = QueryChecks.enableGenerationOrder(plan);
       }
       if (plan.deployment().getBindingTable().getUnboundConvertersCount() > 0
           && readActiveLevel() < FeatureLevels.FIFTH_LEVEL) {

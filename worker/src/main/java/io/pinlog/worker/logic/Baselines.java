@@ -7,19 +7,16 @@ import io.pinlog.api.Deployments;
 import io.pinlog.api.FieldChanges;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
-import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.DeferredFinalization;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.FieldChange;
-import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.QueryCheck;
 import io.pinlog.api.v1.StreamRecord;
-import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.UnverifiedRelease;
 import io.pinlog.api.v1.VersionAssignment;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -39,7 +36,7 @@ public final class Baselines {
   /** The reason of the failure of a comparison that could not be made. */
   public static final String NOT_COMPARED = "NOT_COMPARED";
 
-  public static final Baselines NONE = new Baselines(List.of(), List.of(), List.of());
+  public static final Baselines NONE = fromShadows(List.of());
 
   /**
    * The release that answers for a stream, unless the serving release keeps its result.
@@ -54,7 +51,18 @@ public final class Baselines {
     }
   }
 
+  /**
+   * What decided for a diverged stream in the generation that a rollback has restored.
+   *
+   * @param candidates the releases that were withdrawn then, in order
+   * @param releases the restored shadows, and the release above them
+   */
+  private record RestoredChain(List<ByteString> candidates, List<ByteString> releases) {
+    static final RestoredChain NONE = new RestoredChain(List.of(), List.of());
+  }
+
   private final Iterable<ByteString> candidates;
+  private final Supplier<RestoredChain> restoredChain;
 
   /** Oldest first, each with the check of the takeover that replaced it. */
   private final List<DeferredFinalization> shadows;
@@ -63,21 +71,28 @@ public final class Baselines {
 
   private Baselines(
       Iterable<ByteString> candidates,
+      Supplier<RestoredChain> restoredChain,
       List<DeferredFinalization> shadows,
       List<String> requestedFields) {
     this.candidates = candidates;
+    this.restoredChain = restoredChain;
     this.shadows = shadows;
     this.requestedFields = requestedFields;
   }
 
+  private static Baselines fromShadows(List<ByteString> releases) {
+    return new Baselines(
+        releases,
+        () -> RestoredChain.NONE,
+        releases.stream()
+            .map(release -> DeferredFinalization.newBuilder().setShadowRelease(release).build())
+            .toList(),
+        List.of());
+  }
+
   /** Returns {@link #NONE} if {@code release} is empty. */
   public static Baselines fromRelease(ByteString release) {
-    return release.isEmpty()
-        ? NONE
-        : new Baselines(
-            List.of(release),
-            List.of(DeferredFinalization.newBuilder().setShadowRelease(release).build()),
-            List.of());
+    return release.isEmpty() ? NONE : fromShadows(List.of(release));
   }
 
   /**
@@ -93,19 +108,19 @@ public final class Baselines {
   public static Baselines fromAssignment(
       VersionAssignment assignment, boolean isOpen, Supplier<Stream<StreamRecord>> history) {
     List<ByteString> formerShadows = Deployments.listFormerShadows(assignment);
-    Supplier<Long> stepTimeMs = Suppliers.memoize(() -> findLastStepTimeMs(history.get()));
+    Supplier<LastStep> lastStep = createLastStepReader(history);
     List<Supplier<List<ByteString>>> groups = new ArrayList<>();
     List<DeferredFinalization> shadows = new ArrayList<>();
     if (!isOpen) {
       boolean hasWithdrawn = !formerShadows.containsAll(assignment.getWithdrawnReleasesList());
       for (DeferredFinalization deferred : assignment.getDeferredFinalizationsList()) {
-        long startTimeMs = deferred.getQueryCheck().getStartTimeMs();
         shadows.add(deferred);
         groups.add(() -> List.of(deferred.getShadowRelease()));
         groups.add(
             () ->
-                hasWithdrawn && stepTimeMs.get() < startTimeMs
-                    ? orderWithdrawn(assignment, stepTimeMs).stream()
+                hasWithdrawn && precedesTakeover(lastStep.get(), deferred)
+                    ? orderWithdrawn(assignment, assignment.getWithdrawnReleasesList(), lastStep)
+                        .stream()
                         .filter(release -> !formerShadows.contains(release))
                         .toList()
                     : List.of());
@@ -115,19 +130,48 @@ public final class Baselines {
       // No step that the current shadow fails on can commit.
       shadows.add(Deployments.listPendingFinalizations(assignment).getLast());
       groups.add(() -> List.of(assignment.getShadowRelease()));
-      groups.add(() -> orderWithdrawn(assignment, stepTimeMs));
+      groups.add(() -> orderWithdrawn(assignment, assignment.getWithdrawnReleasesList(), lastStep));
     }
     return shadows.isEmpty()
         ? NONE
         : new Baselines(
             () -> groups.stream().flatMap(group -> group.get().stream()).distinct().iterator(),
+            () -> isOpen ? RestoredChain.NONE : createRestoredChain(assignment, lastStep),
             shadows,
             List.of());
   }
 
+  private static RestoredChain createRestoredChain(
+      VersionAssignment assignment, Supplier<LastStep> lastStep) {
+    List<DeferredFinalization> restored =
+        assignment.getDeferredFinalizationsList().stream()
+            .takeWhile(DeferredFinalization::getRestored)
+            .toList();
+    List<ByteString> formerShadows = Deployments.listFormerShadows(assignment);
+    List<ByteString> withdrawn =
+        restored.stream()
+            .filter(deferred -> precedesTakeover(lastStep.get(), deferred))
+            .limit(1)
+            .flatMap(deferred -> deferred.getQueryCheck().getWithdrawnReleasesList().stream())
+            .filter(assignment.getWithdrawnReleasesList()::contains)
+            .filter(release -> !formerShadows.contains(release))
+            .toList();
+    return new RestoredChain(
+        orderWithdrawn(assignment, withdrawn, lastStep),
+        Stream.concat(
+                Deployments.listShadows(assignment).stream(), Stream.of(assignment.getRelease()))
+            .limit(restored.size() + 1L)
+            .toList());
+  }
+
+  private static boolean precedesTakeover(LastStep step, DeferredFinalization takeover) {
+    QueryCheck check = takeover.getQueryCheck();
+    return step.precedesTakeover(check.getStartGeneration(), check.getStartTimeMs());
+  }
+
   /** Also lets the serving release differ in {@code fields}. */
   public Baselines withRequestedFields(List<String> fields) {
-    return new Baselines(candidates, shadows, fields);
+    return new Baselines(candidates, restoredChain, shadows, fields);
   }
 
   /** Returns every release that may be the first to replay the stream, in order. May block. */
@@ -155,8 +199,45 @@ public final class Baselines {
       int index = listShadows().indexOf(release);
       T state = callUnlessDiverged(streamId, release, index, () -> replay.apply(release));
       if (state != null) {
-        return followSuccessors(streamId, release, index, state, replay, comparison);
+        Baseline<T> restored =
+            index < 0 ? findRestoredBaseline(streamId, release, replay, comparison) : null;
+        return restored != null
+            ? restored
+            : followSuccessors(streamId, release, index, state, replay, comparison);
       }
+    }
+    return null;
+  }
+
+  /**
+   * A restored release gets back a diverged stream whose result it had kept, so it is compared with
+   * what it took over from, and not with {@code latestRelease}, which came after it.
+   */
+  private <T> @Nullable Baseline<T> findRestoredBaseline(
+      String streamId,
+      ByteString latestRelease,
+      Function<ByteString, T> replay,
+      BiFunction<T, T, List<FieldChange>> comparison) {
+    RestoredChain chain = restoredChain.get();
+    for (ByteString release : chain.candidates()) {
+      if (release.equals(latestRelease)) {
+        return null;
+      }
+      T state = callUnlessDiverged(streamId, release, -1, () -> replay.apply(release));
+      if (state == null) {
+        continue;
+      }
+      for (int index = 0; index < chain.releases().size(); index++) {
+        ByteString successor = chain.releases().get(index);
+        List<FieldChange> changes =
+            callUnlessDiverged(
+                streamId, successor, index, () -> comparison.apply(state, replay.apply(successor)));
+        if (changes != null
+            && FieldChanges.listUnaccepted(changes, listNamedFields(-1, index)).isEmpty()) {
+          return followSuccessors(streamId, release, -1, state, replay, comparison);
+        }
+      }
+      return null;
     }
     return null;
   }
@@ -240,36 +321,25 @@ public final class Baselines {
    */
   public static List<ByteString> listWithdrawn(
       VersionAssignment assignment, Supplier<Stream<StreamRecord>> history) {
-    return orderWithdrawn(assignment, Suppliers.memoize(() -> findLastStepTimeMs(history.get())));
+    return orderWithdrawn(
+        assignment, assignment.getWithdrawnReleasesList(), createLastStepReader(history));
   }
 
   private static List<ByteString> orderWithdrawn(
-      VersionAssignment assignment, Supplier<Long> stepTimeMs) {
+      VersionAssignment assignment, List<ByteString> releases, Supplier<LastStep> lastStep) {
     List<ByteString> unverified =
         assignment.getUnverifiedReleasesList().stream()
-            .filter(entry -> stepTimeMs.get() < entry.getStartTimeMs())
+            .filter(
+                entry ->
+                    lastStep
+                        .get()
+                        .precedesTakeover(entry.getStartGeneration(), entry.getStartTimeMs()))
             .map(UnverifiedRelease::getRelease)
             .toList();
-    return assignment.getWithdrawnReleasesList().reversed().stream()
-        .sorted(Comparator.comparing(unverified::contains))
-        .toList();
+    return releases.reversed().stream().sorted(Comparator.comparing(unverified::contains)).toList();
   }
 
-  /** Ignores the records that run no logic, because a diverged stream accepts them too. */
-  private static long findLastStepTimeMs(Stream<StreamRecord> history) {
-    long timeMs = 0;
-    StreamStatus status = StreamStatus.STREAM_OPEN;
-    for (Iterator<StreamRecord> records = history.iterator(); records.hasNext(); ) {
-      StreamRecord record = records.next();
-      RecordKind kind = record.getKind();
-      if (kind == RecordKind.RESET
-          || (status == StreamStatus.STREAM_OPEN
-              && kind != RecordKind.CANCELLED
-              && kind != RecordKind.TASK_CANCELLED)) {
-        timeMs = record.getTimeMs();
-      }
-      status = Tasks.deriveStatus(status, record);
-    }
-    return timeMs;
+  private static Supplier<LastStep> createLastStepReader(Supplier<Stream<StreamRecord>> history) {
+    return Suppliers.memoize(() -> LastStep.fromRecords(history.get().iterator()));
   }
 }

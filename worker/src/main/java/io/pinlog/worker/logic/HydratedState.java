@@ -25,6 +25,7 @@ public final class HydratedState {
   private long snapshotBytes;
   private long replayCost;
   private long stateBytes;
+  private long executionMicros;
 
   /** Starts from a snapshot of {@code snapshotBytes}, or from an empty history. */
   public HydratedState(ByteString release, WorkflowInstance instance, long snapshotBytes) {
@@ -39,6 +40,7 @@ public final class HydratedState {
     copy.snapshotNextPosition = snapshotNextPosition;
     copy.replayCost = replayCost;
     copy.stateBytes = stateBytes;
+    copy.executionMicros = executionMicros;
     return copy;
   }
 
@@ -59,6 +61,12 @@ public final class HydratedState {
     if (next.getMeasuredStateBytes() > 0) {
       stateBytes = next.getMeasuredStateBytes();
     }
+  }
+
+  /** Adds the duration of steps, and returns the total since the state was loaded. */
+  public long addExecutionMicros(long micros) {
+    executionMicros += micros;
+    return executionMicros;
   }
 
   /** Notes that a snapshot of the current instance has been taken. */

@@ -183,7 +183,9 @@ public final class BackgroundReplay {
     return page.getCaughtUp();
   }
 
-  /** Omits the streams whose last record no release wrote, such as those of a running import. */
+  /**
+   * Omits the streams in whose new records no release ran logic, such as those of a running import.
+   */
   private static List<StreamVerifier.Change> listChanges(ReadChangesResponse page) {
     return FirstPage.groupChanges(page).entrySet().stream()
         .map(stream -> StreamVerifier.Change.fromRecords(stream.getKey(), stream.getValue()))

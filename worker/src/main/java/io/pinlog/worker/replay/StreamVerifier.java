@@ -17,6 +17,7 @@ import io.pinlog.client.StoreClient;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.logic.FirstPage;
 import io.pinlog.worker.logic.HistoryReplayer;
+import io.pinlog.worker.logic.LastStep;
 import io.pinlog.worker.logic.LogicRunner;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ReleaseCache;
@@ -47,15 +48,16 @@ public final class StreamVerifier {
       long startPosition,
       long endPosition,
       boolean completes) {
+    /** Ends at the last record that ran logic. Without one, the release is empty. */
     public static Change fromRecords(String streamId, List<StreamRecord> records) {
+      StreamRecord last = LastStep.fromRecords(records.iterator()).record();
       return new Change(
           streamId,
           // A slice would keep the whole page in memory.
-          ByteString.copyFrom(records.getLast().getRelease().toByteArray()),
+          ByteString.copyFrom(last.getRelease().toByteArray()),
           records.getFirst().getPosition(),
-          records.getLast().getPosition() + 1,
-          records.stream()
-              .flatMap(record -> record.getDecisionsList().stream())
+          last.getPosition() + 1,
+          last.getDecisionsList().stream()
               .anyMatch(decision -> decision.getKind() == DecisionKind.COMPLETE_WORKFLOW));
     }
   }

@@ -37,6 +37,9 @@ final class RollbackSnapshots {
   /** A tail of this length takes about 2 ms to replay. */
   private static final long MIN_INTERVAL_RECORD_COUNT = 256;
 
+  /** The execution time after which an interval ends, whatever its length. */
+  private static final long MAX_INTERVAL_MICROS = 500_000;
+
   private static final int BATCH_STREAM_COUNT = 16;
   private static final int MAX_QUEUED_STREAM_COUNT = 16_384;
 
@@ -77,6 +80,21 @@ final class RollbackSnapshots {
             MIN_INTERVAL_RECORD_COUNT,
             2 * Long.highestOneBit(snapshotBytes / HydratedState.RECORD_COST));
     return nextPosition % interval < recordCount;
+  }
+
+  /**
+   * Returns whether steps that took {@code micros} end an interval by their execution time.
+   *
+   * @param totalMicros includes {@code micros}. It restarts when the state is loaded, so within the
+   *     first interval the earlier steps are taken to have been as slow as these.
+   */
+  static boolean endsTimeInterval(
+      long nextPosition, int recordCount, long micros, long totalMicros) {
+    if (totalMicros >= MAX_INTERVAL_MICROS || micros == 0) {
+      return totalMicros % MAX_INTERVAL_MICROS < micros;
+    }
+    long interval = Long.highestOneBit(MAX_INTERVAL_MICROS * recordCount / micros);
+    return nextPosition % Math.max(1, interval) < recordCount;
   }
 
   /** Returns false after a failure, so that a bulk migration waits for at most a few timeouts. */
@@ -165,10 +183,16 @@ final class RollbackSnapshots {
                 .toList(),
             (_, page, runner) -> replayer.startRehydration(page, release, runner))) {
       HydratedState state = replay.replayToHead();
+      // A tail of few bytes may have been queued for its execution time.
+      long addedCost =
+          state.getTailRecordCount() == 0
+              ? 0
+              : Math.max(HydratedState.MIN_SNAPSHOT_COST, state.getSnapshotBytes());
       watchdog
           .runCalls(
               runner ->
-                  Optional.ofNullable(snapshots.createIfDue(state, state.getInstance(), 0, runner)))
+                  Optional.ofNullable(
+                      snapshots.createIfDue(state, state.getInstance(), addedCost, runner)))
           .ifPresent(snapshot -> writes.add(snapshots.startWrite(state, snapshot)));
     }
     writes.forEach(Futures::await);

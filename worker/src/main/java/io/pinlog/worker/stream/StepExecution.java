@@ -261,10 +261,6 @@ final class StepExecution {
     if (standby != null && session.hasRecords()) {
       advanceStandby(standby);
     }
-    if (RollbackSnapshots.endsInterval(
-        instance.getNextPosition(), records.size(), servingState.getSnapshotBytes())) {
-      queuePreviousRelease();
-    }
     session.writer.startAppend(records, headSnapshots, answers, instance);
   }
 
@@ -275,6 +271,14 @@ final class StepExecution {
       return false;
     }
     LogicLog.writeMessages(session.streamId, logMessages);
+    long totalMicros = servingState.addExecutionMicros(servingMicros);
+    long nextPosition = instance.getNextPosition();
+    if (RollbackSnapshots.endsInterval(
+            nextPosition, records.size(), servingState.getSnapshotBytes())
+        || RollbackSnapshots.endsTimeInterval(
+            nextPosition, records.size(), servingMicros, totalMicros)) {
+      queuePreviousRelease();
+    }
     if (wasOpen && instance.hasDueLinks()) {
       session.reportDueLinks();
     }

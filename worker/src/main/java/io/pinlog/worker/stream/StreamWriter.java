@@ -3,20 +3,24 @@ package io.pinlog.worker.stream;
 import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.Traces;
 import io.pinlog.api.v1.AppendRequest;
+import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Parking;
 import io.pinlog.api.v1.RecordAttemptsRequest;
 import io.pinlog.api.v1.SetParkingRequest;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.Futures;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.link.StoreLink;
 import io.pinlog.worker.logic.HydratedState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -52,6 +56,23 @@ final class StreamWriter {
     return finishAppend(List::of);
   }
 
+  /** Lets {@code Baselines} order the append and a takeover without a clock. */
+  private List<StreamRecord> addGeneration(List<StreamRecord> records) {
+    StreamRecord first = records.getFirst();
+    Deployment deployment = session.getDeployment();
+    VersionAssignment assignment =
+        first.hasPin()
+            ? Deployments.findAssignment(
+                deployment, session.streamType, first.getPin().getLogicVersion())
+            : session.findAssignment();
+    if (assignment == null || !assignment.getStoresGeneration()) {
+      return records;
+    }
+    List<StreamRecord> result = new ArrayList<>(records);
+    result.set(0, first.toBuilder().setGeneration(deployment.getGeneration()).build());
+    return result;
+  }
+
   /** Sends an append without waiting. The operation's next action must be {@link #finishAppend}. */
   void startAppend(
       List<StreamRecord> steps,
@@ -60,7 +81,7 @@ final class StreamWriter {
       @Nullable WorkflowInstance nextInstance) {
     List<StreamRecord> records =
         session.hasFourthLevel()
-            ? steps
+            ? addGeneration(steps)
             : steps.stream().map(Traces::removeFourthLevelFields).toList();
     StreamHead nextHead = session.stream.computeNextHead(records);
     StoreLink.GuardedResponse responses =

@@ -378,6 +378,7 @@ final class DeploymentEditor {
         .setRelease(release.getRelease())
         .addAllWithdrawnReleases(replaced.getWithdrawnReleasesList())
         .addAllUnverifiedReleases(replaced.getUnverifiedReleasesList())
+        .setStoresGeneration(replaced.getStoresGeneration())
         .addAllWithdrawnWriters(replaced.getWithdrawnWritersList())
         .addAllDeferredFinalizations(replaced.getDeferredFinalizationsList());
   }

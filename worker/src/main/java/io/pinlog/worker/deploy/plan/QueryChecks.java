@@ -18,18 +18,52 @@ import io.pinlog.worker.deploy.plan.DeploymentEditor.VersionKey;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Plans the comparison of query results, from a takeover's preparation until its finalization. */
-final class QueryChecks {
+public final class QueryChecks {
   private QueryChecks() {}
+
+  public static boolean hasTakeover(Plan plan) {
+    return !listTakeovers(plan.changes()).isEmpty();
+  }
+
+  /** From feature level 5, generations order the steps and the takeovers of {@code plan}. */
+  public static Plan enableGenerationOrder(Plan plan) {
+    return new Plan(
+        editTakeovers(plan, assignment -> assignment.setStoresGeneration(true)),
+        plan.parentGeneration(),
+        plan.changes(),
+        plan.notes());
+  }
 
   /**
    * Returns the planned deployment with the fields that {@code request} lets its takeover change.
    */
   static Deployment addChecks(Plan plan, RolloutRequest request, long nowMs) {
+    if (request.getDeploy().getSkipShadow()) {
+      return plan.deployment();
+    }
+    return editTakeovers(
+        plan,
+        assignment -> {
+          QueryCheck.Builder check =
+              QueryCheck.newBuilder()
+                  .addAllAcceptedFields(request.getAcceptedFieldsList())
+                  .setStartTimeMs(nowMs);
+          if (assignment.getStoresGeneration()) {
+            check
+                .setStartGeneration(plan.deployment().getGeneration())
+                .addAllWithdrawnReleases(assignment.getWithdrawnReleasesList());
+          }
+          assignment.setQueryCheck(check);
+        });
+  }
+
+  private static Deployment editTakeovers(Plan plan, Consumer<VersionAssignment.Builder> edit) {
     Set<VersionKey> takeovers = listTakeovers(plan.changes());
-    if (takeovers.isEmpty() || request.getDeploy().getSkipShadow()) {
+    if (takeovers.isEmpty()) {
       return plan.deployment();
     }
     Deployment.Builder deployment = plan.deployment().toBuilder();
@@ -38,10 +72,7 @@ final class QueryChecks {
           Iterables.concat(type.getVersionsBuilderList(), type.getSuspendedVersionsBuilderList())) {
         if (takeovers.contains(
             new VersionKey(type.getStreamType(), assignment.getLogicVersion()))) {
-          assignment.setQueryCheck(
-              QueryCheck.newBuilder()
-                  .addAllAcceptedFields(request.getAcceptedFieldsList())
-                  .setStartTimeMs(nowMs));
+          edit.accept(assignment);
         }
       }
     }

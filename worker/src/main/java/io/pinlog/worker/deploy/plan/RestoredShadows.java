@@ -63,10 +63,8 @@ final class RestoredShadows {
       VersionAssignment current,
       List<DeferredFinalization> formerShadows,
       Set<ByteString> withdrawn) {
-    Map<ByteString, Long> startTimesMs = new HashMap<>();
-    current
-        .getUnverifiedReleasesList()
-        .forEach(entry -> startTimesMs.put(entry.getRelease(), entry.getStartTimeMs()));
+    Map<ByteString, UnverifiedRelease> entries = new HashMap<>();
+    current.getUnverifiedReleasesList().forEach(entry -> entries.put(entry.getRelease(), entry));
     List<DeferredFinalization> replaced =
         new ArrayList<>(Deployments.listPendingFinalizations(current));
     // A current shadow is withdrawn in place of the release under it.
@@ -75,21 +73,23 @@ final class RestoredShadows {
           DeferredFinalization.newBuilder().setShadowRelease(current.getRelease()).build());
     }
     for (List<DeferredFinalization> chain : List.of(formerShadows, replaced)) {
-      // Each entry has the time of the next one's takeover, and the first is verified.
+      // Each entry has the check of the next one's takeover, and the first is verified.
       for (int index = chain.size() - 1; index >= 0; index--) {
-        startTimesMs.put(
-            chain.get(index).getShadowRelease(),
-            index == 0 ? 0 : chain.get(index - 1).getQueryCheck().getStartTimeMs());
+        ByteString release = chain.get(index).getShadowRelease();
+        QueryCheck check =
+            index == 0 ? QueryCheck.getDefaultInstance() : chain.get(index - 1).getQueryCheck();
+        entries.put(
+            release,
+            UnverifiedRelease.newBuilder()
+                .setRelease(release)
+                .setStartTimeMs(check.getStartTimeMs())
+                .setStartGeneration(check.getStartGeneration())
+                .build());
       }
     }
     return withdrawn.stream()
-        .map(
-            release ->
-                UnverifiedRelease.newBuilder()
-                    .setRelease(release)
-                    .setStartTimeMs(startTimesMs.getOrDefault(release, 0L))
-                    .build())
-        .filter(entry -> entry.getStartTimeMs() > 0)
+        .map(release -> entries.getOrDefault(release, UnverifiedRelease.getDefaultInstance()))
+        .filter(entry -> entry.getStartTimeMs() > 0 || entry.getStartGeneration() > 0)
         .toList();
   }
 
@@ -127,6 +127,12 @@ final class RestoredShadows {
                       .build())
               : List.of();
         }
+      }
+      if (isTakeover(request)
+          && generation.getPreviousReleasesList().stream()
+              .anyMatch(previous -> !previous.getRelease().isEmpty())) {
+        // The takeover of another version has finalized this one.
+        break;
       }
     }
     return List.of();

@@ -139,10 +139,10 @@ final class RollbackBinder {
             && servesRunningVersion(cell, entry.release());
     if (earlier != null && !staysInUse) {
       restoreCell(cell, earlier, park);
-    } else if (cell.isPending()
-        || (!park && isIgnoredByTarget(cell))
-        || (earlier == null
-            && UnboundConverters.joinsDistinctEvents(planned, cell.key(), entry.release(), code))) {
+    } else if (earlier == null
+        && UnboundConverters.joinsDistinctEvents(planned, cell.key(), entry.release(), code)) {
+      table.setEntry(cell, null);
+    } else if (cell.isPending() || (!park && isIgnoredByTarget(cell))) {
       table.setEntry(cell, null);
     } else {
       boolean isSuspended = park || entry.state() == BindingState.BINDING_SUSPENDED;

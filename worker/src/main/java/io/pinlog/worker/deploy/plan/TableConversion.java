@@ -3,6 +3,7 @@ package io.pinlog.worker.deploy.plan;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.BindingKeys;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.BindingKey;
 import io.pinlog.api.v1.BindingKind;
@@ -29,9 +30,6 @@ import java.util.stream.Stream;
 
 /** Converts a generation from below feature level 4 to a table that selects the same code. */
 final class TableConversion {
-  /** Each of them costs the analysis of a JAR. */
-  private static final int RECALLED_DEPLOY_COUNT = 8;
-
   private final ApplicationState state;
   private final List<GenerationRecord> generations;
   private final Set<ByteString> retainedReleases;
@@ -71,7 +69,10 @@ final class TableConversion {
     return convertDeployment(restoreAssignments(recorded));
   }
 
-  /** Records the last deploys, so that a branch from before the upgrade is recognized as stale. */
+  /**
+   * Records the deploys in effect, so that a branch from before the upgrade is recognized as stale.
+   * Each costs the analysis of a JAR.
+   */
   void recallDeploys(CodeHistories histories) {
     List<ByteString> releases =
         listDeploys(state.getDeployment().getGeneration())
@@ -81,7 +82,7 @@ final class TableConversion {
                         ? deploy.getRequest().getDeploy().getRelease()
                         : deploy.getDeployment().getCurrentRelease())
             .filter(retainedReleases::contains)
-            .limit(RECALLED_DEPLOY_COUNT)
+            .filter(this::hasManifest)
             .toList();
     Map<BindingKey, ByteString> lastReleases = new HashMap<>();
     for (ByteString release : releases.reversed()) {
@@ -94,6 +95,19 @@ final class TableConversion {
           histories.recordReplacement(replaced, release, key);
         }
       }
+    }
+  }
+
+  /** An old JAR that this build refuses must not block the conversion. */
+  private boolean hasManifest(ByteString release) {
+    try {
+      code.getManifest(release);
+      return true;
+    } catch (PinlogException e) {
+      if (e.isRetryable()) {
+        throw e;
+      }
+      return false;
     }
   }
 

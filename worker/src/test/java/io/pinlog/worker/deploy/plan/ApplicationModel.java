@@ -4,6 +4,7 @@ import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Failures;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.Deployment;
@@ -54,6 +55,7 @@ final class ApplicationModel implements SchemaCheck.Environment {
   final List<LogicManifest> foreignLogic = new ArrayList<>();
   final List<Deployment> foreignDeployments = new ArrayList<>();
   int openCountPerVersion = 1;
+  int featureLevel = FeatureLevels.FIFTH_LEVEL;
   long timeMs;
   private int requestCount;
 
@@ -250,7 +252,11 @@ final class ApplicationModel implements SchemaCheck.Environment {
             this,
             release -> analyzedManifests.getOrDefault(release, getManifest(release)));
     Plan recorded =
-        Withdrawals.recordWithdrawals(state, request.build(), () -> generations, checked.plan());
+        featureLevel < FeatureLevels.FIFTH_LEVEL
+            ? checked.plan()
+            : QueryChecks.enableGenerationOrder(
+                Withdrawals.recordWithdrawals(
+                    state, request.build(), () -> generations, checked.plan()));
     applyTransition(
         RolloutTransitions.startRollout(checked.state(), request.build(), recorded, timeMs));
     return this;

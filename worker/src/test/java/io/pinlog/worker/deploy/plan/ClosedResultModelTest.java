@@ -1,11 +1,11 @@
 package io.pinlog.worker.deploy.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.FieldChanges;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.DeferredFinalization;
@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Runs the planners with releases that differ in their decisions and their results, and follows the
@@ -39,7 +39,8 @@ class ClosedResultModelTest {
   /** It rolls back to a finalized generation of a release that is a former shadow again. */
   private static final int RARE_SEED = 53_489;
 
-  private static final int KNOWN_ISSUE_SEED = 28_372;
+  /** It restores a release that had reproduced a diverged stream, and that lacks a later field. */
+  private static final int RESTORED_CHAIN_SEED = 28_372;
 
   private static final int STEP_COUNT = 14;
 
@@ -48,27 +49,27 @@ class ClosedResultModelTest {
   /** What a release does with the only input. A closed history is a decision. */
   private record Behavior(int decision, Map<String, Integer> result) {}
 
-  /** With {@code changesFields}, releases also add and remove a field, and takeovers name some. */
+  /**
+   * With {@code changesFields}, releases also add and remove a field, and takeovers name some. At
+   * feature level 5, the clock jumps in both directions.
+   */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void onlyARollbackChangesAResultAndItRestoresThatOfItsTarget(boolean changesFields) {
+  @CsvSource({"4, false", "4, true", "5, false", "5, true"})
+  void onlyARollbackChangesAResultAndItRestoresThatOfItsTarget(
+      int featureLevel, boolean changesFields) {
     for (int seed :
         IntStream.concat(IntStream.range(0, SEED_COUNT), IntStream.of(RARE_SEED)).toArray()) {
-      runSeed(seed, changesFields);
+      runSeed(seed, featureLevel, changesFields);
     }
   }
 
-  /** Expects the open bug in journal/result-invariants.md, so it fails once that seed passes. */
   @Test
-  void knownIssueRollbackKeepsTheCurrentResultOfADivergedStream() {
-    assertThatThrownBy(() -> runSeed(KNOWN_ISSUE_SEED, /* changesFields= */ true))
-        .hasMessageFindingMatch("rollback --to \\d+]$")
-        .cause()
-        .hasMessageContaining("could not find the following");
+  void rollbackRestoresTheResultOfADivergedStreamThatItsTargetReproduced() {
+    runSeed(RESTORED_CHAIN_SEED, FeatureLevels.FIFTH_LEVEL, /* changesFields= */ true);
   }
 
-  private static void runSeed(int seed, boolean changesFields) {
-    Simulation simulation = new Simulation(seed, changesFields);
+  private static void runSeed(int seed, int featureLevel, boolean changesFields) {
+    Simulation simulation = new Simulation(seed, featureLevel, changesFields);
     try {
       for (int stepIndex = 0; stepIndex < STEP_COUNT; stepIndex++) {
         simulation.runStep();
@@ -80,6 +81,7 @@ class ClosedResultModelTest {
 
   private static final class Simulation {
     private final Random random;
+    private final Random clock;
     private final boolean changesFields;
     private final ApplicationModel model = new ApplicationModel();
     private final Map<ByteString, Behavior> behaviors = new HashMap<>();
@@ -92,14 +94,19 @@ class ClosedResultModelTest {
 
     private Map<Integer, Map<String, Integer>> results = new HashMap<>();
 
-    Simulation(long seed, boolean changesFields) {
+    Simulation(long seed, int featureLevel, boolean changesFields) {
+      model.featureLevel = featureLevel;
+      clock = new Random(~seed);
       this.changesFields = changesFields;
       random = new Random(seed);
       model.startDeploy(createRelease()).completeJobs();
     }
 
     void runStep() {
-      model.timeMs++;
+      model.timeMs =
+          model.featureLevel < FeatureLevels.FIFTH_LEVEL
+              ? model.timeMs + 1
+              : 1 + clock.nextInt(1_000);
       long generation = model.state.getDeployment().getGeneration();
       resultsByGeneration.put(generation, Map.copyOf(Maps.filterKeys(results, this::isCurrent)));
       Map<Integer, Map<String, Integer>> expected = new HashMap<>(results);
@@ -183,7 +190,15 @@ class ClosedResultModelTest {
       ByteString shadow = assignment.getShadowRelease();
       if (!results.containsKey(decision) && (shadow.isEmpty() || canReplay(shadow, decision))) {
         trace.add("close " + decision);
-        steps.put(decision, StreamRecord.newBuilder().setTimeMs(model.timeMs).build());
+        steps.put(
+            decision,
+            StreamRecord.newBuilder()
+                .setTimeMs(model.timeMs)
+                .setGeneration(
+                    assignment.getStoresGeneration()
+                        ? model.state.getDeployment().getGeneration()
+                        : 0)
+                .build());
         results.put(
             decision,
             changesFields

@@ -22,6 +22,7 @@ import io.pinlog.api.v1.VersionChange;
 import io.pinlog.api.v1.VersionChangeKind;
 import io.pinlog.api.v1.VersionRelease;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -136,6 +137,29 @@ class RolloutPlanningTest {
     assertThat(model.formatDeployment()).startsWith("1=B ");
     assertThat(Deployments.listShadows(model.getStreamType().getVersions(0)))
         .containsExactly(releaseA.getRelease());
+  }
+
+  @Test
+  void rollbackRestoresNoShadowThatAThirdLevelTakeoverOfAnotherTypeFinalized() {
+    CommandRunner runner = new CommandRunner();
+    for (String command :
+        List.of(
+            "jar A v1 shipment:v1",
+            "jar B v1 logic=b",
+            "jar C shipment:v1 logic=c",
+            "deploy A",
+            "deploy B --takeover",
+            "deploy C --takeover",
+            "rollback --to 1",
+            "strip-tables",
+            "upgrade",
+            "rollback --to 3")) {
+      runner.runCommand(command);
+    }
+
+    assertThat(runner.getDeployment().getStreamTypesList())
+        .extracting(type -> Deployments.listShadows(type.getVersions(0)))
+        .containsExactly(List.of(), List.of(JarSpecs.getReleaseId("A")));
   }
 
   @Test
