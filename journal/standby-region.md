@@ -35,7 +35,17 @@ Now the fence is an object of its own. A promotion creates it and then lists the
 That left the primary free to add cuts after the fence, and gave a planned switch for nothing: the shipper fences the partitions, and its next cut has every acknowledged write.
 The leaders look for the fence too, because a region that returns may do so without its shipper.
 
-A lease would bound what a cut-off primary acknowledges, but would make the store's availability the primary's. Holding each effect until its cut is shipped would prevent every new key, but would add the lag to each effect. Neither is built.
+No design bounds what a cut-off primary acknowledges, if no write waits for the other region and a promotion does not wait for the primary.
+Take two runs in which the primary receives nothing from the location or the standby after time T. In the first, the link or the store is down. In the second, the standby is promoted as well.
+The primary's inputs are equal, so it acts alike in both. If it stops in the second, it stops in the first, where its own region is healthy and nothing has replaced it. The standby likewise cannot tell that primary from a destroyed one, which it must replace.
+
+| Attempt, on paper | Result |
+|---|---|
+| A lease that leaders renew by reading the location, and that the promotion waits out | Bounds the lost writes by the lease, but does not prevent them. An outage of the standby's region then stops the only serving cluster, and a paused leader needs bounded clock drift |
+| A lease with a witness in a third region | Survives the loss of one region, but needs that region, and still stops a primary that is cut off from both |
+| Clients that have seen the promoted cluster carry its fence to the old one | Fences nothing for the clients that are cut off with the primary, which are those that lose writes |
+
+Holding each effect until its cut is shipped would prevent every new key, but would add the lag to each effect. It is not built.
 
 ## Measurements
 
@@ -67,6 +77,5 @@ The finds share a cause: only the partitions were followed and fenced, not the m
 - Each node of a standby lists `cuts/` four times a second, which S3 bills. The shipper makes about five requests for each partition and cut, and it deletes in its own loop.
 - After a split, the standby loads both halves from the start, instead of linking the parent's runs.
 - A full copy of a large state stops the cuts until it ends. So only states of up to 32 MiB are copied again to drop their outdated changes.
-- A follower does not compare its records with the heads, as a restore does, and its store is not scrubbed before the promotion.
 - Nothing tells the primary's leaders to stop watching a location.
 - No run has had a network partition between the primary and the store, or a real S3.

@@ -55,6 +55,14 @@ public final class Protocol {
   /** Replaces {@link #STANDBY_KEY}. The value is a {@code Promotion}. */
   public static final String PROMOTION_KEY = "restore/promotion";
 
+  /**
+   * Exists in the standby of a restored cluster, which refuses the tokens that its primary does.
+   */
+  public static final String LISTED_TOKENS_ONLY_KEY = "token/listed-only";
+
+  /** Followed by the key of a token's record in the primary of such a standby. */
+  public static final String PRIMARY_TOKEN_KEY_PREFIX = "token/primary/";
+
   /** The backup ID of a standby's partitions, until a promotion has chosen a cut. */
   public static final String STANDBY_BACKUP_ID = "standby";
 

@@ -57,7 +57,11 @@ record MetadataCopy(List<MetadataEntry> entries) {
                 ? previous.getMetadataFile()
                 : location.writeContent("", content, ".metadata"))
         .clearTokenEntries()
-        .addAllTokenEntries(entries.stream().filter(ClusterReader::isTokenEntry).toList());
+        .addAllTokenEntries(
+            entries.stream()
+                .filter(ClusterReader::isTokenEntry)
+                .filter(entry -> !StandbyTokens.isStandbyKey(entry.getKey()))
+                .toList());
   }
 
   /** Older releases would fail on a token in the metadata file. */

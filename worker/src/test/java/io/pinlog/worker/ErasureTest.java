@@ -446,6 +446,39 @@ class ErasureTest extends WorkerTestBase {
             });
   }
 
+  @Test
+  void holdThatStartsDuringAnUploadDelaysItsDeletion(
+      @TempDir(deletionStrategy = TempDirDeletionStrategy.IgnoreFailures.class) Path directory) {
+    new Archive(directory.toUri().toString(), CLUSTER_ID, Map.of()).createMarker();
+    worker.sendDeposit(STREAM, 1);
+    worker.sendSignal(STREAM, "Close", "{}");
+    Response.Builder clusterMap = Response.newBuilder();
+    clusterMap.getClusterBuilder().getClusterMapBuilder().setClusterId(CLUSTER_ID);
+    CompletableFuture<Long> holdNanos = new CompletableFuture<>();
+    CompletableFuture<Long> deletionNanos = new CompletableFuture<>();
+    Request.Builder hold = Request.newBuilder().setSlot(0);
+    hold.getRetentionBuilder().getHoldDeletionsBuilder().setHoldId("backup").setDurationMs(1000);
+    worker.network =
+        request -> {
+          if (request.hasCluster()) {
+            return CompletableFuture.completedFuture(clusterMap.build());
+          } else if (request.getStoreCommand().getRetention().hasDeleteStreams()) {
+            deletionNanos.complete(System.nanoTime());
+          } else if (Thread.currentThread().getName().startsWith("archiver")
+              && holdNanos.complete(System.nanoTime())) {
+            retention.handleRequest(hold.build());
+          }
+          return partition.execute(request);
+        };
+    setPolicy(1000, directory.toUri().toString());
+    startJobs(Slots.ALL);
+    waitUntil(deletionNanos::isDone);
+
+    assertThat(holdNanos).isDone();
+    assertThat(Duration.ofNanos(await(deletionNanos) - await(holdNanos)))
+        .isGreaterThanOrEqualTo(Duration.ofSeconds(1));
+  }
+
   private void setPolicy(long closedAfterMs, String archiveUrl) {
     Request.Builder request = Request.newBuilder().setSlot(0);
     request

@@ -7,6 +7,7 @@ import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RetentionPolicies;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.InspectionPage;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StoredRetention;
 import io.pinlog.api.v1.StreamChange;
@@ -35,6 +36,7 @@ import java.util.function.ToLongFunction;
  */
 final class DeletionNotices {
   private static final int MAX_TRIMMED_COUNT = 512;
+  private static final int MAX_SEARCHED_COUNT = 4096;
 
   private DeletionNotices() {}
 
@@ -96,6 +98,37 @@ final class DeletionNotices {
         RetentionTables.createKey(streamType, firstIndex, ""),
         lastIndex,
         maxCount);
+  }
+
+  /** Searches backwards in windows of doubling size, because a table is scanned only forwards. */
+  static InspectionPage listLastArchived(HistoryReader reader, String streamType) {
+    InspectionPage.Builder page = InspectionPage.newBuilder();
+    long highIndex = RetentionTables.getType(reader, streamType).getLastDeletionIndex();
+    int remainingCount = MAX_SEARCHED_COUNT;
+    for (long size = 1;
+        highIndex > 0 && remainingCount > 0 && page.getStreamsCount() == 0;
+        size *= 2) {
+      long lowIndex = Math.max(0, highIndex - size);
+      List<StreamChange> notices =
+          listNotices(
+              reader,
+              streamType,
+              RetentionTables.createKey(streamType, lowIndex + 1, ""),
+              highIndex,
+              remainingCount);
+      for (StreamChange notice : notices) {
+        Tombstone tombstone = notice.getRecord().getTombstone();
+        if (tombstone.getArchiveNumber() > 0) {
+          page.addStreamsBuilder()
+              .setTombstone(tombstone)
+              .getHeadBuilder()
+              .setStreamId(notice.getStreamId());
+        }
+      }
+      remainingCount -= notices.size();
+      highIndex = lowIndex;
+    }
+    return page.build();
   }
 
   static void trimNotices(HistoryTransaction transaction, TrimNoticesCommand command) {

@@ -2,6 +2,7 @@ package io.pinlog.core.partition;
 
 import static io.pinlog.core.partition.Refusals.createRefusal;
 
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.BackupResponse;
@@ -13,6 +14,7 @@ import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.RestoreBatch;
 import io.pinlog.api.v1.RestoreCommand;
 import io.pinlog.api.v1.StoredCatalog;
+import io.pinlog.api.v1.StoredConsumerGroup;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
@@ -51,6 +53,28 @@ final class Restore {
   static Response applyCommand(CommandContext context, RestoreCommand command) {
     StoredCatalog stored = context.getCatalog().getStored();
     StreamIds.validateName("backup ID", command.getBackupId());
+    if (context.featureLevel < FeatureLevels.FIFTH_LEVEL) {
+      // An older build parses it as a command without an operation.
+      command = command.hasPrepare() ? command.toBuilder().clearOperation().build() : command;
+    } else if ((command.hasBegin() || command.hasFollow()) && stored.getRevision() == 0) {
+      checkNoGroups(context);
+    }
+    return applyOperation(context, command, stored);
+  }
+
+  /** A group needs no catalog entry, and the adoption would replace it. */
+  private static void checkNoGroups(CommandContext context) {
+    List<StoredConsumerGroup> groups = GroupCheckpoints.listGroups(context.transaction);
+    if (!groups.isEmpty()) {
+      throw createRefusal(
+          ErrorCode.CONFLICT,
+          "Expected an empty partition, found the consumer group %s",
+          groups.getFirst().getGroup().getName());
+    }
+  }
+
+  private static Response applyOperation(
+      CommandContext context, RestoreCommand command, StoredCatalog stored) {
     if (command.hasFollow() || command.hasPromote()) {
       PassivePartitions.applyStandbyCommand(context, command);
     } else if (command.hasBegin() && stored.getRevision() == 0) {
@@ -66,6 +90,9 @@ final class Restore {
       switch (command.getOperationCase()) {
         case BEGIN -> {}
         case LOAD -> loadBatch(context, command.getLoad());
+        case PREPARE ->
+            context.updateCatalog(
+                catalog -> catalog.setPreparedActivation(command.getPrepare().toByteString()));
         case ACTIVATE -> activatePartition(context, command.getActivate());
         default ->
             throw createRefusal(

@@ -59,6 +59,9 @@ final class RetentionCommands {
       case LIST_CLOSED_STREAMS ->
           response.setInspections(
               new ClosedStreams(view, catalog, slots).listStreams(query.getListClosedStreams()));
+      case LIST_LAST_ARCHIVED ->
+          response.setInspections(
+              DeletionNotices.listLastArchived(view, query.getListLastArchived()));
       case OPERATION_NOT_SET ->
           throw createRefusal(
               ErrorCode.INVALID_ARGUMENT, "Expected a known retention query, found none");

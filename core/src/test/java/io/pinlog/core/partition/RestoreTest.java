@@ -6,9 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Iterables;
 import io.pinlog.api.Deliveries;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.BackupQuery;
 import io.pinlog.api.v1.BackupResponse;
+import io.pinlog.api.v1.ConsumerGroupCommand;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
@@ -18,6 +20,7 @@ import io.pinlog.api.v1.KeyValue;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RestoreBatch;
 import io.pinlog.api.v1.RestoreCommand;
+import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamRecord;
@@ -38,6 +41,35 @@ class RestoreTest extends PartitionFixture {
     acquireEventType();
     assertRefused(ErrorCode.CONFLICT, BEGIN);
     assertRefused(ErrorCode.CONFLICT, createLoad(0));
+  }
+
+  @Test
+  void refusesAPartitionWithAConsumerGroup() {
+    ConsumerGroupCommand.Builder command =
+        ConsumerGroupCommand.newBuilder().setCreate(Empty.getDefaultInstance());
+    command.getGroupBuilder().setName("billing").setAckTimeoutMs(30_000);
+    applySuccessfully(createRequest(StoreCommand.newBuilder().setConsumerGroup(command)));
+
+    assertThat(assertRefused(ErrorCode.CONFLICT, BEGIN)).contains("billing");
+    assertRefused(
+        ErrorCode.CONFLICT, createRestore(RestoreCommand.newBuilder().setFollow("s3://dr")));
+  }
+
+  @Test
+  void storesAPreparedActivationOnlyFromTheFifthLevel() {
+    BackupResponse activation = BackupResponse.newBuilder().setLogIndex(7).build();
+    Request prepare = createRestore(RestoreCommand.newBuilder().setPrepare(activation));
+    featureLevel = FeatureLevels.FOURTH_LEVEL;
+    applySuccessfully(BEGIN);
+    assertThat(assertRefused(ErrorCode.INVALID_ARGUMENT, prepare)).contains("OPERATION_NOT_SET");
+
+    featureLevel = FeatureLevels.FIFTH_LEVEL;
+    applySuccessfully(prepare);
+    assertThat(machine.getCatalog().getPreparedActivation()).isEqualTo(activation.toByteString());
+    assertRefused(ErrorCode.UNAVAILABLE, createInstallation(1, RELEASE_A));
+    applySuccessfully(createRestore(RestoreCommand.newBuilder().setActivate(activation)));
+    applySuccessfully(prepare);
+    assertThat(machine.getCatalog().getPreparedActivation()).isEmpty();
   }
 
   @Test

@@ -1,16 +1,20 @@
 package io.pinlog.server.backup;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.pinlog.api.BackupPieces;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.BackupFile;
 import io.pinlog.api.v1.BackupManifest;
 import io.pinlog.api.v1.BackupPiece;
+import io.pinlog.api.v1.LayerKind;
 import io.pinlog.api.v1.PartitionBackup;
 import io.pinlog.api.v1.PartitionIndex;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StandbyReport;
 import io.pinlog.backup.StandbyLocation;
 import io.pinlog.core.history.HistoryStore;
+import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.storage.runs.LayerFollower;
 import io.pinlog.storage.runs.RunEnvironment;
@@ -18,12 +22,15 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -35,14 +42,29 @@ import org.slf4j.LoggerFactory;
 final class FollowedStore {
   private static final Logger LOG = LoggerFactory.getLogger(FollowedStore.class);
 
-  /** {@code isPromoted} selects all of {@code cut}, instead of its chain. */
+  /** A scrub keeps the runs of one view for each part. */
+  private static final int SCRUB_PART_COUNT = 16;
+
+  private static final Duration LOCK_POLL_INTERVAL = Duration.ofMillis(20);
+
+  /**
+   * @param isPromoted selects all of {@code cut}, instead of its chain
+   * @param scrubDeadlineNanos ends the scrub of a promoted cut
+   */
   record Target(
-      StandbyLocation location, BackupManifest cut, SlotRange slots, boolean isPromoted) {}
+      StandbyLocation location,
+      BackupManifest cut,
+      SlotRange slots,
+      boolean isPromoted,
+      long scrubDeadlineNanos) {}
 
   private final Path path;
   private final RunEnvironment stores;
 
-  /** Covers the files and the next two fields. */
+  /** Held while a background scrub has a view. It is acquired after {@link #lock}. */
+  private final ReentrantLock scrubLock = new ReentrantLock();
+
+  /** Covers the files and the next three fields. */
   private final ReentrantLock lock = new ReentrantLock();
 
   private @Nullable HistoryStore store;
@@ -50,10 +72,18 @@ final class FollowedStore {
   /** That of the last loaded cut, whose chain a later cut may share. */
   private BackupFile loadedIndexFile = BackupFile.getDefaultInstance();
 
+  /** Whether the store has exactly the records that its heads count, if it is intact. */
+  private boolean matchesHeads;
+
   private final AtomicBoolean isLoading = new AtomicBoolean();
   private final AtomicLong loadedBytes = new AtomicLong();
   private volatile @Nullable Target loaded;
   private volatile String problem = "";
+
+  /** Lasts until the store is loaded from the start, because the cuts themselves lack records. */
+  private volatile String recordProblem = "";
+
+  private volatile boolean isCorrupt;
   private volatile boolean isStopped;
 
   FollowedStore(Path path, RunEnvironment stores) {
@@ -63,7 +93,7 @@ final class FollowedStore {
 
   /** Does nothing while an earlier load runs. Does not block. */
   void startLoading(Target target, Executor executor) {
-    if (!target.equals(loaded) && !isLoading.getAndSet(true)) {
+    if ((isCorrupt || !target.equals(loaded)) && !isLoading.getAndSet(true)) {
       executor.execute(() -> runLoad(target));
     }
   }
@@ -71,7 +101,9 @@ final class FollowedStore {
   /** Does not block. */
   StandbyReport.Builder createReport(SlotRange slots) {
     StandbyReport.Builder report =
-        StandbyReport.newBuilder().setLoadedBytes(loadedBytes.get()).setProblem(problem);
+        StandbyReport.newBuilder()
+            .setLoadedBytes(loadedBytes.get())
+            .setProblem(problem.isEmpty() ? recordProblem : problem);
     Target current = loaded;
     if (current != null && current.slots.equals(slots)) {
       report.setCutTimeMs(current.cut.getStartTimeMs()).setIsStaged(current.isPromoted);
@@ -122,10 +154,104 @@ final class FollowedStore {
 
   void closeStore() {
     lock.lock();
+    scrubLock.lock();
     try (HistoryStore _ = store) {
       store = null;
     } finally {
+      scrubLock.unlock();
       lock.unlock();
+    }
+  }
+
+  /** Reads the whole store while loads continue. The next load replaces a corrupt one. Blocks. */
+  void scrubStore(LongConsumer throttle) {
+    for (int partIndex = 0; partIndex < SCRUB_PART_COUNT; partIndex++) {
+      try {
+        scrubInBackground(partIndex, throttle);
+      } catch (CancellationException _) {
+        return;
+      } catch (CorruptDataException | IOException | UncheckedIOException e) {
+        LOG.warn("Loading {} again, which is corrupt: {}", path, e.getMessage());
+        isCorrupt = true;
+        return;
+      }
+    }
+  }
+
+  private void scrubInBackground(int partIndex, LongConsumer throttle) throws IOException {
+    HistoryView view;
+    boolean comparesHeads;
+    // A waiting thread would cancel the running load.
+    while (!lock.tryLock()) {
+      throttle.accept(0);
+      Uninterruptibles.sleepUninterruptibly(LOCK_POLL_INTERVAL);
+    }
+    try {
+      Target current = loaded;
+      if (current == null || current.isPromoted || store == null || isStopped) {
+        throw new CancellationException();
+      }
+      comparesHeads = matchesHeads;
+      view = store.openView();
+      scrubLock.lock();
+    } finally {
+      lock.unlock();
+    }
+    try (view) {
+      scrubPart(
+          view,
+          partIndex,
+          comparesHeads,
+          byteCount -> {
+            if (isStopped || scrubLock.hasQueuedThreads()) {
+              throw new CancellationException();
+            }
+            throttle.accept(byteCount);
+          });
+    } finally {
+      scrubLock.unlock();
+    }
+  }
+
+  /** What the deadline leaves out, the replica's own scrub reads after the promotion. */
+  private void scrubPromotedCut(long deadlineNanos) throws IOException {
+    try (HistoryView view = openStore().openView()) {
+      for (int partIndex = 0; partIndex < SCRUB_PART_COUNT; partIndex++) {
+        scrubPart(
+            view,
+            partIndex,
+            /* comparesHeads= */ true,
+            _ -> {
+              if (System.nanoTime() - deadlineNanos > 0) {
+                throw new CancellationException();
+              }
+            });
+      }
+    } catch (CancellationException _) {
+      LOG.debug("The promotion has ended the scrub of {}", path);
+    }
+    if (!recordProblem.isEmpty()) {
+      throw new IOException(recordProblem);
+    }
+  }
+
+  /** Checksums cannot show that the layers belong together. A missing record would stop nodes. */
+  private void scrubPart(
+      HistoryView view, int partIndex, boolean comparesHeads, LongConsumer throttle)
+      throws IOException {
+    SlotRange slots = view.getSlots();
+    int partSlotCount = Math.ceilDiv(Slots.countSlots(slots), SCRUB_PART_COUNT);
+    int start = slots.getStart() + partIndex * partSlotCount;
+    if (start >= slots.getEnd()) {
+      return;
+    }
+    long missingCount =
+        LayerFollower.countMissingRecords(
+            view, Slots.createRange(start, start + partSlotCount), throttle);
+    if (comparesHeads && missingCount != 0) {
+      recordProblem =
+          "The cut is incomplete: the streams of slots %d to %d lack %d records; ship to a new location"
+              .formatted(start, start + partSlotCount - 1, missingCount);
     }
   }
 
@@ -133,6 +259,9 @@ final class FollowedStore {
     lock.lock();
     try {
       try {
+        if (isCorrupt) {
+          deleteStore();
+        }
         loadCut(target);
       } catch (CorruptDataException | UncheckedIOException e) {
         deleteStore();
@@ -174,11 +303,19 @@ final class FollowedStore {
                   : index.getChain().getMarker().getLogIndex());
       if (!follower.hasLayers()) {
         loaded = null;
+        recordProblem = "";
       }
+      matchesHeads = false;
       follower.loadLayers(
           StandbyLocation.listLayers(index, target.slots, target.isPromoted),
           piece -> readPiece(target.location, piece));
+      // A layer of records omits the streams that were deleted after its marker.
+      matchesHeads =
+          index.getActivation().getLastDeletionIndex() <= index.getChain().getMarker().getLogIndex()
+              && index.getChain().getLayersList().stream()
+                  .anyMatch(layer -> layer.getKind() == LayerKind.LAYER_STATE);
       if (target.isPromoted) {
+        scrubPromotedCut(target.scrubDeadlineNanos);
         follower.finishStore(target.cut.getBackupId());
         closeStore();
         if (LayerFollower.readBackupId(openStore()).isEmpty()) {
@@ -214,5 +351,6 @@ final class FollowedStore {
     if (Files.exists(path)) {
       MoreFiles.deleteRecursively(path);
     }
+    isCorrupt = false;
   }
 }

@@ -1,5 +1,6 @@
 package io.pinlog.server.backup;
 
+import com.google.common.base.Stopwatch;
 import io.pinlog.api.ClusterMaps;
 import io.pinlog.api.v1.BackupManifest;
 import io.pinlog.api.v1.ClusterMapUpdate;
@@ -20,12 +21,17 @@ import io.pinlog.server.membership.Membership;
 import io.pinlog.storage.runs.RunEnvironment;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -43,6 +49,14 @@ public final class StandbyFollower implements AutoCloseable {
   /** A load holds several copies of a piece. */
   private static final long HEAP_BYTES_PER_THREAD = 128 << 20;
 
+  private static final long SCRUB_BYTES_PER_SECOND = 16 << 20;
+  private static final int SCRUB_TIME_DIVISOR = 20;
+  private static final Duration MIN_SCRUB_INTERVAL = Duration.ofSeconds(10);
+  private static final Duration MAX_SCRUB_INTERVAL = Duration.ofDays(1);
+
+  /** The longest time for which a promotion waits for the scrubs. */
+  private static final Duration PROMOTION_SCRUB_TIMEOUT = Duration.ofSeconds(2);
+
   private final DataDirectory directory;
   private final RunEnvironment stores;
   private final Membership membership;
@@ -58,10 +72,18 @@ public final class StandbyFollower implements AutoCloseable {
               2 * Runtime.getRuntime().availableProcessors()),
           Thread.ofPlatform().daemon().name("standby-", 0).factory());
 
-  /** Only the polling thread uses these two. */
+  private final ExecutorService scrubber =
+      Executors.newSingleThreadExecutor(
+          Thread.ofPlatform().daemon().name("standby-scrub").factory());
+
+  private final AtomicBoolean isScrubbing = new AtomicBoolean();
+  private volatile long scrubDueNanos = System.nanoTime() + MIN_SCRUB_INTERVAL.toNanos();
+
+  /** Only the polling thread uses these three. */
   private @Nullable StandbyLocation location;
 
   private BackupManifest latestCut = BackupManifest.getDefaultInstance();
+  private OptionalLong promotionNanos = OptionalLong.empty();
   private volatile String locationProblem = "";
 
   public StandbyFollower(
@@ -82,6 +104,9 @@ public final class StandbyFollower implements AutoCloseable {
           groups.getGroups().stream().filter(StandbyFollower::isFollowing).toList();
       if (following.isEmpty()) {
         return;
+      }
+      if (System.nanoTime() - scrubDueNanos >= 0 && !isScrubbing.getAndSet(true)) {
+        scrubber.execute(this::scrubStores);
       }
       try {
         loadLatestCut(following, mapUpdater);
@@ -135,6 +160,7 @@ public final class StandbyFollower implements AutoCloseable {
     storesByGroupId.values().forEach(FollowedStore::stopLoading);
     // An interrupt would close the channels that a load shares with the store.
     loaders.close();
+    scrubber.close();
     storesByGroupId.values().forEach(FollowedStore::closeStore);
   }
 
@@ -161,12 +187,16 @@ public final class StandbyFollower implements AutoCloseable {
         return;
       }
       cut = promotion.get().getCut();
+      promotionNanos = OptionalLong.of(promotionNanos.orElseGet(System::nanoTime));
     }
     StandbyLocation.checkFeatureLevel(cut, membership.getMap());
+    long scrubDeadlineNanos = promotionNanos.orElse(0) + PROMOTION_SCRUB_TIMEOUT.toNanos();
     for (GroupRuntime group : following) {
       SlotRange slots = group.getStateMachine().getSlots();
       getStore(group.getGroupId())
-          .startLoading(new FollowedStore.Target(source, cut, slots, fence.isPresent()), loaders);
+          .startLoading(
+              new FollowedStore.Target(source, cut, slots, fence.isPresent(), scrubDeadlineNanos),
+              loaders);
     }
     for (GroupRuntime group : following) {
       requestSplitIfNeeded(group, cut, mapUpdater);
@@ -183,6 +213,32 @@ public final class StandbyFollower implements AutoCloseable {
         .filter(info -> StandbyLocation.findPartition(cut, info.getSlots()).isEmpty())
         .map(PartitionSplits::createRequest)
         .ifPresent(mapUpdater);
+  }
+
+  /** The followed stores are no replica's yet, so the node's other scrubs omit them. */
+  private void scrubStores() {
+    Stopwatch elapsed = Stopwatch.createStarted();
+    try {
+      List<FollowedStore> order = new ArrayList<>(storesByGroupId.values());
+      // Restarts must not starve a store.
+      Collections.shuffle(order);
+      for (FollowedStore store : order) {
+        store.scrubStore(
+            byteCount ->
+                LockSupport.parkNanos(
+                    Duration.ofSeconds(byteCount).toNanos() / SCRUB_BYTES_PER_SECOND));
+      }
+    } catch (RuntimeException e) {
+      LOG.warn("Cannot scrub the standby's stores", e);
+    } finally {
+      scrubDueNanos =
+          System.nanoTime()
+              + Math.clamp(
+                  SCRUB_TIME_DIVISOR * elapsed.elapsed().toNanos(),
+                  MIN_SCRUB_INTERVAL.toNanos(),
+                  MAX_SCRUB_INTERVAL.toNanos());
+      isScrubbing.set(false);
+    }
   }
 
   private void deleteUnusedStores() {

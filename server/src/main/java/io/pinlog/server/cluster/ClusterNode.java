@@ -9,6 +9,7 @@ import io.pinlog.api.v1.LedGroup;
 import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.StoredCatalog;
 import io.pinlog.server.group.LocalGroup;
 import io.pinlog.server.leadership.WarmUp;
 import io.pinlog.server.leadership.WorkerMonitor;
@@ -74,6 +75,9 @@ public interface ClusterNode extends AutoCloseable {
 
   /** Returns the location that the node's replicas follow, if the cluster is a standby. */
   Optional<String> findStandbyUrl();
+
+  /** Returns the catalogs of the led partitions that await an activation, by group ID. */
+  Map<Integer, StoredCatalog> getPreparedCatalogs();
 
   /** Returns the configuration index of every local replica, by group ID. */
   Map<Integer, Long> getConfigurationIndexes();

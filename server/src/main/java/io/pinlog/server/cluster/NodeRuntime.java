@@ -21,6 +21,7 @@ import io.pinlog.api.v1.NodeStatus;
 import io.pinlog.api.v1.PeerHeartbeat;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.StoredCatalog;
 import io.pinlog.core.replica.CorruptDataException;
 import io.pinlog.core.replica.FrameCodec.GroupMessage;
 import io.pinlog.core.replica.HostEnvironment;
@@ -30,6 +31,7 @@ import io.pinlog.core.replica.Transport;
 import io.pinlog.core.replica.host.ReplicaHost;
 import io.pinlog.server.backup.BackupService;
 import io.pinlog.server.backup.FenceWatcher;
+import io.pinlog.server.backup.RestoreActivator;
 import io.pinlog.server.backup.StagingArea;
 import io.pinlog.server.backup.StandbyFollower;
 import io.pinlog.server.disk.DiskMonitor;
@@ -330,6 +332,11 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   @Override
   public Optional<String> findStandbyUrl() {
     return standby.findUrl();
+  }
+
+  @Override
+  public Map<Integer, StoredCatalog> getPreparedCatalogs() {
+    return RestoreActivator.listPreparedCatalogs(groups);
   }
 
   @Override

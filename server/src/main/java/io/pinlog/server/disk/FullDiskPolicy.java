@@ -49,7 +49,7 @@ public final class FullDiskPolicy {
           };
       case RESTORE_COMMAND ->
           switch (command.getRestoreCommand().getOperationCase()) {
-            case BEGIN, ACTIVATE, WRITE_METADATA, FOLLOW, PROMOTE -> false;
+            case BEGIN, PREPARE, ACTIVATE, WRITE_METADATA, FOLLOW, PROMOTE -> false;
             default -> true;
           };
       case METADATA_COMMAND, REVOKE_TOKEN, BACKUP_REQUEST -> false;

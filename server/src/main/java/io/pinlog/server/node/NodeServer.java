@@ -14,6 +14,7 @@ import io.pinlog.api.v1.LedGroup;
 import io.pinlog.client.Addresses;
 import io.pinlog.client.Credentials;
 import io.pinlog.client.PinlogClient;
+import io.pinlog.server.backup.RestoreActivator;
 import io.pinlog.server.cluster.ClusterNode;
 import io.pinlog.server.dispatch.Dispatcher;
 import io.pinlog.server.dispatch.LocalSignals;
@@ -261,6 +262,7 @@ public final class NodeServer implements AutoCloseable {
     }
     addResource(listener::closePort);
     releases.startTasks();
+    addResource(new RestoreActivator(client, node::getPreparedCatalogs));
   }
 
   /**

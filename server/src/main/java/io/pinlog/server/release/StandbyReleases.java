@@ -1,12 +1,12 @@
 package io.pinlog.server.release;
 
 import com.google.protobuf.UnsafeByteOperations;
-import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.BackupFile;
 import io.pinlog.api.v1.BackupManifest;
 import io.pinlog.api.v1.MetadataEntry;
 import io.pinlog.api.v1.WriteChunkRequest;
 import io.pinlog.backup.StandbyLocation;
+import io.pinlog.backup.StandbyTokens;
 import io.pinlog.client.Futures;
 import io.pinlog.client.internal.MetadataClient;
 import io.pinlog.server.cluster.ClusterNode;
@@ -22,8 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * In a standby, stores the JARs of the primary's latest cut on this node, so that a promotion does
- * not have to copy them. It also copies that cut's revocations, because the two clusters may share
- * their token key. Not thread-safe; blocks.
+ * not have to copy them. It also copies that cut's {@link StandbyTokens}, because the two clusters
+ * may share their token key. Not thread-safe; blocks.
  */
 final class StandbyReleases {
   static final int INTERVAL_SECONDS = 5;
@@ -34,8 +34,9 @@ final class StandbyReleases {
   private final ReleaseFiles files;
   private final ReleaseCollector collector;
   private final MetadataClient metadata;
-  private final Set<String> copiedRevocationKeys = new HashSet<>();
+  private final Set<String> copiedKeys = new HashSet<>();
   private @Nullable StandbyLocation location;
+  private @Nullable StandbyTokens tokens;
 
   StandbyReleases(
       ClusterNode node, ReleaseFiles files, ReleaseCollector collector, MetadataClient metadata) {
@@ -51,11 +52,12 @@ final class StandbyReleases {
       Optional<String> url = node.findStandbyUrl();
       if (url.isEmpty()) {
         return;
-      } else if (location == null) {
+      } else if (location == null || tokens == null) {
         location = StandbyLocation.openLocation(url.get());
+        tokens = new StandbyTokens(location);
       }
       BackupManifest cut = location.readLatestCut();
-      copyRevocations(cut);
+      copyEntries(tokens.listEntries(cut));
       for (BackupFile file : cut.getReleaseFilesList()) {
         collector.markUsed(file.getSha256());
         if (!files.containsRelease(file.getSha256())) {
@@ -73,14 +75,12 @@ final class StandbyReleases {
     }
   }
 
-  private void copyRevocations(BackupManifest cut) {
-    for (MetadataEntry entry : cut.getTokenEntriesList()) {
-      String key = entry.getKey();
-      if (key.contains(Protocol.REVOCATION_KEY_INFIX) && !copiedRevocationKeys.contains(key)) {
+  private void copyEntries(List<MetadataEntry> entries) {
+    for (MetadataEntry entry : entries) {
+      if (!copiedKeys.contains(entry.getKey())) {
         // A conflict means that another node has copied it.
-        Futures.await(
-            metadata.writeUnlessChanged(List.of(entry.toBuilder().clearRevision().build())));
-        copiedRevocationKeys.add(key);
+        Futures.await(metadata.writeUnlessChanged(List.of(entry)));
+        copiedKeys.add(entry.getKey());
       }
     }
   }

@@ -45,6 +45,7 @@ final class AccessCache implements AutoCloseable {
   private final String revocationPrefix;
   private final String recordPrefix;
   private final Map<String, Identity> identitiesByName = new ConcurrentHashMap<>();
+  private final Set<Identity> primaryIdentities = ConcurrentHashMap.newKeySet();
   private final ChecksummedFile file;
   private final MetadataClient metadata;
   private final IntSupplier nodeCount;
@@ -73,6 +74,8 @@ final class AccessCache implements AutoCloseable {
         List.of(
             revocationPrefix,
             recordPrefix,
+            Protocol.PRIMARY_TOKEN_KEY_PREFIX + recordPrefix,
+            Protocol.LISTED_TOKENS_ONLY_KEY,
             Protocol.RESTORE_ID_KEY,
             Protocol.STREAM_TYPE_KEY_PREFIX,
             Protocol.PROJECTION_KEY_PREFIX);
@@ -99,9 +102,14 @@ final class AccessCache implements AutoCloseable {
     return refreshed;
   }
 
-  /** A restored cluster may share its key with tokens that its backup did not list. */
+  /**
+   * A restored cluster, and its standby, may share their key with tokens that the backup did not
+   * list.
+   */
   boolean isUnlisted(Identity token) {
-    return values.containsKey(Protocol.RESTORE_ID_KEY)
+    return (values.containsKey(Protocol.RESTORE_ID_KEY)
+            || values.containsKey(Protocol.LISTED_TOKENS_ONLY_KEY))
+        && !primaryIdentities.contains(token)
         && !token.equals(Identities.FIRST_ADMIN)
         && !token.equals(identitiesByName.get(token.getName()));
   }
@@ -131,6 +139,8 @@ final class AccessCache implements AutoCloseable {
     } else if (entry.getKey().startsWith(recordPrefix)) {
       Identity identity = TokenService.parseRecord(entry).getIdentity();
       identitiesByName.put(identity.getName(), identity);
+    } else if (entry.getKey().startsWith(Protocol.PRIMARY_TOKEN_KEY_PREFIX)) {
+      primaryIdentities.add(TokenService.parseRecord(entry).getIdentity());
     } else {
       values.put(entry.getKey(), entry.getValue().toStringUtf8());
     }

@@ -180,6 +180,8 @@ public final class TokenAccessControl implements AccessControl, AutoCloseable {
     } else if (!cache.isLoaded() || readsRevocation || cache.isUnlisted(caller)) {
       keys.add(revocationPrefix + caller.getName());
       keys.add(key.getRecordPrefix() + caller.getName());
+      keys.add(Protocol.PRIMARY_TOKEN_KEY_PREFIX + key.getRecordPrefix() + caller.getName());
+      keys.add(Protocol.LISTED_TOKENS_ONLY_KEY);
       keys.add(Protocol.RESTORE_ID_KEY);
     }
     if (caller.getApplicationsCount() > 0) {

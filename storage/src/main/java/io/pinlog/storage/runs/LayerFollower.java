@@ -6,6 +6,8 @@ import io.pinlog.api.v1.FollowerPosition;
 import io.pinlog.api.v1.LayerKind;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.history.HistoryStore;
+import io.pinlog.core.history.HistoryView;
+import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StoredMessages;
 import io.pinlog.storage.runs.file.Manifest;
 import io.pinlog.storage.runs.file.PieceCursor;
@@ -15,6 +17,8 @@ import io.pinlog.storage.runs.file.RunSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongConsumer;
 
 /**
  * Keeps a store at the end of a growing chain of layers. Each layer becomes durable together with
@@ -60,6 +64,26 @@ public final class LayerFollower {
   /** Returns the ID that {@link #finishStore} has durably stored, or "". */
   public static String readBackupId(HistoryStore store) {
     return readPosition(store).getBackupId();
+  }
+
+  /**
+   * Verifies the checksums of one part of {@code view}, which is of a follower's store. {@code
+   * part} is within its slots. Returns how many more records the part's heads count than it has.
+   * Thread-safe.
+   */
+  public static long countMissingRecords(HistoryView view, SlotRange part, LongConsumer throttle)
+      throws IOException {
+    AtomicLong missingCount =
+        new AtomicLong(-new StateScrubber((RunView) view, part, throttle).countRecords());
+    view.scanStreams(
+        Keys.encodeSlot(part.getStart()),
+        Keys.encodeSlot(part.getEnd()),
+        stream -> {
+          throttle.accept(0);
+          missingCount.addAndGet(stream.getHead().getNextPosition());
+          return true;
+        });
+    return missingCount.get();
   }
 
   public boolean hasLayers() {

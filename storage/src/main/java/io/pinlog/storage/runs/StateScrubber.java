@@ -28,6 +28,8 @@ final class StateScrubber {
   private final LongConsumer throttle;
   private final SlotRange ownSlots;
   private final SlotRange slots;
+  private boolean countsRecords;
+  private long recordCount;
 
   StateScrubber(RunView view, SlotRange part, LongConsumer throttle) {
     this.view = view;
@@ -52,6 +54,13 @@ final class StateScrubber {
       scrubRequests(run);
     }
     return ByteString.copyFrom(digest.digest());
+  }
+
+  /** Like {@link #scrubState}, but returns the number of the part's records. */
+  long countRecords() throws IOException {
+    countsRecords = true;
+    var _ = scrubState();
+    return recordCount;
   }
 
   private void scrubEntries() {
@@ -86,6 +95,11 @@ final class StateScrubber {
       }
       if (included) {
         digest.update(chunks.valueBytes, chunks.valueOffset, chunks.valueLength);
+        if (countsRecords) {
+          for (ChunkReader records = new ChunkReader(chunks); records.advanceRecord(); ) {
+            recordCount++;
+          }
+        }
       }
     }
   }

@@ -244,30 +244,22 @@ final class PolicyRunner {
       RetentionState state, List<StreamInspection> candidates, Supplier<Watermark> watermark) {
     var command =
         DeleteStreamsCommand.newBuilder().setConfigurationIndex(state.getConfigurationIndex());
-    Map<String, ByteString> keys = Map.of();
     Map<String, String> problems = new ConcurrentHashMap<>();
-    if (!policy.getArchiveUrl().isEmpty()) {
+    boolean hasArchive = !policy.getArchiveUrl().isEmpty();
+    if (hasArchive) {
       command.setArchiveNumber(state.getArchivesList().indexOf(getLocation()) + 1);
-      keys = archiveStreams(candidates, problems);
     }
-    // A rebuild that has started during the checks or the upload has lowered the watermark.
-    Watermark applied = watermark.get();
+    Map<String, ByteString> keys = hasArchive ? archiveStreams(candidates, problems) : Map.of();
     List<StreamInspection> streams = new ArrayList<>();
-    for (StreamInspection stream : candidates) {
-      String problem = problems.get(stream.getHead().getStreamId());
-      if (problem != null) {
-        addBlockedStream(stream, problem);
-      } else if (applied.coversStream(stream)) {
-        streams.add(stream);
-      } else {
-        addBlockedStream(stream, applied.describeProblem());
-      }
-    }
-    if (streams.isEmpty()) {
-      return;
-    }
+    // A hold or a rebuild may have started during the checks or the upload.
     List<StreamInspection> results =
-        store.deleteStreams(command.setTimeMs(environment.getTimeMs()), streams, keys);
+        holds.runAfterHolds(
+            () -> {
+              streams.addAll(selectReadyStreams(candidates, problems, watermark.get()));
+              return streams.isEmpty()
+                  ? List.<StreamInspection>of()
+                  : store.deleteStreams(command.setTimeMs(environment.getTimeMs()), streams, keys);
+            });
     for (int index = 0; index < results.size(); index++) {
       if (results.get(index).hasTombstone()) {
         blockedStreams.remove(streams.get(index).getHead().getStreamId());
@@ -279,6 +271,23 @@ final class PolicyRunner {
     if (archiver != null) {
       archiver.publishKeys(selectCommittedKeys(keys, results));
     }
+  }
+
+  /** Records why the other candidates are not ready. */
+  private List<StreamInspection> selectReadyStreams(
+      List<StreamInspection> candidates, Map<String, String> problems, Watermark applied) {
+    List<StreamInspection> streams = new ArrayList<>();
+    for (StreamInspection stream : candidates) {
+      String problem = problems.get(stream.getHead().getStreamId());
+      if (problem != null) {
+        addBlockedStream(stream, problem);
+      } else if (applied.coversStream(stream)) {
+        streams.add(stream);
+      } else {
+        addBlockedStream(stream, applied.describeProblem());
+      }
+    }
+    return streams;
   }
 
   private static Map<String, ByteString> selectCommittedKeys(

@@ -194,10 +194,16 @@ public final class RetentionExtension implements WorkerExtension {
 
   private DeleteStreamResponse deleteStream(
       RetentionJob job, DeleteStreamRequest request, boolean expectsWorkflow) {
-    if (holds.isHeld()) {
-      throw new PinlogException(
-          ErrorCode.OVERLOADED, "Deletions are paused until a backup has finished");
-    }
+    return holds
+        .runUnlessHeld(() -> eraseStream(job, request, expectsWorkflow))
+        .orElseThrow(
+            () ->
+                new PinlogException(
+                    ErrorCode.OVERLOADED, "Deletions are paused until a backup has finished"));
+  }
+
+  private DeleteStreamResponse eraseStream(
+      RetentionJob job, DeleteStreamRequest request, boolean expectsWorkflow) {
     erasingStreamIds.add(request.getStreamId());
     try {
       var eraser = new StreamEraser(context, job.getGroup(), request, this::listOriginIds);
