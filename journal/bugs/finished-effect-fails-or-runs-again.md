@@ -18,7 +18,15 @@ Retrying an invalid result under the handler's policy was rejected: it repeats f
 
 ## Cost
 
-A worker of 0.4.0 parks on an invalid result with a less helpful message, and ignores a stored final failure.
+Neither stored form is gated on a feature level: both are values of fields that 0.4.0 stores through the same code. One node was moved between 0.4.0 and this build at level 4:
+
+| On a worker of 0.4.0 | Outcome |
+|---|---|
+| An invalid result, after `unpark` | Parks again, with a less helpful message. The handler does not run |
+| An invalid result, after `cancel` | Is appended to the closed history with the type `(invalid result)`, so its data is JSON. A projection of the type kept running |
+| A final failure, after `unpark` or `cancel` | The handler runs once more, as it always did on 0.4.0, but with the next attempt number |
+
+Storing nothing below level 5 would make both repeat the handler, on either build.
 
 ## Test
 

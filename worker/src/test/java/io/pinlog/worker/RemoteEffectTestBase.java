@@ -17,9 +17,16 @@ import java.util.concurrent.CompletableFuture;
 abstract class RemoteEffectTestBase extends WorkerTestBase {
   private static final ByteString REMOTE_HANDLER =
       AccountReleases.compileRelease(
-          AccountReleases.SOURCE.replace(
-              "public static final class HourlyHandler extends Handler {}",
-              """
+          AccountReleases.SOURCE
+              .replace(
+                  "AccountLogic implements ImportLogic<State, Event> {",
+                  """
+                  AccountLogic implements ImportLogic<State, Event>, CancellationHandler<Event> {
+                    public Event createCancellationEvent(String reason) { return new Deposit(0); }
+                  """)
+              .replace(
+                  "public static final class HourlyHandler extends Handler {}",
+                  """
               public static final class HourlyHandler extends Handler {}
               @Effect(type = "account", name = "remote", timeoutMs = 86_400_000, heartbeatTimeoutMs = 600_000)
               public static final class RemoteHandler implements RemoteEffectHandler<Call, Deposit> {

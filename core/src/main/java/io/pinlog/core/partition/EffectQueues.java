@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.EffectRequests;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.TaskKind;
@@ -25,8 +26,9 @@ import java.util.List;
 
 /**
  * The remote effects that wait for a poll. A key is the handler's name, the log index that queued
- * the effect, and the task's key. So a queue only grows at its end, and a reader with a cursor
- * neither misses an effect nor passes deleted keys again.
+ * the effect, and the task's key. So a queue grows at its end, and a reader with a cursor neither
+ * misses an effect nor passes deleted keys again. Only an effect with a {@code former_queue_index}
+ * returns to its position, and the worker that queues it rewinds its cursor.
  */
 final class EffectQueues {
   private EffectQueues() {}
@@ -54,10 +56,17 @@ final class EffectQueues {
       return task;
     }
     Task.Builder next = update.toBuilder().setDecision(task.getDecision());
+    boolean keepsOrder = context.featureLevel >= FeatureLevels.FIFTH_LEVEL;
     if (Tasks.isQueued(update)) {
       // A new owner lists the queues once, so a former one must not add to them.
       Values.checkOwner(context, command.getApplication(), command.getOwner(), stream.getSlot());
-      next.getRemoteBuilder().setQueueIndex(context.logIndex);
+      long formerIndex = keepsOrder ? task.getRemote().getFormerQueueIndex() : 0;
+      next.getRemoteBuilder().setQueueIndex(formerIndex == 0 ? context.logIndex : formerIndex);
+    }
+    if (keepsOrder && next.getRemote().hasLease()) {
+      next.getRemoteBuilder().clearFormerQueueIndex();
+    } else if (keepsOrder && Tasks.isQueued(task) && !Tasks.isQueued(update)) {
+      next.getRemoteBuilder().setFormerQueueIndex(task.getRemote().getQueueIndex());
     }
     return PendingTasks.replaceRemoteEffect(context.transaction, stream, task, next);
   }

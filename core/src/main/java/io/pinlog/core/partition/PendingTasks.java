@@ -1,6 +1,7 @@
 package io.pinlog.core.partition;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.TaskKind;
@@ -197,16 +198,20 @@ final class PendingTasks implements Tasks.Listener {
   }
 
   /** Adds every task to the due index, or removes every task from it and from its queue. */
-  void setScheduled(boolean scheduled) {
-    visitTasks("", scheduled ? this::scheduleTask : this::suspendTask);
+  void setScheduled(boolean scheduled, int featureLevel) {
+    visitTasks("", scheduled ? this::scheduleTask : task -> suspendTask(task, featureLevel));
   }
 
-  /** A queue only grows at its end, so the worker queues the effect again after the parking. */
-  private void suspendTask(Task task) {
+  /** The worker queues the effect again after the parking, so that its reader learns of it. */
+  private void suspendTask(Task task, int featureLevel) {
     unscheduleTask(task);
     if (Tasks.isQueued(task)) {
-      storeRevision(
-          task, task.toBuilder().setRemote(task.getRemote().toBuilder().clearQueueIndex()));
+      Task.Builder next = task.toBuilder();
+      next.getRemoteBuilder().clearQueueIndex();
+      if (featureLevel >= FeatureLevels.FIFTH_LEVEL) {
+        next.getRemoteBuilder().setFormerQueueIndex(task.getRemote().getQueueIndex());
+      }
+      storeRevision(task, next);
     }
   }
 

@@ -217,7 +217,7 @@ final class StreamWriter {
   /** Parks the stream, or unparks it if {@code parking} is null. */
   void setParking(@Nullable Parking parking) {
     if (state.hasParking() != (parking != null)) {
-      tasks.setScheduled(parking == null);
+      tasks.setScheduled(parking == null, context.featureLevel);
     }
     if (parking == null) {
       state.clearParking();

@@ -60,6 +60,7 @@ final class EffectQueue {
   private final AtomicLong checkedGeneration = new AtomicLong();
 
   private final AtomicBoolean hasUnreadEffects = new AtomicBoolean();
+  private final AtomicBoolean needsRewind = new AtomicBoolean();
   private final AtomicBoolean isOfferOutdated = new AtomicBoolean();
 
   // Guarded by this. An entry may be outdated, and then its lease fails.
@@ -77,8 +78,15 @@ final class EffectQueue {
     wakeups = new WakeupSignal(environment);
   }
 
-  /** Announces an effect that has been queued under {@code generation}. */
-  void wakeUp(long generation) {
+  /**
+   * Announces an effect that has been queued under {@code generation}.
+   *
+   * @param rewinds whether it has returned to its former position, which may precede the cursor
+   */
+  void wakeUp(long generation, boolean rewinds) {
+    if (rewinds) {
+      needsRewind.set(true);
+    }
     checkedGeneration.accumulateAndGet(generation, Math::min);
     hasUnreadEffects.set(true);
     wakeupCount.incrementAndGet();
@@ -124,6 +132,9 @@ final class EffectQueue {
         Deployment deployment = tasks.getDeployment(effect);
         HandlerPolicies.Policy policy = tasks.effects.getPolicy(deployment, effect);
         releaseOutdatedEffects(deployment.getGeneration(), policy);
+        if (needsRewind.getAndSet(false)) {
+          rewindQueue();
+        }
         boolean isEnding = isIdle && countEffects() == 0;
         if (isEnding) {
           // The last read starts at the beginning, so that the store decides that nothing is left.
@@ -243,6 +254,10 @@ final class EffectQueue {
       checkedGeneration.set(0);
       throw e;
     }
+    rewindQueue();
+  }
+
+  private void rewindQueue() {
     synchronized (this) {
       buffer.clear();
     }

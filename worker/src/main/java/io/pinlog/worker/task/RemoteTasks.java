@@ -65,7 +65,7 @@ final class RemoteTasks {
             try {
               readQueue(ReadEffectQueueRequest.newBuilder())
                   .getQueuesList()
-                  .forEach(effect -> wakeQueue(effect, Long.MAX_VALUE));
+                  .forEach(effect -> wakeQueue(effect, Long.MAX_VALUE, /* rewinds= */ false));
               return;
             } catch (PinlogException e) {
               partition.getEnvironment().sleepFor(RETRY_DELAY);
@@ -97,7 +97,10 @@ final class RemoteTasks {
     if (stored.getTaskId().isEmpty()) {
       return Optional.empty();
     } else if (Tasks.isQueued(stored)) {
-      wakeQueue(EffectRequests.getName(stored), stored.getRemote().getGeneration());
+      wakeQueue(
+          EffectRequests.getName(stored),
+          stored.getRemote().getGeneration(),
+          /* rewinds= */ stored.getRemote().getFormerQueueIndex() != 0);
     } else {
       scheduler.accept(stored);
     }
@@ -135,13 +138,13 @@ final class RemoteTasks {
     return queue.getWakeupCount() == wakeupCount && queues.remove(effect, queue);
   }
 
-  private synchronized void wakeQueue(EffectName effect, long generation) {
+  private synchronized void wakeQueue(EffectName effect, long generation, boolean rewinds) {
     EffectQueue queue = queues.get(effect);
     if (queue == null) {
       queue = new EffectQueue(this, effect);
       queues.put(effect, queue);
       partition.startThread(queue::runRounds);
     }
-    queue.wakeUp(generation);
+    queue.wakeUp(generation, rewinds);
   }
 }

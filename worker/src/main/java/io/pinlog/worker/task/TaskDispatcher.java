@@ -136,14 +136,14 @@ final class TaskDispatcher {
     runningTasks.clear();
   }
 
-  /** Ends the backoff of {@code task}, and offers it. */
-  synchronized void retryTask(Task task) {
+  /** Ends the backoff of {@code task}, and offers it. Returns false if it is over its quota. */
+  synchronized boolean retryTask(Task task) {
     TaskKey key = createKey(task);
     RetryState retry = findRetryState(key, task);
     if (retry != null) {
       retryStates.put(key, createRetryState(retry.failureCount(), Duration.ZERO));
     }
-    offerTask(task, TaskQueue.PUNCTUAL);
+    return offerTask(task, TaskQueue.PUNCTUAL);
   }
 
   /** Continues from the attempts that an earlier owner has stored. */

@@ -16,6 +16,7 @@ import io.pinlog.api.v1.Task;
 import io.pinlog.client.Futures;
 import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
+import io.pinlog.engine.task.Leases;
 import io.pinlog.worker.environment.WakeupSignal;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.ownership.OwnedPartition;
@@ -142,7 +143,25 @@ public final class TaskScanner {
 
   /** Starts a pending effect or signal without waiting for its backoff. It does not block. */
   public void retryTask(Task task) {
-    dispatcher.retryTask(task);
+    long timeMs = environment.getTimeMs();
+    // The backoff of a remote effect is its due time, before which no scan would offer it again.
+    if (!dispatcher.retryTask(task)
+        && task.hasRemote()
+        && !task.getRemote().hasLease()
+        && task.getDueTimeMs() > timeMs) {
+      partition.startThread(
+          () -> {
+            try {
+              remoteTasks.replaceTask(task, Leases.releaseTask(task, timeMs));
+            } catch (PinlogException e) {
+              LOG.debug(
+                  "Stream {}: cannot end the backoff of {}",
+                  task.getStreamId(),
+                  task.getTaskId(),
+                  e);
+            }
+          });
+    }
   }
 
   /** Returns why this worker's last attempt at a pending delivery failed. */

@@ -1,0 +1,133 @@
+package io.pinlog.worker;
+
+import static io.pinlog.client.Futures.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.CancelTaskRequest;
+import io.pinlog.api.v1.FailEffectRequest;
+import io.pinlog.api.v1.LeasedEffect;
+import io.pinlog.api.v1.ReadEffectQueueRequest;
+import io.pinlog.api.v1.RetryTaskRequest;
+import io.pinlog.api.v1.Task;
+import io.pinlog.client.EffectClient;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Remote effects that wait in a lease, a queue or a backoff, under a parking or a full quota. */
+class RemoteEffectWaitTest extends RemoteEffectTestBase {
+  private final EffectClient effects = new EffectClient(this::routeRequest, "account", "remote");
+
+  /** A partition never lowers its feature level, so each test starts with the fourth. */
+  @BeforeEach
+  @Override
+  void startWorker() {
+    partition.featureLevel = FeatureLevels.FOURTH_LEVEL;
+    super.startWorker();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FeatureLevels.FOURTH_LEVEL, FeatureLevels.FIFTH_LEVEL})
+  void effectKeepsItsPositionInTheQueueFromTheFifthLevel(int featureLevel) {
+    partition.featureLevel = featureLevel;
+    leaseEffect(effects);
+    List<String> streamIds = List.of("account/1", "account/2", "account/3");
+    for (String streamId : streamIds) {
+      worker.sendDeposit(streamId, 0);
+      scheduleEffect(streamId);
+      waitUntil(() -> Tasks.isQueued(getEffect(streamId)));
+    }
+    parkStream("account/1");
+    // This poll discards the parked effect's entry, so only a rewound cursor finds it again.
+    assertThat(pollEffects(1)).extracting(LeasedEffect::getStreamId).containsExactly("account/2");
+    AtomicBoolean isRewound = new AtomicBoolean();
+    worker.network =
+        request -> {
+          ReadEffectQueueRequest read = request.getStoreQuery().getReadEffectQueue();
+          if (read.hasEffect() && read.getCursor().isEmpty()) {
+            isRewound.set(true);
+          }
+          return routeRequest(request);
+        };
+    var cancellation =
+        CancelTaskRequest.newBuilder()
+            .setStreamId("account/1")
+            .setRequestId("unpark")
+            .setTaskId("timer:failing");
+    await(worker.client.cancelTask(cancellation.build()));
+    waitUntil(() -> Tasks.isQueued(getEffect("account/1")));
+    boolean keepsOrder = featureLevel == FeatureLevels.FIFTH_LEVEL;
+    waitUntil(() -> isRewound.get() == keepsOrder);
+
+    assertThat(pollEffects(1))
+        .extracting(LeasedEffect::getStreamId)
+        .containsExactly(keepsOrder ? "account/1" : "account/3");
+  }
+
+  @Test
+  void retryThatExceedsItsQuotaStillEndsTheBackoff() {
+    int effectCount = 800;
+    leaseEffect(effects);
+    for (int index = 0; index < effectCount; index++) {
+      scheduleEffect(STREAM);
+    }
+    List<LeasedEffect> leases = pollEffects(effectCount);
+    for (LeasedEffect lease : leases) {
+      await(
+          effects.failEffect(
+              FailEffectRequest.newBuilder()
+                  .setLeaseToken(lease.getLeaseToken())
+                  .setMessage("later")
+                  .setRetryAfterMs(3_600_000)
+                  .build()));
+    }
+    CompletableFuture<Void> released = new CompletableFuture<>();
+    worker.network =
+        request ->
+            request.getStoreCommand().hasUpdateEffect()
+                ? released.thenComposeAsync(_ -> routeRequest(request))
+                : routeRequest(request);
+    for (LeasedEffect lease : leases) {
+      var retry = RetryTaskRequest.newBuilder().setStreamId(STREAM).setTaskId(lease.getTaskId());
+      await(worker.client.retryTask(retry.build()));
+    }
+    released.complete(null);
+
+    waitUntil(
+        () ->
+            await(partition.store.listTasks(STREAM, "", 1_000)).getTasksList().stream()
+                    .filter(Tasks::isQueued)
+                    .count()
+                == effectCount);
+  }
+
+  private void scheduleEffect(String streamId) {
+    worker.sendSignal(streamId, "Call", "{'effect':'remote','mode':'','logFile':''}");
+  }
+
+  private void parkStream(String streamId) {
+    worker.sendSignal(streamId, "StartFailingTimer", "{'mode':'throw'}");
+    waitUntil(() -> partition.getHead(streamId).hasParking());
+  }
+
+  private List<LeasedEffect> pollEffects(int count) {
+    List<LeasedEffect> leases = new ArrayList<>();
+    while (leases.size() < count) {
+      int maxCount = Math.min(100, count - leases.size());
+      leases.addAll(await(effects.pollEffects("test", maxCount, Duration.ofMinutes(1))));
+    }
+    return leases;
+  }
+
+  private Task getEffect(String streamId) {
+    return await(partition.store.listTasks(streamId, "", 1)).getTasks(0);
+  }
+}
