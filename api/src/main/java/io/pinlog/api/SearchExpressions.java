@@ -1,5 +1,7 @@
 package io.pinlog.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.ErrorCode;
@@ -82,7 +84,24 @@ public final class SearchExpressions {
       return SearchValues.createRange(field, "=", SearchValues.MISSING);
     }
     String operator = requireToken(OPERATOR, "=, <, <=, >, >= or IS NULL");
-    return SearchValues.createRange(field, operator, parseValue(operator));
+    String string = findToken(STRING);
+    return string != null
+        ? createStringRange(field, operator, string)
+        : SearchValues.createRange(field, operator, parseValue(operator));
+  }
+
+  private FieldRange createStringRange(String field, String operator, String token) {
+    String text = removeQuotes(token);
+    ByteString value = SearchValues.encodeString(text, FeatureLevels.FIFTH_LEVEL);
+    if (value.equals(SearchValues.MISSING)
+        || text.getBytes(UTF_8).length > SearchValues.MAX_VALUE_BYTES) {
+      throw createValueError(offset - token.length());
+    }
+    FieldRange range = SearchValues.createRange(field, operator, value);
+    // A row from below feature level 5 has the same string as text, which this range would miss.
+    return value.equals(SearchValues.encodeString(text, FeatureLevels.FOURTH_LEVEL))
+        ? range
+        : range.toBuilder().addIncomparableTags(StringKind.TEXT.tag).build();
   }
 
   private ByteString parseValue(String operator) {
@@ -90,12 +109,9 @@ public final class SearchExpressions {
     int startOffset = keyword == null ? offset : offset - keyword.length();
     ByteString value;
     if (keyword == null) {
-      String string = findToken(STRING);
       value =
-          string != null
-              ? SearchValues.encodeString(removeQuotes(string))
-              : SearchValues.encodeNumber(
-                  new BigDecimal(requireToken(NUMBER, "a 'string', a number, true or false")));
+          SearchValues.encodeNumber(
+              new BigDecimal(requireToken(NUMBER, "a 'string', a number, true or false")));
     } else if (keyword.toLowerCase(Locale.ROOT).equals("null")) {
       if (operator.startsWith("=")) {
         return SearchValues.MISSING;
@@ -105,11 +121,15 @@ public final class SearchExpressions {
       value = SearchValues.encodeBoolean(Boolean.parseBoolean(keyword));
     }
     if (value.equals(SearchValues.MISSING)) {
-      offset = startOffset;
-      throw createError(
-          "a value of at most %d bytes that is not null".formatted(SearchValues.MAX_VALUE_BYTES));
+      throw createValueError(startOffset);
     }
     return value;
+  }
+
+  private PinlogException createValueError(int startOffset) {
+    offset = startOffset;
+    return createError(
+        "a value of at most %d bytes that is not null".formatted(SearchValues.MAX_VALUE_BYTES));
   }
 
   private static String removeQuotes(String literal) {

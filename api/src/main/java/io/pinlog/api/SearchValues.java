@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes indexed values so that their unsigned byte order is their own, within each JSON type and
@@ -23,10 +24,10 @@ import java.util.function.Predicate;
 public final class SearchValues {
   public static final Comparator<ByteString> ORDER = ByteString.unsignedLexicographicalComparator();
 
-  /** Stands for null, an absent field, a list, an object, and a value above the size limit. */
+  /** Stands for null, an absent field, a list and an object. */
   public static final ByteString MISSING = ByteString.copyFrom(new byte[] {0});
 
-  /** The UTF-8 bytes of a string, or the digits of a number. */
+  /** The UTF-8 bytes of a literal string, or the digits of a number. */
   public static final int MAX_VALUE_BYTES = 1024;
 
   private static final byte BOOLEAN_TAG = 1;
@@ -66,13 +67,39 @@ public final class SearchValues {
   }
 
   /**
-   * ISO 8601 times and durations are ordered by value, and other strings by code point. UTF-8 would
-   * merge those with unpaired surrogates.
+   * ISO 8601 times and durations are ordered by value, and other strings by code point. A long
+   * string keeps one byte more than a literal can have, which decides every comparison with one.
+   * Below feature level 5, it is {@link #MISSING}, and a time with a short offset is text.
    */
-  public static ByteString encodeString(String value) {
-    if (value.length() > MAX_VALUE_BYTES) {
+  public static ByteString encodeString(String value, int featureLevel) {
+    boolean isFifthLevel = featureLevel >= FeatureLevels.FIFTH_LEVEL;
+    ByteString time =
+        value.length() > MAX_VALUE_BYTES
+            ? null
+            : encodeTime(isFifthLevel ? StringKind.expandOffset(value) : value);
+    if (time != null) {
+      return time;
+    }
+    byte[] bytes = value.getBytes(UTF_8);
+    // UTF-8 would merge the strings with unpaired surrogates.
+    if ((bytes.length > MAX_VALUE_BYTES && !isFifthLevel)
+        || !new String(bytes, UTF_8).equals(value)) {
       return MISSING;
     }
+    int length = Math.min(bytes.length, MAX_VALUE_BYTES + 1);
+    byte[] encoded = new byte[length + 2];
+    encoded[0] =
+        StringKind.PERIOD.pattern.matcher(value).matches()
+            ? StringKind.PERIOD.tag
+            : StringKind.TEXT.tag;
+    for (int index = 0; index < length; index++) {
+      // UTF-8 has no byte 0xff, so this frees 0 for the terminator.
+      encoded[index + 1] = (byte) (bytes[index] + 1);
+    }
+    return ByteString.copyFrom(encoded);
+  }
+
+  private static @Nullable ByteString encodeTime(String value) {
     for (StringKind kind : STRING_KINDS) {
       Duration offset = kind.pattern.matcher(value).matches() ? kind.parseOffset(value) : null;
       if (offset != null) {
@@ -84,20 +111,7 @@ public final class SearchValues {
                 .array());
       }
     }
-    byte[] bytes = value.getBytes(UTF_8);
-    if (bytes.length > MAX_VALUE_BYTES || !new String(bytes, UTF_8).equals(value)) {
-      return MISSING;
-    }
-    byte[] encoded = new byte[bytes.length + 2];
-    encoded[0] =
-        StringKind.PERIOD.pattern.matcher(value).matches()
-            ? StringKind.PERIOD.tag
-            : StringKind.TEXT.tag;
-    for (int index = 0; index < bytes.length; index++) {
-      // UTF-8 has no byte 0xff, so this frees 0 for the terminator.
-      encoded[index + 1] = (byte) (bytes[index] + 1);
-    }
-    return ByteString.copyFrom(encoded);
+    return null;
   }
 
   /** Returns the length of the encoded value that starts at {@code offset} in {@code key}. */

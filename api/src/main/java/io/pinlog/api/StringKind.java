@@ -8,6 +8,7 @@ import java.time.LocalTime;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.time.format.DateTimeParseException;
+import java.util.Objects;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +27,9 @@ enum StringKind {
       9,
       "a time with an offset such as '2030-01-31T09:00Z'",
       "[-+]?\\d{4,}+-\\d\\d-\\d\\d[Tt ][\\d:.]++[-+Zz].*+");
+
+  /** An offset such as +09 or +0900, which {@link DateTimeFormatter#ISO_DATE_TIME} refuses. */
+  private static final Pattern SHORT_OFFSET = Pattern.compile("([-+]\\d\\d)(\\d\\d)?(?=$|\\[)");
 
   /** The first byte of an encoded value. */
   final byte tag;
@@ -48,6 +52,16 @@ enum StringKind {
       }
     }
     return null;
+  }
+
+  /** Rewrites the short offset of an {@link #INSTANT} as +09:00. Other strings are unchanged. */
+  static String expandOffset(String text) {
+    return INSTANT.pattern.matcher(text).matches()
+        ? SHORT_OFFSET
+            .matcher(text)
+            .replaceFirst(
+                offset -> offset.group(1) + ":" + Objects.requireNonNullElse(offset.group(2), "00"))
+        : text;
   }
 
   boolean hasDate() {

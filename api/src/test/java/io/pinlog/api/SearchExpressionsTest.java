@@ -48,7 +48,7 @@ class SearchExpressionsTest {
     for (String value : strings) {
       for (String literal : strings) {
         checkOperators(
-            SearchValues.encodeString(value),
+            encodeString(value),
             "'" + literal.replace("'", "''") + "'",
             Arrays.compare(value.codePoints().toArray(), literal.codePoints().toArray()));
       }
@@ -73,7 +73,7 @@ class SearchExpressionsTest {
       for (int right = 0; right < groups.length; right++) {
         for (String value : groups[left].split("=", -1)) {
           for (String literal : groups[right].split("=", -1)) {
-            checkOperators(SearchValues.encodeString(value), "'" + literal + "'", left - right);
+            checkOperators(encodeString(value), "'" + literal + "'", left - right);
           }
         }
       }
@@ -106,9 +106,46 @@ class SearchExpressionsTest {
     }
   }
 
+  @Test
+  void shortOffsetsCompareByValue() {
+    for (String value :
+        List.of(
+            "2030-01-31 18:00:00+09", "2030-01-31T03:30-0530", "2030-01-31T18:00+09[Asia/Tokyo]")) {
+      checkOperators(encodeString(value), "'2030-01-31T09:00Z'", 0);
+      checkOperators(encodeString(value), "'2030-01-31T10:30:00+01'", -1);
+      assertThatThrownBy(
+              () ->
+                  matchesValue(
+                      "f = '" + value + "'",
+                      SearchValues.encodeString(value, FeatureLevels.FOURTH_LEVEL)))
+          .hasMessageContaining("ambiguous");
+    }
+    assertThat(matchesString("f = '2030-01-31T99:00+09'", "2030-01-31T99:00+09:00")).isFalse();
+  }
+
+  @Test
+  void longStringComparesWithEveryLiteral() {
+    String prefix = "m".repeat(SearchValues.MAX_VALUE_BYTES - 1);
+    String value = prefix + "mé" + prefix;
+    checkOperators(encodeString(value), "'" + prefix + "m'", 1);
+    checkOperators(encodeString(value), "'" + prefix + "n'", -1);
+    assertThat(matchesString("f IS NULL", value)).isFalse();
+    assertThat(SearchValues.encodeString(value, FeatureLevels.FOURTH_LEVEL))
+        .isEqualTo(SearchValues.MISSING);
+    assertThatThrownBy(() -> matchesString("f = '" + prefix + "mm'", value))
+        .hasMessageContaining("at most 1024 bytes that is not null at character 5");
+  }
+
+  private static ByteString encodeString(String value) {
+    return SearchValues.encodeString(value, FeatureLevels.FIFTH_LEVEL);
+  }
+
   private static boolean matchesString(String expression, String string) {
+    return matchesValue(expression, encodeString(string));
+  }
+
+  private static boolean matchesValue(String expression, ByteString value) {
     FieldRange range = SearchExpressions.parseExpression(expression).get(0);
-    ByteString value = SearchValues.encodeString(string);
     SearchValues.requireComparable(range, values -> SearchValues.containsValue(values, value));
     return SearchValues.containsValue(range, value);
   }
@@ -148,9 +185,9 @@ class SearchExpressionsTest {
     Map<String, ByteString> values =
         Map.of(
             "5", SearchValues.encodeNumber(BigDecimal.valueOf(5)),
-            "text", SearchValues.encodeString("text"),
+            "text", encodeString("text"),
             "true", SearchValues.encodeBoolean(true),
-            "missing", SearchValues.encodeString("x".repeat(SearchValues.MAX_VALUE_BYTES + 1)));
+            "missing", SearchValues.MISSING);
     List<FieldRange> ranges = SearchExpressions.parseExpression(" " + expression + "\n");
     assertThat(ranges).singleElement().extracting(FieldRange::getField).isEqualTo("a.b");
     values.forEach(

@@ -93,7 +93,7 @@ public final class GroupConsumer {
             ? partitions.probeAll()
             : CompletableFuture.completedFuture(true);
     while (!isAbandoned.getAsBoolean()) {
-      long elapsedMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+      long elapsedMs = measureElapsedMs(startNanos);
       long remainingMs = request.getWaitMs() - elapsedMs;
       boolean isPassRunning = !pass.isDone() && elapsedMs < PARTITION_TIMEOUT_MS;
       // A late partition may have records, so the poll continues with the others until it answers.
@@ -151,18 +151,21 @@ public final class GroupConsumer {
     while (remainingCount > 0
         && batchBytes < TARGET_BATCH_BYTES
         && pages.size() < MAX_RANGE_COUNT) {
-      List<SlotRange> ranges = partitions.takePartitions(Math.min(readCount, remainingCount));
+      List<SlotRange> ranges =
+          partitions.takePartitions(
+              Math.min(readCount, remainingCount), /* skipsSlow= */ !pages.isEmpty());
       if (ranges.isEmpty()) {
         break;
       }
       int pageRecordCount = remainingCount / ranges.size();
+      long timeoutMs = pages.isEmpty() ? computeTimeoutMs(ranges.get(0)) : STRAGGLER_TIMEOUT_MS;
       var reads =
           ranges.stream()
-              .map(slots -> calls.readPage(slots, pageRecordCount, request.getUpcast()))
+              .map(slots -> readPage(slots, pageRecordCount, request.getUpcast()))
               .toList();
       // Until its lease is stored, a concurrent poll may read a page too. Only one gets the lease.
       try {
-        awaitAnswers(reads, pages.isEmpty() ? PARTITION_TIMEOUT_MS : STRAGGLER_TIMEOUT_MS);
+        awaitAnswers(reads, reads, timeoutMs);
       } finally {
         for (int index = 0; index < ranges.size(); index++) {
           SlotRange slots = ranges.get(index);
@@ -187,12 +190,38 @@ public final class GroupConsumer {
     return pages;
   }
 
+  /** Measures each read, also one for which its poll has stopped waiting. */
+  private CompletableFuture<Optional<GroupCalls.Page>> readPage(
+      SlotRange slots, int recordCount, boolean upcast) {
+    long startNanos = System.nanoTime();
+    return calls
+        .readPage(slots, recordCount, upcast)
+        .whenComplete(
+            (page, error) -> {
+              if (error != null || page.isPresent()) {
+                long latencyMs = measureElapsedMs(startNanos);
+                partitions.setSlowLatencyMs(
+                    slots, error == null && latencyMs >= STRAGGLER_TIMEOUT_MS ? latencyMs : 0);
+              }
+            });
+  }
+
+  /** A partition that has answered late gets the time that it needs. */
+  private long computeTimeoutMs(SlotRange slots) {
+    return PARTITION_TIMEOUT_MS + 2 * partitions.getSlowLatencyMs(slots);
+  }
+
+  private static long measureElapsedMs(long startNanos) {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos);
+  }
+
   private static boolean isNewPartition(List<GroupCalls.Page> pages, GroupCalls.Page page) {
     return pages.stream().noneMatch(other -> Slots.overlapsRange(getSlots(other), getSlots(page)));
   }
 
   private ConsumerBatch leasePages(List<GroupCalls.Page> pages) throws InterruptedException {
     long leaseId = LEASE_IDS.nextLong() | 1;
+    long startNanos = System.nanoTime();
     var leases =
         pages.stream()
             .map(
@@ -202,7 +231,10 @@ public final class GroupConsumer {
                         .whenComplete(
                             (attempt, error) -> partitions.recordOutcome(getSlots(page), error)))
             .toList();
-    awaitAnswers(leases, PARTITION_TIMEOUT_MS);
+    if (!pages.isEmpty()) {
+      // Only the first page can be from a slow partition, which the others must not displace.
+      awaitAnswers(leases, leases.subList(0, 1), computeTimeoutMs(getSlots(pages.get(0))));
+    }
     ConsumerBatch.Builder batch = ConsumerBatch.newBuilder();
     BatchReceipt.Builder receipt =
         BatchReceipt.newBuilder().setGroupId(calls.id()).setLeaseId(leaseId);
@@ -213,9 +245,11 @@ public final class GroupConsumer {
         leases
             .get(index)
             .thenRun(
-                () ->
-                    calls.updateLeases(
-                        List.of(getSlots(page)), calls.createCommand().setRelease(leaseId)));
+                () -> {
+                  partitions.setSlowLatencyMs(getSlots(page), measureElapsedMs(startNanos));
+                  calls.updateLeases(
+                      List.of(getSlots(page)), calls.createCommand().setRelease(leaseId));
+                });
       } else if (page.response().getChangesCount() > 0) {
         batch
             .addAllChanges(page.response().getChangesList())
@@ -229,18 +263,16 @@ public final class GroupConsumer {
         .build();
   }
 
-  /** Waits {@code timeoutMs} for the first answer, and briefly for the others. */
-  private static void awaitAnswers(List<? extends CompletableFuture<?>> answers, long timeoutMs)
+  /** Waits {@code timeoutMs} for one of {@code firstAnswers}, and briefly for all answers. */
+  private static void awaitAnswers(
+      List<? extends CompletableFuture<?>> answers,
+      List<? extends CompletableFuture<?>> firstAnswers,
+      long timeoutMs)
       throws InterruptedException {
-    CountDownLatch first = new CountDownLatch(Math.min(1, answers.size()));
+    CountDownLatch first = new CountDownLatch(1);
     CountDownLatch all = new CountDownLatch(answers.size());
-    for (CompletableFuture<?> answer : answers) {
-      answer.whenComplete(
-          (result, error) -> {
-            first.countDown();
-            all.countDown();
-          });
-    }
+    firstAnswers.forEach(answer -> answer.whenComplete((result, error) -> first.countDown()));
+    answers.forEach(answer -> answer.whenComplete((result, error) -> all.countDown()));
     if (first.await(timeoutMs, TimeUnit.MILLISECONDS)) {
       all.await(STRAGGLER_TIMEOUT_MS, TimeUnit.MILLISECONDS);
     }

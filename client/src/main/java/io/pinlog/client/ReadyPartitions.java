@@ -7,6 +7,7 @@ import io.pinlog.api.v1.SlotRange;
 import io.pinlog.client.internal.Partitions;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -38,6 +39,9 @@ final class ReadyPartitions {
 
   /** The retryable failures of the partitions that may have had a batch ever since. */
   private final Map<SlotRange, PinlogException> outages = new LinkedHashMap<>();
+
+  /** The last latency of each partition that is too slow to join a batch that has a page. */
+  private final Map<SlotRange, Long> slowLatenciesMs = new HashMap<>();
 
   ReadyPartitions(GroupCalls calls, List<SlotRange> ranges) {
     this.calls = calls;
@@ -139,9 +143,25 @@ final class ReadyPartitions {
     }
   }
 
-  /** The caller must return each with {@link #returnPartition}. */
-  synchronized List<SlotRange> takePartitions(int maxCount) {
-    List<SlotRange> ranges = ready.stream().limit(maxCount).toList();
+  /** {@code latencyMs} is 0 for a partition that is not slow. */
+  synchronized void setSlowLatencyMs(SlotRange slots, long latencyMs) {
+    slowLatenciesMs.compute(slots, (key, previous) -> latencyMs == 0 ? null : latencyMs);
+  }
+
+  synchronized long getSlowLatencyMs(SlotRange slots) {
+    return slowLatenciesMs.getOrDefault(slots, 0L);
+  }
+
+  /**
+   * The caller must return each with {@link #returnPartition}. A slow partition that is skipped
+   * keeps its position in the queue, and so starts a later batch.
+   */
+  synchronized List<SlotRange> takePartitions(int maxCount, boolean skipsSlow) {
+    List<SlotRange> ranges =
+        ready.stream()
+            .filter(slots -> !skipsSlow || !slowLatenciesMs.containsKey(slots))
+            .limit(maxCount)
+            .toList();
     ranges.forEach(ready::remove);
     taken.addAll(ranges);
     return ranges;

@@ -2,6 +2,7 @@ package io.pinlog.client;
 
 import static io.pinlog.client.Futures.await;
 
+import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
 import io.pinlog.api.PinlogException;
@@ -24,6 +25,7 @@ import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.client.internal.PartitionPages;
 import io.pinlog.client.internal.Partitions;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +44,9 @@ final class Search {
 
   /** The entries that each partition examines, in the successive attempts to fill a page. */
   private static final List<Integer> EXAMINED_COUNTS = List.of(8_192, 32_768, MAX_EXAMINED_COUNT);
+
+  /** A smaller difference between two counts of one partition can be chance. */
+  private static final int MIN_DECISIVE_COUNT = 32;
 
   private static final long FRESHNESS_POLL_MS = 20;
   private static final long FRESHNESS_TIMEOUT_SECONDS = 30;
@@ -111,16 +116,36 @@ final class Search {
     return response.build();
   }
 
-  /** Streams are spread by a hash, so one partition shows which condition is the narrowest. */
+  /** Streams are spread by a hash, so one partition decides if its counts are far enough apart. */
   private SearchCursor selectField() {
-    return template.getRangesCount() == 1
-        ? SearchCursor.newBuilder().setField(template.getRanges(0).getField()).build()
-        : await(
-                Partitions.callEach(
-                    partitions.subList(0, 1), partition -> query(partition, template)))
-            .get(0)
-            .matches()
-            .getCursor();
+    int rangeIndex = 0;
+    if (template.getRangesCount() > 1) {
+      List<Part> probes = probePartitions(partitions.subList(0, 1));
+      List<Long> counts = sumProbedCounts(probes);
+      List<Long> sorted = counts.stream().sorted().toList();
+      if (probes.get(0).matches().getProbedCountsCount() == 0) {
+        // Release 0.4.0 returns only its choice.
+        return probes.get(0).matches().getCursor();
+      } else if (sorted.get(1) < 2 * sorted.get(0) + MIN_DECISIVE_COUNT) {
+        counts = sumProbedCounts(probePartitions(partitions));
+      }
+      rangeIndex = counts.indexOf(Collections.min(counts));
+    }
+    return SearchCursor.newBuilder().setField(template.getRanges(rangeIndex).getField()).build();
+  }
+
+  private List<Part> probePartitions(List<GroupInfo> targets) {
+    return await(Partitions.callEach(targets, partition -> query(partition, template)));
+  }
+
+  private List<Long> sumProbedCounts(List<Part> probes) {
+    long[] sums = new long[template.getRangesCount()];
+    for (Part probe : probes) {
+      for (int index = 0; index < probe.matches().getProbedCountsCount(); index++) {
+        sums[index] += probe.matches().getProbedCounts(index);
+      }
+    }
+    return Longs.asList(sums);
   }
 
   /**

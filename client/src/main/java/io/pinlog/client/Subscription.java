@@ -19,13 +19,15 @@ import io.pinlog.client.internal.Partitions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Random;
-import java.util.concurrent.ArrayBlockingQueue;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -38,6 +40,9 @@ import java.util.concurrent.TimeUnit;
 public final class Subscription {
   /** Bounds the fetched pages that have not been polled. */
   private static final int MAX_PENDING_COUNT = 64;
+
+  /** A read without an answer stops counting as pending after this, or twice the last latency. */
+  private static final Duration MIN_OVERDUE_DELAY = Duration.ofMillis(200);
 
   private static final int MIN_PAGE_RECORD_COUNT = 100;
 
@@ -57,6 +62,8 @@ public final class Subscription {
     boolean caughtUp;
     boolean hasBacklog;
     boolean finished;
+    volatile boolean isAnswered;
+    long readStartNanos;
     long idleDelayNanos;
     long nextReadNanos = System.nanoTime();
 
@@ -70,7 +77,9 @@ public final class Subscription {
   private final List<Partition> partitions = new ArrayList<>();
   private final Queue<Partition> idlePartitions =
       new PriorityQueue<>((left, right) -> Long.signum(left.nextReadNanos - right.nextReadNanos));
-  private final BlockingQueue<Page> completedPages = new ArrayBlockingQueue<>(MAX_PENDING_COUNT);
+  private final BlockingQueue<Page> completedPages = new LinkedBlockingQueue<>();
+  private final Set<Partition> pendingPartitions = new HashSet<>();
+  private volatile long lastLatencyNanos;
 
   private boolean upcast;
   private int singleRoundRecordCount;
@@ -245,13 +254,18 @@ public final class Subscription {
 
   /** Starts the reads that are due, and returns the nanoseconds until the next one is. */
   private long startReads() {
-    while (!idlePartitions.isEmpty()
-        && partitions.size() - idlePartitions.size() < MAX_PENDING_COUNT) {
+    while (!idlePartitions.isEmpty()) {
       long delayNanos = idlePartitions.element().nextReadNanos - System.nanoTime();
       if (delayNanos > 0) {
         return delayNanos;
       }
+      if (pendingPartitions.size() == MAX_PENDING_COUNT && !removeOverdueReads()) {
+        return MIN_OVERDUE_DELAY.toNanos() / 4;
+      }
       Partition partition = idlePartitions.remove();
+      pendingPartitions.add(partition);
+      partition.isAnswered = false;
+      partition.readStartNanos = System.nanoTime();
       CompletableFuture<ReadChangesResponse> response =
           store.readChanges(
               ReadChangesRequest.newBuilder()
@@ -262,13 +276,29 @@ public final class Subscription {
                   .setMaxRecordCount(singleRoundRecordCount)
                   .addAllStreamTypes(streamTypes)
                   .build());
-      response.whenComplete((result, error) -> completedPages.add(new Page(partition, response)));
+      response.whenComplete(
+          (result, error) -> {
+            if (error == null) {
+              lastLatencyNanos = System.nanoTime() - partition.readStartNanos;
+            }
+            partition.isAnswered = true;
+            completedPages.add(new Page(partition, response));
+          });
     }
     return Long.MAX_VALUE;
   }
 
+  /** Unavailable partitions must not use up the limit. A slow link raises the delay instead. */
+  private boolean removeOverdueReads() {
+    long limitNanos =
+        System.nanoTime() - Math.max(MIN_OVERDUE_DELAY.toNanos(), 2 * lastLatencyNanos);
+    return pendingPartitions.removeIf(
+        partition -> !partition.isAnswered && partition.readStartNanos - limitNanos < 0);
+  }
+
   private List<StreamChange> consumePage(Page page) {
     Partition partition = page.partition();
+    pendingPartitions.remove(partition);
     partition.idleDelayNanos =
         Math.min(
             MAX_IDLE_DELAY.toNanos(),

@@ -107,6 +107,35 @@ class GroupConsumerTest {
     assertThatThrownBy(() -> pollReportingOutages(partial, 0)).hasMessageContaining("late");
   }
 
+  /** The near partition always has records, and its answers precede those of the slow one. */
+  @ParameterizedTest
+  @CsvSource({"read, 300", "lease, 400", "read, 2200"})
+  void slowPartitionIsDeliveredBesideABusyOne(String slowKind, int delayMs)
+      throws InterruptedException {
+    readySlots.addAll(List.of(0, SLOTS_PER_PARTITION));
+    GroupConsumer partial =
+        createConsumer(
+            request -> {
+              boolean isSlowKind =
+                  slowKind.equals("lease")
+                      ? request.getStoreCommand().getConsumerGroup().hasAcquire()
+                      : request.getStoreQuery().hasReadChanges();
+              return isSlowKind && getFirstSlot(request) == 0
+                  ? executeRequest(request)
+                      .thenApplyAsync(
+                          response -> response,
+                          CompletableFuture.delayedExecutor(delayMs, TimeUnit.MILLISECONDS))
+                  : executeRequest(request);
+            });
+    // Ends only at the class's timeout if the slow partition starves.
+    for (int deliveredCount = 0; deliveredCount < 2; Thread.sleep(10)) {
+      if (partial.pollBatch(Duration.ZERO).getChangesList().stream()
+          .anyMatch(change -> change.getStreamId().equals("log/0"))) {
+        deliveredCount++;
+      }
+    }
+  }
+
   /** The documented loop catches nothing. */
   @Test
   void pollWithADurationOutlastsAnOutageButNotAFence() throws InterruptedException {
@@ -155,7 +184,7 @@ class GroupConsumerTest {
           .getReadChangesBuilder()
           .setCursor(query.getReadChanges().getCursor())
           .addChangesBuilder()
-          .setStreamId("log/" + request.getSlot());
+          .setStreamId("log/" + getFirstSlot(request));
     }
     return CompletableFuture.completedFuture(response.build());
   }

@@ -14,8 +14,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -40,6 +42,27 @@ class SubscriptionTest {
     assertThat(deliveredIndexes[0]).isZero();
 
     consumePartitionsFrom(0);
+  }
+
+  @Test
+  @Timeout(120)
+  void unavailablePartitionsDoNotUseUpTheLimitOfPendingReads() throws InterruptedException {
+    int partitionCount = 256;
+    Set<Integer> readSlots = new HashSet<>();
+    Subscription stalled =
+        Subscription.open(
+            request -> {
+              if (request.hasCluster()) {
+                return createMap(partitionCount);
+              }
+              readSlots.add(
+                  request.getStoreQuery().getReadChanges().getCursor().getSlots().getStart());
+              return new CompletableFuture<>();
+            },
+            List.of());
+    while (readSlots.size() < partitionCount) {
+      assertThat(stalled.pollChanges(Duration.ofMillis(100))).isEmpty();
+    }
   }
 
   /** Withholds the responses of the partitions below {@code firstPartition}. */
@@ -82,14 +105,18 @@ class SubscriptionTest {
           new PendingRead(request.getStoreQuery().getReadChanges().getCursor(), response));
       return response;
     }
+    return createMap(PARTITION_COUNT);
+  }
+
+  private static CompletableFuture<Response> createMap(int partitionCount) {
+    int slotCount = Slots.COUNT / partitionCount;
     Response.Builder map = Response.newBuilder();
-    for (int index = 0; index < PARTITION_COUNT; index++) {
+    for (int index = 0; index < partitionCount; index++) {
       map.getClusterBuilder()
           .getClusterMapBuilder()
           .addGroupsBuilder()
           .setGroupId(index + 1)
-          .setSlots(
-              Slots.createRange(index * SLOTS_PER_PARTITION, (index + 1) * SLOTS_PER_PARTITION));
+          .setSlots(Slots.createRange(index * slotCount, (index + 1) * slotCount));
     }
     return CompletableFuture.completedFuture(map.build());
   }

@@ -14,18 +14,19 @@ public final class SearchFields {
   private SearchFields() {}
 
   /** Returns the encoded value of each of {@code fields}. Calls user code. */
-  public static List<ByteString> encodeFields(WorkflowInstance instance, List<String> fields) {
+  public static List<ByteString> encodeFields(
+      WorkflowInstance instance, List<String> fields, int featureLevel) {
     JsonValue result = JsonValueCodec.parseJson(instance.getStateJson());
-    return fields.stream().map(field -> encodeField(result, field)).toList();
+    return fields.stream().map(field -> encodeField(result, field, featureLevel)).toList();
   }
 
-  private static ByteString encodeField(JsonValue result, String field) {
+  private static ByteString encodeField(JsonValue result, String field, int featureLevel) {
     JsonValue value = result;
     for (String name : PATH_SPLITTER.split(field)) {
       value = value.isObject() ? value.findField(name).orElse(JsonValue.NULL) : JsonValue.NULL;
     }
     if (value.isString()) {
-      return SearchValues.encodeString(value.asString());
+      return SearchValues.encodeString(value.asString(), featureLevel);
     } else if (value.isNumber()) {
       return SearchValues.encodeNumber(value.asDecimal());
     }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.EffectRequests;
 import io.pinlog.api.EngineVersions;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.FieldChanges;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Replies;
@@ -426,7 +427,9 @@ public final class WorkflowTester implements AutoCloseable {
         .filter(streamId -> StreamIds.getType(streamId).equals(streamType))
         .filter(
             streamId -> {
-              List<ByteString> values = SearchFields.encodeFields(getInstance(streamId), fields);
+              List<ByteString> values =
+                  SearchFields.encodeFields(
+                      getInstance(streamId), fields, FeatureLevels.FIFTH_LEVEL);
               for (int index = 0; index < ranges.size(); index++) {
                 ByteString value = values.get(index);
                 SearchValues.requireComparable(

@@ -56,17 +56,8 @@ class FailedRowsTest extends WorkerTestBase {
   @Test
   void searchFailsUntilTheRowIsRetried() {
     startSlowReplay();
-    var index =
-        SearchIndex.newBuilder().setStreamType("account").setName("main").addFields("balance");
-    var command = StoreCommand.newBuilder().setSearch(SearchCommand.newBuilder().setCreate(index));
-    Futures.await(partition.execute(createRequest().setStoreCommand(command).build()));
-    try (SearchExtension extension = new SearchExtension(worker.runtime.getContext())) {
-      var group =
-          LedGroup.newBuilder()
-              .setGroupId(TestPartition.GROUP_ID)
-              .setSlots(Slots.ALL)
-              .setFeatureLevel(partition.featureLevel);
-      extension.onAssignmentChanged(Assignment.newBuilder().addGroups(group).build());
+    createIndex("main", "balance");
+    try (SearchExtension _ = startExtension()) {
       waitUntil(this::isIndexBuilt);
       assertThat(assertFailure(searchBalances(), ErrorCode.CONFLICT).getMessage())
           .contains(STREAM, "LOGIC_FAILED");
@@ -77,6 +68,43 @@ class FailedRowsTest extends WorkerTestBase {
           .extracting(match -> match.getHead().getStreamId())
           .containsExactly(STREAM);
     }
+  }
+
+  @Test
+  void indexIsBuiltWhileTheBatchOfAnotherIsBlocked() {
+    worker.sendDeposit(STREAM, 13);
+    createIndex("blocked", "other");
+    createIndex("main", "balance");
+    partition.isUnanswered =
+        request ->
+            request
+                .getStoreCommand()
+                .getSearch()
+                .getWrite()
+                .getIndex()
+                .getIndex()
+                .getName()
+                .equals("blocked");
+    try (SearchExtension _ = startExtension()) {
+      waitUntil(() -> !searchBalances().isCompletedExceptionally());
+    }
+  }
+
+  private void createIndex(String name, String field) {
+    var index = SearchIndex.newBuilder().setStreamType("account").setName(name).addFields(field);
+    var command = StoreCommand.newBuilder().setSearch(SearchCommand.newBuilder().setCreate(index));
+    Futures.await(partition.execute(createRequest().setStoreCommand(command).build()));
+  }
+
+  private SearchExtension startExtension() {
+    SearchExtension extension = new SearchExtension(worker.runtime.getContext());
+    var group =
+        LedGroup.newBuilder()
+            .setGroupId(TestPartition.GROUP_ID)
+            .setSlots(Slots.ALL)
+            .setFeatureLevel(partition.featureLevel);
+    extension.onAssignmentChanged(Assignment.newBuilder().addGroups(group).build());
+    return extension;
   }
 
   /** The withdrawn release replays the stream, but has another query result. */

@@ -30,6 +30,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The real state machine of one partition that holds every slot, and its workers. */
@@ -43,13 +44,16 @@ final class TestPartition implements RequestExecutor, AutoCloseable {
   private final List<TestWorker> workers = new CopyOnWriteArrayList<>();
   volatile int featureLevel = FeatureLevels.FIFTH_LEVEL;
   volatile int initialFeatureLevel;
+  volatile Predicate<Request> isUnanswered = _ -> false;
   private volatile TestWorker leader;
   private long logIndex;
   private long term;
 
   @Override
   public CompletableFuture<Response> execute(Request request) {
-    if (request.hasWorkflow()) {
+    if (isUnanswered.test(request)) {
+      return new CompletableFuture<>();
+    } else if (request.hasWorkflow()) {
       return leader.host.handleRequest(request).thenCompose(TestPartition::convertResponse);
     }
     Response response =

@@ -61,7 +61,7 @@ final class GroupCheckpoints {
         // A repetition must not end the next holder's lease, and has nothing left to do.
         StoredConsumerGroup.Builder stored = getGroup(context, command);
         if (holdsLease(stored, command.getRelease())) {
-          putRevision(context, stored.clearLease());
+          putRevision(context, abandonLease(context, stored));
         }
       }
       case OPERATION_NOT_SET ->
@@ -222,8 +222,9 @@ final class GroupCheckpoints {
     // A consumer of the original cluster may have read records that the restore lost.
     Subscriptions.checkOutsideGaps(context.getCatalog(), end);
     SubscriptionCursor checkpoint = end.toBuilder().clearSlots().build();
+    abandonLease(context, stored);
     if (acquire.getLeaseId() == 0) {
-      stored.setCheckpoint(checkpoint).clearLease().clearAttemptCount();
+      moveCheckpoint(stored, checkpoint, stored.getAttemptCount());
     } else {
       stored
           .setAttemptCount(stored.getAttemptCount() + 1)
@@ -244,15 +245,36 @@ final class GroupCheckpoints {
       StoredConsumerGroup.Builder stored = getLeasedGroup(context, command, leaseId);
       putRevision(
           context,
-          stored
-              .setCheckpoint(stored.getLease().getEnd())
+          moveCheckpoint(stored, stored.getLease().getEnd(), stored.getAttemptCount() - 1)
               .clearLease()
-              .clearAttemptCount()
               .clearAcknowledgedLeaseIds()
               .addAcknowledgedLeaseIds(leaseId)
               .addAllAcknowledgedLeaseIds(
                   Iterables.limit(earlierIds, MAX_ACKNOWLEDGED_ID_COUNT - 1)));
     }
+  }
+
+  private static StoredConsumerGroup.Builder abandonLease(
+      CommandContext context, StoredConsumerGroup.Builder stored) {
+    if (stored.hasLease() && context.featureLevel >= FeatureLevels.FIFTH_LEVEL) {
+      SubscriptionCursor end = stored.getLease().getEnd();
+      long lastIndex = end.getLastKey().isEmpty() ? end.getLowIndex() : end.getHighIndex();
+      stored
+          .setRedeliveryIndex(Math.max(stored.getRedeliveryIndex(), lastIndex))
+          .setRedeliveryDeletionIndex(
+              Math.max(stored.getRedeliveryDeletionIndex(), end.getDeletionIndex()));
+    }
+    return stored.clearLease();
+  }
+
+  /** A later batch can be smaller than an abandoned one, whose other records keep their count. */
+  private static StoredConsumerGroup.Builder moveCheckpoint(
+      StoredConsumerGroup.Builder stored, SubscriptionCursor checkpoint, int abandonedCount) {
+    stored.setCheckpoint(checkpoint);
+    return checkpoint.getLowIndex() < stored.getRedeliveryIndex()
+            || DeletionNotices.getDeliveredIndex(checkpoint) < stored.getRedeliveryDeletionIndex()
+        ? stored.setAttemptCount(abandonedCount)
+        : stored.clearAttemptCount().clearRedeliveryIndex().clearRedeliveryDeletionIndex();
   }
 
   /** An expired lease counts until another replaces it. */

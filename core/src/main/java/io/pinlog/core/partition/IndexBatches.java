@@ -2,6 +2,7 @@ package io.pinlog.core.partition;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ApplicationOwnership;
 import io.pinlog.api.v1.IndexBatch;
 import io.pinlog.api.v1.IndexProgress;
@@ -39,12 +40,14 @@ final class IndexBatches {
   private static final int MIN_STORED_ADVANCE = 64;
 
   private final HistoryView view;
+  private final int featureLevel;
   private final StoredIndex index;
   private final String typePrefix;
   private final long lastLogIndex;
   private final Map<Integer, VersionAssignment> assignmentsByVersion = new TreeMap<>();
 
-  IndexBatches(HistoryView view, Catalog catalog, StoredIndex index) {
+  IndexBatches(HistoryView view, Catalog catalog, int featureLevel, StoredIndex index) {
+    this.featureLevel = featureLevel;
     this.view = view;
     this.index = index;
     String streamType = index.getIndex().getStreamType();
@@ -61,7 +64,8 @@ final class IndexBatches {
     }
   }
 
-  static IndexWork getWork(HistoryView view, Catalog catalog, long indexId, long timeMs) {
+  static IndexWork getWork(
+      HistoryView view, Catalog catalog, int featureLevel, long indexId, long timeMs) {
     IndexWork.Builder work = IndexWork.newBuilder().addAllIds(SearchIndexes.listIds(view));
     IndexProgress progress = SearchIndexes.getProgress(view, indexId);
     if (progress.getDeleted()) {
@@ -72,7 +76,7 @@ final class IndexBatches {
     }
     for (StoredIndex index : SearchIndexes.listIndexes(view, "")) {
       if (index.getId() == indexId) {
-        new IndexBatches(view, catalog, index).addBatch(progress, timeMs, work);
+        new IndexBatches(view, catalog, featureLevel, index).addBatch(progress, timeMs, work);
       }
     }
     return work.build();
@@ -130,6 +134,7 @@ final class IndexBatches {
         work.getBatchBuilder()
             .setIndex(index)
             .setProgress(next.setRevision(stored.getRevision() + 1))
+            .setFeatureLevel(featureLevel)
             .setHasMore(hasMore);
     heads.forEach(
         (streamId, head) -> {
@@ -227,8 +232,8 @@ final class IndexBatches {
   }
 
   /**
-   * Covers every release that can compute a row. Is never 0, which marks a version that needs a
-   * scan.
+   * Covers every release that can compute a row, and the encoding of its values. Is never 0, which
+   * marks a version that needs a scan.
    */
   private long getFingerprint(int version) {
     VersionAssignment assignment = assignmentsByVersion.get(version);
@@ -246,6 +251,6 @@ final class IndexBatches {
       fingerprint = 37 * fingerprint + Keys.decodeLong(assignment.getShadowRelease(), 0);
       fingerprint += 2L * assignment.getQueryCheck().getAcceptedFieldsCount();
     }
-    return fingerprint | 1;
+    return (fingerprint + (featureLevel >= FeatureLevels.FIFTH_LEVEL ? 1L << 32 : 0)) | 1;
   }
 }

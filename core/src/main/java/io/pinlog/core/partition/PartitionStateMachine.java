@@ -482,7 +482,9 @@ public final class PartitionStateMachine extends HistoryStateMachine {
                       view, resolveStream(slots, request, query.getFindRequests().getStreamId()))
                   .findRequests(loadCatalog(view), query.getFindRequests().getRequestIdsList()));
       case SEARCH ->
-          response.setSearch(SearchScan.answerQuery(view, loadCatalog(view), query.getSearch()));
+          response.setSearch(
+              SearchScan.answerQuery(
+                  view, loadCatalog(view), getFeatureLevel(), query.getSearch()));
       case CONSUMER_GROUP ->
           response.setConsumerGroup(
               new GroupQueries(view, loadCatalog(view), slots, query.getConsumerGroup())

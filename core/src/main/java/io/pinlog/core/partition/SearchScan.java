@@ -27,7 +27,7 @@ import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.history.Table;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
@@ -80,15 +80,18 @@ final class SearchScan {
             : Math.min(search.getMaxExaminedCount(), MAX_EXAMINED_COUNT);
   }
 
-  static SearchResult answerQuery(HistoryView view, Catalog catalog, SearchQuery query) {
+  static SearchResult answerQuery(
+      HistoryView view, Catalog catalog, int featureLevel, SearchQuery query) {
     SearchResult.Builder result = SearchResult.newBuilder();
     return (switch (query.getOperationCase()) {
-          case SEARCH -> result.setMatches(new SearchScan(view, query.getSearch()).run(catalog));
+          case SEARCH ->
+              result.setMatches(new SearchScan(view, query.getSearch()).run(catalog, featureLevel));
           case LIST_INDEXES ->
               result.setIndexes(SearchIndexes.listStatuses(view, query.getListIndexes()));
           case GET_WORK ->
               result.setWork(
-                  IndexBatches.getWork(view, catalog, query.getGetWork(), query.getTimeMs()));
+                  IndexBatches.getWork(
+                      view, catalog, featureLevel, query.getGetWork(), query.getTimeMs()));
           case OPERATION_NOT_SET ->
               throw createRefusal(
                   ErrorCode.INVALID_ARGUMENT, "Expected a search query, found none");
@@ -124,13 +127,12 @@ final class SearchScan {
                     streamType));
   }
 
-  private PartitionMatches run(Catalog catalog) {
-    addFreshness(new IndexBatches(view, catalog, index));
+  private PartitionMatches run(Catalog catalog, int featureLevel) {
+    addFreshness(new IndexBatches(view, catalog, featureLevel, index));
     if (!search.hasCursor()) {
-      FieldRange narrowest =
-          search.getRangesList().stream()
-              .min(Comparator.comparingInt(this::probeRange))
-              .orElseThrow();
+      List<Integer> counts = search.getRangesList().stream().map(this::probeRange).toList();
+      FieldRange narrowest = search.getRanges(counts.indexOf(Collections.min(counts)));
+      result.addAllProbedCounts(counts);
       return result.setCursor(SearchCursor.newBuilder().setField(narrowest.getField())).build();
     }
     checkFailedRows();

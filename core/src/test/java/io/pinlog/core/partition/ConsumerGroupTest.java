@@ -62,6 +62,7 @@ class ConsumerGroupTest extends PartitionFixture {
   private final Set<String> deletedIds = new TreeSet<>();
   private final Set<String> noticedIds = new TreeSet<>();
   private final Set<Long> grantedLeaseIds = new HashSet<>();
+  private final Map<String, Integer> deliveryCounts = new HashMap<>();
   private long groupId;
   private long timeMs = 1_000_000;
   private long lastLeaseId;
@@ -162,6 +163,28 @@ class ConsumerGroupTest extends PartitionFixture {
   }
 
   @Test
+  void attemptCountEndsWithTheRecordsOfAnExpiredLease() {
+    long epoch = acquireEventType();
+    groupId = applyCommand(createCommand().setCreate(Empty.getDefaultInstance())).getId();
+    for (int position = 0; position < 3; position++) {
+      applySuccessfully(createAppend("log/a", epoch, position, createEvent("r" + position)));
+    }
+    List<Integer> attempts = new ArrayList<>();
+    for (int recordCount : List.of(2, 1, 1, 1)) {
+      assertThat(readBatch(recordCount)).isTrue();
+      attempts.add(
+          applyCommand(messages.removeLast().command().toBuilder().setTimeMs(timeMs))
+              .getAttemptCount());
+      if (recordCount == 1) {
+        applyCommand(createCommand().setAcknowledge(lastLeaseId));
+      }
+      timeMs += 2 * ACK_TIMEOUT_MS;
+    }
+    assertThat(attempts)
+        .containsExactly(1, 2, featureLevel == FeatureLevels.FOURTH_LEVEL ? 1 : 2, 1);
+  }
+
+  @Test
   void thirdLevelRefusesAGroup() {
     featureLevel = FeatureLevels.THIRD_LEVEL;
     assertRefused(
@@ -219,6 +242,15 @@ class ConsumerGroupTest extends PartitionFixture {
           .isIn(ErrorCode.CONFLICT, ErrorCode.STALE_EPOCH, ErrorCode.WRONG_PARTITION);
     } else if (leaseId != 0 && grantedLeaseIds.add(leaseId)) {
       checkBatch(message.changes());
+      for (StreamChange change : message.changes()) {
+        int deliveryCount =
+            deliveryCounts.merge(
+                change.getStreamId() + "@" + change.getRecord().getPosition(), 1, Integer::sum);
+        if (featureLevel >= FeatureLevels.FIFTH_LEVEL) {
+          assertThat(response.getStore().getConsumerGroup().getAttemptCount())
+              .isGreaterThanOrEqualTo(deliveryCount);
+        }
+      }
       ConsumerGroupCommand.Builder next = createCommand();
       switch (random == null ? 2 : random.nextInt(8)) {
         case 0 -> next.setRelease(leaseId);

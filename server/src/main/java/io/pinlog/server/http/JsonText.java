@@ -21,6 +21,9 @@ import java.nio.CharBuffer;
 final class JsonText {
   static final ObjectMapper MAPPER = new ObjectMapper();
 
+  /** Python's parser fails near 1,000 levels, which would stop a consumer at that response. */
+  private static final int MAX_STORED_DEPTH = 500;
+
   private static final ByteString BYTE_ORDER_MARK = ByteString.copyFromUtf8("\uFEFF");
 
   /** Consumes the value that starts at the parser's current token. */
@@ -77,8 +80,22 @@ final class JsonText {
     // Jackson refuses an unpaired surrogate in a key, which canonical JSON writes as an escape.
     // Validation therefore sees the escape of a private-use character instead.
     String masked = text.replace("\\ud", "\\ue");
-    parseDocument(CharBuffer.wrap(masked.toCharArray()), JsonText::readRawValue);
+    parseDocument(CharBuffer.wrap(masked.toCharArray()), JsonText::checkStoredDepth);
     return text.trim();
+  }
+
+  private int checkStoredDepth() throws IOException {
+    int maxDepth = 0;
+    while (!parser.getParsingContext().inRoot()) {
+      maxDepth = Math.max(maxDepth, parser.getParsingContext().getNestingDepth());
+      parser.nextToken();
+    }
+    parser.finishToken();
+    if (maxDepth > MAX_STORED_DEPTH) {
+      throw new StreamConstraintsException(
+          "expected at most %d levels, found %d".formatted(MAX_STORED_DEPTH, maxDepth));
+    }
+    return maxDepth;
   }
 
   private static String decodeText(ByteString bytes) {

@@ -32,4 +32,14 @@ class ApiJsonTest {
     assertThat(ApiJson.formatHead(head.build()).toString())
         .contains("\"status\":\"" + expectedStatus + "\"", "withdrawn");
   }
+
+  @ParameterizedTest
+  @CsvSource({"0, data", "500, data", "501, dataBase64"})
+  void deeplyNestedPayloadIsReturnedAsBase64(int depth, String expectedField) {
+    ByteString data = ByteString.copyFromUtf8("[".repeat(depth) + "\"a\"" + "]".repeat(depth));
+    assertThat(
+            ApiJson.putData(JsonText.MAPPER.createObjectNode(), "data", data)
+                .hasNonNull(expectedField))
+        .isTrue();
+  }
 }

@@ -1,6 +1,7 @@
 package io.pinlog.worker.search;
 
 import static io.pinlog.client.Futures.await;
+import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
 import io.pinlog.api.PinlogException;
@@ -19,20 +20,23 @@ import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.worker.deploy.BackgroundLoop;
 import io.pinlog.worker.extension.WorkerContext;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /**
  * Computes the rows that one partition's indexes ask for. It keeps no progress of its own, and
- * replays as background work, which yields to steps.
+ * replays as background work, which yields to steps. Each index has its own loop, so that a slow
+ * view delays no other.
  */
 final class Indexer {
   /** A longer interval lets more steps of one stream share a row, and delays searches. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
 
-  /** Without indexes, a change of the partition's configuration ends the wait. */
+  /** A change of the partition's configuration ends the wait. */
   private static final Duration IDLE_INTERVAL = Duration.ofHours(1);
 
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(500);
@@ -43,7 +47,8 @@ final class Indexer {
   private final WorkerContext context;
   private final LedGroup group;
   private final BackgroundLoop loop;
-  private List<Long> indexIds = List.of();
+  private final Map<Long, BackgroundLoop> loopsByIndexId = new LinkedHashMap<>();
+  private boolean closed;
   private long configurationIndex;
 
   private Indexer(WorkerContext context, LedGroup group) {
@@ -54,7 +59,7 @@ final class Indexer {
             context.getEnvironment(),
             "The indexer of partition " + group.getGroupId(),
             RETRY_INTERVAL,
-            this::runIteration);
+            () -> runIteration(this::updateLoops));
   }
 
   static Indexer start(WorkerContext context, LedGroup group) {
@@ -71,26 +76,52 @@ final class Indexer {
     }
   }
 
-  void close() {
+  synchronized void close() {
+    closed = true;
     loop.close();
+    retainLoops(List.of());
   }
 
-  private Duration runIteration() {
+  private Duration updateLoops() {
+    retainLoops(getWork(0).getIdsList());
+    return IDLE_INTERVAL;
+  }
+
+  private synchronized void retainLoops(List<Long> indexIds) {
+    for (long indexId : List.copyOf(loopsByIndexId.keySet())) {
+      if (!indexIds.contains(indexId)) {
+        requireNonNull(loopsByIndexId.remove(indexId)).close();
+      }
+    }
+    for (long indexId : indexIds) {
+      if (!closed && !loopsByIndexId.containsKey(indexId)) {
+        BackgroundLoop indexLoop =
+            new BackgroundLoop(
+                context.getEnvironment(),
+                "Index %d of partition %d".formatted(indexId, group.getGroupId()),
+                RETRY_INTERVAL,
+                () -> runIteration(() -> updateIndex(indexId)));
+        loopsByIndexId.put(indexId, indexLoop);
+        indexLoop.start();
+      }
+    }
+  }
+
+  private Duration updateIndex(long indexId) {
+    IndexWork work = getWork(indexId);
+    if (!work.getIdsList().contains(indexId)) {
+      // The last rows of a deleted index have been removed.
+      loop.wakeUp();
+    } else if (work.hasBatch()) {
+      writeBatch(work.getBatch());
+    }
+    return work.getBatch().getHasMore() ? Duration.ZERO : POLL_INTERVAL;
+  }
+
+  private Duration runIteration(Supplier<Duration> iteration) {
     context.yieldToFailoverBacklog();
     try {
-      if (indexIds.isEmpty()) {
-        indexIds = getWork(0).getIdsList();
-      }
-      boolean hasMore = false;
-      for (long indexId : List.copyOf(indexIds)) {
-        IndexWork work = getWork(indexId);
-        indexIds = work.getIdsList();
-        if (work.hasBatch()) {
-          writeBatch(work.getBatch());
-          hasMore |= work.getBatch().getHasMore();
-        }
-      }
-      return indexIds.isEmpty() ? IDLE_INTERVAL : hasMore ? Duration.ZERO : POLL_INTERVAL;
+      return iteration.get();
     } catch (PinlogException e) {
       // A failover, a split, a restore, or a write that was repeated.
       if (e.isRetryable()
@@ -113,7 +144,8 @@ final class Indexer {
   }
 
   private void writeBatch(IndexBatch batch) {
-    IndexBatch.Builder result = batch.toBuilder().clearRows().clearAssignments();
+    IndexBatch.Builder result =
+        batch.toBuilder().clearRows().clearAssignments().clearFeatureLevel();
     Map<Integer, List<IndexRow>> rowsByVersion =
         batch.getRowsList().stream()
             .collect(
@@ -124,6 +156,7 @@ final class Indexer {
           new RowComputer(
               context,
               batch.getIndex().getIndex().getFieldsList(),
+              batch.getFeatureLevel(),
               batch.getAssignmentsOrDefault(
                   versionRows.getFirst().getLogicVersion(),
                   VersionAssignment.getDefaultInstance()));

@@ -47,9 +47,12 @@ final class RowComputer {
 
   private final WorkerContext context;
   private final List<String> fields;
+  private final int featureLevel;
   private final VersionAssignment assignment;
 
-  RowComputer(WorkerContext context, List<String> fields, VersionAssignment assignment) {
+  RowComputer(
+      WorkerContext context, List<String> fields, int featureLevel, VersionAssignment assignment) {
+    this.featureLevel = featureLevel;
     this.context = context;
     this.fields = fields;
     this.assignment = assignment;
@@ -158,7 +161,8 @@ final class RowComputer {
       return new Attempt(stored, result.baseline());
     }
     try {
-      List<ByteString> values = SearchFields.encodeFields(result.state().getInstance(), fields);
+      List<ByteString> values =
+          SearchFields.encodeFields(result.state().getInstance(), fields, featureLevel);
       return new Attempt(IndexRow.newBuilder().addAllValues(values).build(), ByteString.EMPTY);
     } catch (PinlogException e) {
       // A view's failure is no divergence, so no withdrawn release may replace it.
