@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Digests;
 import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.Outcomes;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.AcquireBucketRequest;
 import io.pinlog.api.v1.AppendFeedRequest;
@@ -81,6 +82,7 @@ class DeletionConsentTest extends WorkerTestBase {
   private volatile Thread testThread = Thread.currentThread();
 
   private String streamId = "";
+  private String requestId = "";
   private long epoch;
 
   @BeforeEach
@@ -162,6 +164,27 @@ class DeletionConsentTest extends WorkerTestBase {
           appendRecord();
         });
     assertThatThrownBy(this::deleteStream).hasMessageContaining("projection totals");
+  }
+
+  @Test
+  void retryOfARefusedDeletionLeavesTheWriterAlone() throws IOException {
+    createStream(Kind.PLAIN);
+    hasProjection = true;
+    requestId = "refused";
+    Request.Builder refusal = Request.newBuilder().setGroupId(TestPartition.GROUP_ID);
+    refusal
+        .getStoreCommandBuilder()
+        .getStoreOutcomeBuilder()
+        .setStreamId(streamId)
+        .setRequestId(Outcomes.DELETION_ID_PREFIX + requestId)
+        .getOutcomeBuilder()
+        .getRefusalBuilder()
+        .setCode(ErrorCode.NOT_FOUND)
+        .setMessage("stored refusal");
+    await(partition.execute(refusal.build()));
+
+    assertThatThrownBy(this::deleteStream).hasMessageContaining("stored refusal");
+    appendRecord();
   }
 
   /** The writer appends after each status, so the projection is current only after a fence. */
@@ -398,7 +421,8 @@ class DeletionConsentTest extends WorkerTestBase {
     WorkerContext context = worker.runtime.getContext();
     var assignment = context.getAssignment().toBuilder();
     assignment.getGroupsBuilder(0).setFeatureLevel(featureLevel);
-    DeleteStreamRequest deletion = DeleteStreamRequest.newBuilder().setStreamId(streamId).build();
+    DeleteStreamRequest deletion =
+        DeleteStreamRequest.newBuilder().setStreamId(streamId).setRequestId(requestId).build();
     Request.Builder request = Request.newBuilder().setSlot(Slots.computeSlot(streamId));
     if (streamId.equals(PLAIN_STREAM)) {
       request.getRetentionBuilder().setDeleteStream(deletion);

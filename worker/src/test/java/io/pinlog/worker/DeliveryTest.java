@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.Delivery;
@@ -50,6 +51,29 @@ class DeliveryTest extends WorkerTestBase {
     partition.deployVersions(assignVersion(1, AccountReleases.FIXED), sender);
 
     waitForBalance(OTHER_STREAM, 21);
+  }
+
+  @Test
+  void undecodableSignalStaysPendingForASenderOfTheThirdLevel() {
+    try (TestPartition earlier = new TestPartition()) {
+      earlier.featureLevel = FeatureLevels.THIRD_LEVEL;
+      earlier.deployVersions(assignVersion(1, AccountReleases.ORIGINAL));
+      worker = earlier.startWorker();
+      worker.sendDeposit(STREAM, 0);
+      worker.sendDeposit(OTHER_STREAM, 0);
+      Request.Builder delivery = holdDelivery().toBuilder();
+      delivery
+          .getWorkflowBuilder()
+          .getSignalBuilder()
+          .getPayloadBuilder()
+          .setData(ByteString.copyFromUtf8("{\"amount\":[]}"));
+
+      Failure failure =
+          assertFailure(earlier.execute(delivery.build()), ErrorCode.INVALID_ARGUMENT);
+
+      assertThat(failure.getReason()).isEqualTo(Deliveries.INCOMPATIBLE_REASON);
+      assertThat(failure.getFromServingRelease()).isFalse();
+    }
   }
 
   @Test

@@ -2,6 +2,7 @@ package io.pinlog.worker.retention;
 
 import com.google.common.collect.Multiset;
 import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.Outcomes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
@@ -11,7 +12,9 @@ import io.pinlog.api.v1.DeleteStreamResponse;
 import io.pinlog.api.v1.DeleteStreamsCommand;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.FindRequestsRequest;
 import io.pinlog.api.v1.LedGroup;
+import io.pinlog.api.v1.RequestOutcome;
 import io.pinlog.api.v1.RetentionState;
 import io.pinlog.api.v1.StreamInspection;
 import io.pinlog.client.Futures;
@@ -184,7 +187,7 @@ final class StreamEraser {
         } else if (hasRecords) {
           // A deletion that a stopped projection refuses must leave the writer alone.
           awaitProjections(projections, stream);
-          stream = fenceWriter();
+          stream = fenceWriter(command.getOutcomeId());
           awaitProjections(projections, stream);
         }
         command.setRequiresRecordCount(isAtFifthLevel());
@@ -242,9 +245,20 @@ final class StreamEraser {
   /**
    * Takes a plain stream from its writer, and returns its state after that writer's last append.
    */
-  private StreamInspection fenceWriter() {
+  private StreamInspection fenceWriter(String outcomeId) {
+    StoreClient client = new StoreClient(context.getExecutor());
     try {
-      Futures.await(new StoreClient(context.getExecutor()).acquireStream(streamId, FENCE_OWNER));
+      if (!outcomeId.isEmpty()) {
+        // The retry of a refused deletion must leave the writer alone.
+        var lookup =
+            FindRequestsRequest.newBuilder().setStreamId(streamId).addRequestIds(outcomeId);
+        RequestOutcome outcome =
+            Futures.await(client.findRequests(lookup.build())).getOutcomesMap().get(outcomeId);
+        if (outcome != null) {
+          throw new PinlogException(Outcomes.createRetryFailure(streamId, outcomeId, outcome));
+        }
+      }
+      Futures.await(client.acquireStream(streamId, FENCE_OWNER));
     } catch (PinlogException e) {
       // Neither a deleted stream nor one of an abandoned import has a writer.
       if (e.getCode() != ErrorCode.STREAM_DELETED && e.getCode() != ErrorCode.NOT_CUT_OVER) {

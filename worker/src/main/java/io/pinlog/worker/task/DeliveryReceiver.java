@@ -8,6 +8,7 @@ import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryStatus;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StreamRecord;
@@ -115,7 +116,17 @@ public final class DeliveryReceiver {
                 outcome.getStatus() == DeliveryStatus.DELIVERY_APPLIED
                     ? applyDelivery(partition, signal)
                     : CompletableFuture.failedFuture(
-                        PinlogException.fromRemoteFailure(outcome.getFailure())));
+                        PinlogException.fromRemoteFailure(getAnswer(partition, outcome))));
+  }
+
+  /** A sender of release 0.3.0 takes every failure from the serving release for a final refusal. */
+  private static Failure getAnswer(OwnedPartition partition, Delivery outcome) {
+    Failure failure = outcome.getFailure();
+    return partition.getFeatureLevel() < FeatureLevels.FOURTH_LEVEL
+            && outcome.getStatus() != DeliveryStatus.DELIVERY_REFUSED
+            && failure.getReason().equals(Deliveries.INCOMPATIBLE_REASON)
+        ? failure.toBuilder().clearFromServingRelease().build()
+        : failure;
   }
 
   /** Stores {@code outcome} with its sender if it is a deleted receiver's, who cannot list it. */
