@@ -29,6 +29,9 @@ public final class Schedules {
   /** The start of 2001. A smaller number is probably in seconds. */
   private static final long MIN_TIME_MS = 978_307_200_000L;
 
+  /** Precedes the schedule's name in the request ID of a run's start signal. */
+  public static final String START_ID_PREFIX = "schedule:";
+
   /** Starts the ID of a cancellation whose {@link #isRepairableRefusal} is not stored. */
   public static final String RETRY_ID_PREFIX = "schedule-retry:";
 

@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the stages of signals between workflows, whose order a backup's cut must respect. */
+/**
+ * Finds the stages of signals from workflows and schedules, whose order a backup's cut must
+ * respect.
+ */
 public final class SignalEvents {
   /** That of an idempotency key, under which a signal is delivered. */
   private static final int REQUEST_ID_LENGTH = 32;
@@ -35,6 +38,10 @@ public final class SignalEvents {
     if (record.getKind() == RecordKind.SIGNAL || record.hasDeliveryId()) {
       if (record.getRequestId().length() == REQUEST_ID_LENGTH) {
         output.accept(Stage.DELIVERED, record.getRequestId());
+      }
+      if (record.getRequestId().startsWith(Schedules.START_ID_PREFIX)) {
+        // All runs of a schedule have one request ID, so the workflow identifies the signal.
+        output.accept(Stage.DELIVERED, streamId);
       }
     } else if (isMatchedWithReceiver(TaskKind.findByOutcome(record.getKind()))) {
       output.accept(Stage.CONFIRMED, Tasks.createIdempotencyKey(streamId, record.getRequestId()));

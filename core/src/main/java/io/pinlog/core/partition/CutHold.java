@@ -25,7 +25,7 @@ public final class CutHold implements AutoCloseable {
   private static final int MAX_COMMIT_COUNT = 100_000;
 
   private final NavigableMap<Long, HistoryView> viewsByLogIndex = new TreeMap<>();
-  private final List<SignalEvent> refusals = new ArrayList<>();
+  private final List<SignalEvent> unrecordedEvents = new ArrayList<>();
   private long logIndexOffset;
   private boolean isSealed;
   private boolean hasMissedCommit;
@@ -41,16 +41,16 @@ public final class CutHold implements AutoCloseable {
     viewsByLogIndex.put(offset + first.getAppliedIndex(), first);
   }
 
-  /** {@code newRefusals} are those that the commit has stored. */
+  /** {@code newEvents} are those of the commit that have no record. */
   synchronized void addCommit(
-      long appliedIndex, Supplier<HistoryView> opener, List<SignalEvent> newRefusals) {
+      long appliedIndex, Supplier<HistoryView> opener, List<SignalEvent> newEvents) {
     if (viewsByLogIndex.size() >= MAX_COMMIT_COUNT) {
       missCommit();
     } else if (!isSealed
         && !viewsByLogIndex.isEmpty()
         && logIndexOffset + appliedIndex > viewsByLogIndex.lastKey()) {
       viewsByLogIndex.put(logIndexOffset + appliedIndex, opener.get());
-      refusals.addAll(newRefusals);
+      unrecordedEvents.addAll(newEvents);
     }
   }
 
@@ -70,7 +70,7 @@ public final class CutHold implements AutoCloseable {
       newest = viewsByLogIndex.lastEntry().getValue();
       if (seals) {
         isSealed = true;
-        response.addAllCommitIndexes(viewsByLogIndex.keySet()).addAllEvents(refusals);
+        response.addAllCommitIndexes(viewsByLogIndex.keySet()).addAllEvents(unrecordedEvents);
       }
     }
     BackupResponse partition = describeView(newest);

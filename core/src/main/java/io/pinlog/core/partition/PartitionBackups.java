@@ -5,6 +5,7 @@ import static io.pinlog.core.partition.Refusals.createRefusal;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.FeatureLevels;
+import io.pinlog.api.Schedules;
 import io.pinlog.api.SignalEvents;
 import io.pinlog.api.v1.BackupMarker;
 import io.pinlog.api.v1.BackupReply;
@@ -13,8 +14,11 @@ import io.pinlog.api.v1.Delivery;
 import io.pinlog.api.v1.DeliveryStatus;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Response;
+import io.pinlog.api.v1.SchedulePage;
+import io.pinlog.api.v1.ScheduleStatus;
 import io.pinlog.api.v1.SignalEvent;
 import io.pinlog.api.v1.StoredCatalog;
+import io.pinlog.api.v1.StoredSchedule;
 import io.pinlog.core.history.BackupMarkerTable;
 import io.pinlog.core.history.HistoryReader;
 import io.pinlog.core.history.HistoryStore;
@@ -44,7 +48,7 @@ public final class PartitionBackups {
   private final List<CutHold> holds = new CopyOnWriteArrayList<>();
 
   /** Those of the open transaction. Confined to the applying thread, like the next field. */
-  private final List<SignalEvent> refusals = new ArrayList<>();
+  private final List<SignalEvent> unrecordedEvents = new ArrayList<>();
 
   private EntryAction entryAction = EntryAction.NONE;
   private volatile StagedState stagedState = (_, _) -> false;
@@ -192,7 +196,7 @@ public final class PartitionBackups {
   void noteRefusal(CommandContext context, StreamKey receiver, Delivery delivery) {
     if (DeliveryOutcomes.getOutcome(context.transaction, receiver, delivery).getStatus()
         == DeliveryStatus.DELIVERY_PENDING) {
-      refusals.add(
+      unrecordedEvents.add(
           SignalEvents.createEvent(
               SignalEvent.Stage.DELIVERED,
               Deliveries.createRequestId(delivery.getId()),
@@ -200,17 +204,37 @@ public final class PartitionBackups {
     }
   }
 
+  /**
+   * Follows the write of a schedule, whose result is {@code page}. A cut must not have a run that
+   * its schedule has not decided, because no overlap rule would ever apply to that run.
+   */
+  void noteScheduleWrite(CommandContext context, SchedulePage page) {
+    for (StoredSchedule stored : page.getSchedulesList()) {
+      ScheduleStatus status = stored.getStatus();
+      if (stored.getRevision() == context.logIndex
+          && stored.getStarting()
+          && status.getWaitingTimesMsCount() > 0) {
+        unrecordedEvents.add(
+            SignalEvents.createEvent(
+                SignalEvent.Stage.DECIDED,
+                Schedules.createStreamId(status.getSchedule(), status.getWaitingTimesMs(0)),
+                context.logIndex));
+      }
+    }
+  }
+
   void onCommit() {
     if (!holds.isEmpty()) {
       holds.removeIf(CutHold::isSealed);
-      holds.forEach(hold -> hold.addCommit(store.getAppliedIndex(), store::openView, refusals));
+      holds.forEach(
+          hold -> hold.addCommit(store.getAppliedIndex(), store::openView, unrecordedEvents));
     }
-    refusals.clear();
+    unrecordedEvents.clear();
   }
 
   void onStateReplaced() {
     holds.forEach(CutHold::missCommit);
-    refusals.clear();
+    unrecordedEvents.clear();
     entryAction = EntryAction.NONE;
   }
 }

@@ -437,7 +437,10 @@ public final class PartitionStateMachine extends HistoryStateMachine {
         StreamKey stream = resolveStream(slots, request, update.getTask().getStreamId());
         response.setUpdateEffect(EffectQueues.updateEffect(context, stream, update));
       }
-      case WRITE_SCHEDULE -> response.setSchedules(ScheduleTable.writeSchedule(context, command));
+      case WRITE_SCHEDULE -> {
+        response.setSchedules(ScheduleTable.writeSchedule(context, command));
+        backups.noteScheduleWrite(context, response.getSchedules());
+      }
       case WRITE_ROWS -> KeyedRows.writeRows(context, command.getWriteRows());
       case WRITE_VALUES -> Values.writeValues(context, command.getWriteValues());
       case OPERATION_NOT_SET ->

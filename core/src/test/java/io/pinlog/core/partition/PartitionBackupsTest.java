@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
+import io.pinlog.api.Schedules;
 import io.pinlog.api.SignalEvents;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.AdoptRequest;
@@ -21,6 +22,7 @@ import io.pinlog.api.v1.HoldResponse;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RestoreCommand;
+import io.pinlog.api.v1.Schedule;
 import io.pinlog.api.v1.SignalEvent;
 import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.core.history.BackupMarkerTable;
@@ -96,6 +98,36 @@ class PartitionBackupsTest extends PartitionFixture {
       assertThat(
               hold.selectView(low + 1).getStream(new StreamKey(CLAIM)).getHead().getNextPosition())
           .isEqualTo(1);
+    }
+  }
+
+  @Test
+  void holdReportsTheDecisionAndTheStartOfAScheduledRun() {
+    Schedule schedule = Schedule.newBuilder().setStreamType("claim").setName("daily").build();
+    String runId = Schedules.createStreamId(schedule, 1_000);
+    StoreCommand.Builder decision = StoreCommand.newBuilder();
+    decision
+        .getWriteScheduleBuilder()
+        .setName(Schedules.getName(schedule))
+        .setOwner("worker")
+        .getScheduleBuilder()
+        .setApplication("freight")
+        .setStarting(true)
+        .getStatusBuilder()
+        .setSchedule(schedule)
+        .addWaitingTimesMs(1_000);
+    long low = machine.getAppliedIndex();
+
+    try (CutHold hold = machine.getBackups().openHold()) {
+      applySuccessfully(createRequest(decision));
+      applySuccessfully(createAppend(runId, epoch, 0, createStep("schedule:daily")));
+      // Its revision is outdated, so it stores nothing.
+      applySuccessfully(createRequest(decision));
+
+      assertThat(hold.describeCommits(/* seals= */ true).getEventsList())
+          .containsExactly(
+              SignalEvents.createEvent(SignalEvent.Stage.DECIDED, runId, low + 1),
+              SignalEvents.createEvent(SignalEvent.Stage.DELIVERED, runId, low + 2));
     }
   }
 

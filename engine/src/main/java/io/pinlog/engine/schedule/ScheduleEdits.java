@@ -163,7 +163,7 @@ public final class ScheduleEdits {
     }
     return SignalRequest.newBuilder()
         .setStreamId(Schedules.createStreamId(schedule, timeMs))
-        .setRequestId("schedule:" + schedule.getName())
+        .setRequestId(Schedules.START_ID_PREFIX + schedule.getName())
         .setPayload(payload)
         .build();
   }
