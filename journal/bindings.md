@@ -43,4 +43,20 @@ Three commands give about 60,000 accepted transitions in ten configurations. Ran
 
 With 1,040 logic versions and 50 handlers, the table has 2,180 bytes. On a loaded machine, planning took 1.2 to 1.7 s for a deploy and 0.4 to 0.6 s for a rollback. With one sorted map of all cells it took 2.1 to 3.2 s and 1.0 to 1.3 s.
 
-The model assumes that new code includes the fixes of all versions up to its own, except hotfixes. Without that assumption no planner can be exact: a stale branch with another change has the same inputs as the next change.
+The model assumes that new code includes the fixes of all versions up to its own, except hotfixes. Without that assumption no planner can be exact, as the next section shows.
+
+## A stale branch that was never deployed
+
+Its handler has a new fingerprint, so the history of whole fingerprints cannot place it.
+
+| Option | Result |
+|---|---|
+| A commit ID or a parent release in the JAR | Rejected. The cluster has no repository to order commits, and a build that asks the cluster for its parent names the fix although it lacks it |
+| Require a flag for every change of a handler | Rejected. Ordinary deploys would always pass it |
+| Look for the fix's instructions in the new method | Rejected. A refactoring of the fixed method looks like its loss |
+| A history of each method and resource | Chosen. A branch that has not touched the fixed method has exactly its replaced code |
+
+The compiler numbers lambdas within a class, so a lambda in another method renames them. They are therefore hashed under their enclosing method's name, and anonymous classes are left out. A converter is mostly one method, and has no such history.
+The history costs up to 64 more successions, about 1.3 kB, for each handler and projector.
+
+The rest has no fix. Let a fix replace method `m0` by `m1`, and let the next JAR have `m2`. One author wrote `m2` from `m0`, and lacks the fix. Another wrote the same `m2` from `m1`, because the fix is no longer needed or is made elsewhere. The cluster gets the same JARs and commands in both cases, so it either admits the first or refuses the second. The second is every ordinary change of a method that has changed before.

@@ -17,6 +17,7 @@ import io.pinlog.api.v1.UpcasterManifest;
 import io.pinlog.engine.ProjectionDefinition;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.WorkflowDefinition;
+import io.pinlog.engine.loading.ReleaseArchive;
 import io.pinlog.engine.schema.ConversionRoutes;
 import io.pinlog.engine.task.EffectDefinition;
 import java.io.IOException;
@@ -51,7 +52,8 @@ public final class ReleaseChecks {
 
   /**
    * Like {@link #createManifest(Release)}, but the fingerprints of handlers and projectors cover
-   * {@code permits} lists only if {@code includesPermits}. A stored manifest must include them.
+   * {@code permits} lists only if {@code includesPermits}. A stored manifest must include them. Any
+   * other also has the fingerprints of their members.
    */
   public static ReleaseManifest createManifest(Release release, boolean includesPermits) {
     ClassHierarchy hierarchy = new ClassHierarchy(release.getArchive());
@@ -93,23 +95,31 @@ public final class ReleaseChecks {
     // A handler can reach a whole database driver, whose analysis would take seconds.
     ClassHierarchy ownClasses =
         new ClassHierarchy(release.getArchive(), /* includesLibraries= */ false);
-    BiFunction<Class<?>, List<Class<?>>, ByteString> fingerprints =
+    BiFunction<Class<?>, List<Class<?>>, Reachability> analysis =
         (root, decodedClasses) -> {
           Reachability reachability = new Reachability(ownClasses, List.of(root));
           reachability.addDecodedClasses(decodedClasses);
-          return Fingerprints.computeFingerprint(
-              reachability, release.getArchive(), includesPermits);
+          return reachability;
         };
+    ReleaseArchive archive = release.getArchive();
     for (EffectManifest.Builder effect : manifest.getEffectsBuilderList()) {
       EffectDefinition definition = release.findEffect(effect.getName()).orElseThrow();
-      effect.setFingerprint(
-          fingerprints.apply(definition.getHandlerClass(), definition.listDecodedClasses()));
+      Reachability code =
+          analysis.apply(definition.getHandlerClass(), definition.listDecodedClasses());
+      effect.setFingerprint(Fingerprints.computeFingerprint(code, archive, includesPermits));
+      if (!includesPermits) {
+        effect.putAllMemberFingerprints(Fingerprints.computeMemberFingerprints(code, archive));
+      }
     }
     for (ProjectorManifest.Builder projector : manifest.getProjectorsBuilderList()) {
       ProjectionDefinition definition =
           release.findProjection(projector.getProjection().getName()).orElseThrow();
-      projector.setFingerprint(
-          fingerprints.apply(definition.getRootClasses().get(0), definition.listDecodedClasses()));
+      Reachability code =
+          analysis.apply(definition.getRootClasses().get(0), definition.listDecodedClasses());
+      projector.setFingerprint(Fingerprints.computeFingerprint(code, archive, includesPermits));
+      if (!includesPermits) {
+        projector.putAllMemberFingerprints(Fingerprints.computeMemberFingerprints(code, archive));
+      }
     }
     return manifest.setLibraryFingerprint(release.getArchive().computeLibraryHash()).build();
   }

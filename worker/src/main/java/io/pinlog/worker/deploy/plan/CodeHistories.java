@@ -12,13 +12,15 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /**
  * Which code has succeeded which. New code is taken to include what it replaces. Code that was
- * deployed before includes only what it replaced then, so it reveals a branch that lacks a fix.
+ * deployed before includes only what it replaced then, so it reveals a branch that lacks a fix. So
+ * does any one method of new code.
  */
 final class CodeHistories {
   /**
@@ -37,6 +39,9 @@ final class CodeHistories {
   /** Followed by a file's name without its version: the content hashes of that library. */
   private static final String LIBRARY_PREFIX = "library/";
 
+  /** Followed by the name of a handler's or projector's history: its methods and resources. */
+  private static final String MEMBERS_PREFIX = "members/";
+
   /** The content hashes that patches have replaced. No number of deploys displaces them. */
   private static final String PATCHED_LIBRARIES = "patched-libraries";
 
@@ -44,6 +49,8 @@ final class CodeHistories {
   private static final String PATCHED_RAMPS = "patched-ramps";
 
   private static final Pattern VERSION_SUFFIX = Pattern.compile("(-\\d[^/]*)?\\.jar$");
+
+  private record MemberChange(String name, long earlier, long later) {}
 
   private final ReleaseCode code;
   private final Map<String, List<Succession>> histories = new TreeMap<>();
@@ -79,6 +86,46 @@ final class CodeHistories {
     }
     return hasOlderClasses(release, bound, key)
         || (isKnown(release, key) && isKnown(bound, key) && !isIncluded(bound, release, key));
+  }
+
+  /** Finds a method or resource of new code that the one in {@code bound} has replaced. */
+  Optional<String> findReplacedMember(ByteString release, ByteString bound, BindingKey key) {
+    List<Succession> history = getHistory(MEMBERS_PREFIX + getName(key));
+    if (history.isEmpty() || code.haveSameClasses(release, bound, key) || isKnown(release, key)) {
+      return Optional.empty();
+    }
+    return listMemberChanges(release, bound, key).stream()
+        .filter(change -> precedes(history, change.earlier(), change.later(), true))
+        .map(MemberChange::name)
+        .findFirst();
+  }
+
+  private List<MemberChange> listMemberChanges(
+      ByteString earlier, ByteString later, BindingKey key) {
+    Map<String, Long> laterMembers = code.getMemberFingerprints(later, key);
+    List<MemberChange> changes = new ArrayList<>();
+    new TreeMap<>(code.getMemberFingerprints(earlier, key))
+        .forEach(
+            (name, fingerprint) -> {
+              Long other = laterMembers.get(name);
+              if (other != null && !other.equals(fingerprint)) {
+                // Two members may have equal code.
+                long salt = shorten(ByteString.copyFromUtf8(name));
+                changes.add(new MemberChange(name, salt ^ fingerprint, salt ^ other));
+              }
+            });
+    return changes;
+  }
+
+  private void recordMembers(ByteString replaced, ByteString release, BindingKey key) {
+    String name = MEMBERS_PREFIX + getName(key);
+    for (MemberChange change : listMemberChanges(replaced, release, key)) {
+      // After a deliberate revert, repeating the change needs no flag.
+      if (!precedes(
+          getHistory(name), /* earlier= */ change.later(), /* later= */ change.earlier(), true)) {
+        append(name, change.earlier(), change.later(), false);
+      }
+    }
   }
 
   /**
@@ -197,6 +244,9 @@ final class CodeHistories {
             getClasses(other.release(), key),
             getClasses(release, key),
             isKnown || other.isConcurrent());
+      }
+      if (!isKnown && !other.isConcurrent()) {
+        recordMembers(other.release(), release, key);
       }
     }
     predecessors.stream()

@@ -23,6 +23,9 @@ final class Conflicts {
     STALE(
         "the JAR has code of an earlier deploy, which lacks the change in release %s, as in a branch that lacks a fix",
         "revert to the JAR's code"),
+    STALE_MEMBER(
+        "the JAR has it as in an earlier deploy, without the change in release %s, as in a branch that lacks a fix",
+        "run the JAR's code"),
     STALE_LIBRARIES(
         "the JAR has libraries that a later deploy or patch replaced by those of release %s",
         "revert to the JAR's libraries"),
@@ -62,7 +65,8 @@ final class Conflicts {
     }
   }
 
-  private record Conflict(Reason reason, ByteString other) {}
+  /** {@code member} is empty unless the conflict is about one method or resource. */
+  private record Conflict(Reason reason, ByteString other, String member) {}
 
   private record Line(String code, Conflict conflict) {}
 
@@ -77,7 +81,11 @@ final class Conflicts {
   }
 
   void addConflict(Cell cell, Reason reason, ByteString otherRelease) {
-    conflicts.putIfAbsent(cell, new Conflict(reason, otherRelease));
+    conflicts.putIfAbsent(cell, new Conflict(reason, otherRelease, ""));
+  }
+
+  void addMemberConflict(Cell cell, String member, ByteString otherRelease) {
+    conflicts.putIfAbsent(cell, new Conflict(Reason.STALE_MEMBER, otherRelease, member));
   }
 
   Set<Cell> listCells() {
@@ -145,7 +153,11 @@ final class Conflicts {
                         ReleaseCode.formatRelease(reason == Reason.OMISSION ? other : release)),
                     reason.effect,
                     keep);
+    String member = line.conflict().member();
     return "%s: %s. %s"
-        .formatted(target, reason.cause.replace("%s", ReleaseCode.formatRelease(other)), choices);
+        .formatted(
+            member.isEmpty() ? target : target + ", in " + member,
+            reason.cause.replace("%s", ReleaseCode.formatRelease(other)),
+            choices);
   }
 }

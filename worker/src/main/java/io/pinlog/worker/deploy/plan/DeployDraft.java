@@ -92,6 +92,10 @@ final class DeployDraft {
       conflicts.addConflict(cell, Reason.STALE, entry.release());
     } else if (histories.hasOlderLibraries(release, entry.release(), cell.key())) {
       conflicts.addConflict(cell, Reason.STALE_LIBRARIES, entry.release());
+    } else {
+      histories
+          .findReplacedMember(release, entry.release(), cell.key())
+          .ifPresent(member -> conflicts.addMemberConflict(cell, member, entry.release()));
     }
   }
 
@@ -133,7 +137,9 @@ final class DeployDraft {
     if (version > getStartVersion(planned, streamType)
         && !histories.isIncluded(release, entry.release(), cell.key())) {
       Entry earlier = table.findEntry(cell.withVersion(version));
-      if (earlier == null || !histories.hasStaleClasses(release, earlier.release(), cell.key())) {
+      if (earlier == null
+          || (!histories.hasStaleClasses(release, earlier.release(), cell.key())
+              && histories.findReplacedMember(release, earlier.release(), cell.key()).isEmpty())) {
         edits.put(cell.withVersion(version), Optional.of(new Entry(release, 0)));
       }
     }

@@ -110,6 +110,10 @@ final class ProjectorBinder {
               predecessors.add(new Predecessor(entry.release(), true, isLocked));
               if (isLocked
                   || draft.histories.hasStaleClasses(release, entry.release(), cell.key())
+                  || draft
+                      .histories
+                      .findReplacedMember(release, entry.release(), cell.key())
+                      .isPresent()
                   || draft.histories.hasOlderLibraries(release, entry.release(), cell.key())) {
                 draft.conflicts.addConflict(successor, Reason.PROJECTION_VERSION, entry.release());
               }

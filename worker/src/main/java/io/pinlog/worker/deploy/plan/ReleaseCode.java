@@ -106,6 +106,20 @@ final class ReleaseCode {
         key);
   }
 
+  /** Returns those of the methods and resources of a handler or projector. It loads the JAR. */
+  Map<String, Long> getMemberFingerprints(ByteString release, BindingKey key) {
+    if (isConverter(key)) {
+      return Map.of();
+    }
+    ReleaseManifest analyzed = analyzedManifests.computeIfAbsent(release, analyzer);
+    return (key.getKind() == BindingKind.BINDING_HANDLER
+            ? SchemaCheck.findEffect(analyzed, key.getName())
+                .map(EffectManifest::getMemberFingerprintsMap)
+            : SchemaCheck.findProjector(analyzed, key.getName())
+                .map(ProjectorManifest::getMemberFingerprintsMap))
+        .orElse(Map.of());
+  }
+
   /** Is empty for a converter, whose own fingerprint covers the library code that it calls. */
   ByteString getLibraryFingerprint(ByteString release, BindingKey key) {
     return isConverter(key) ? ByteString.EMPTY : getManifest(release).getLibraryFingerprint();
