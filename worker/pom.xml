@@ -34,6 +34,7 @@
     <dependency><groupId>org.slf4j</groupId><artifactId>slf4j-api</artifactId></dependency>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-core</artifactId><scope>test</scope></dependency>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-core</artifactId><type>test-jar</type><scope>test</scope></dependency>
+    <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-local-cluster</artifactId><scope>test</scope></dependency>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-raft</artifactId><scope>test</scope></dependency>
     <dependency><groupId>io.pinlog</groupId><artifactId>pinlog-testkit</artifactId><scope>test</scope></dependency>
     <dependency><groupId>ch.qos.logback</groupId><artifactId>logback-classic</artifactId><scope>test</scope></dependency>

@@ -16,6 +16,8 @@ The next owner terminates every stalled projection session that PostgreSQL allow
 
 Still open: another login of the same group role has neither privilege, and waited for more than 100 s. With `pg_signal_backend` and `pg_read_all_stats` it recovers. TCP keepalives on the server's side might cover a power loss, but not a pause, and were not tried.
 
+Two more designs were rejected without a trial. A `SECURITY DEFINER` function of each login could end that login's sessions, but its owner could then not be dropped at a rotation. `transaction_timeout` needs PostgreSQL 17, and would also end a slow page that makes progress.
+
 ## Cost
 
 Two more statements after a lock timeout.

@@ -8,7 +8,7 @@ Found by a model tester of external systems.
 
 **Fix.** One invariant replaces the conditions: a wait, a purge or a status relies only on a read that began after it did. A wait sends its own age, so the runner's regular reads satisfy it, and a busy projection gets no extra query.
 
-**Cost.** A status wakes an idle runner for one transaction. A wait no longer succeeds during an outage of the database. Metrics, deletions and build switches accept a checkpoint of up to a minute.
+**Cost.** A status wakes an idle runner for one transaction. A wait no longer succeeds during an outage of the database. Metrics and build switches accept a checkpoint of up to a minute. Deletions have [their own check](deletion-trusts-unreplicated-checkpoint.md).
 
 **Rejected.** A lease of a few seconds leaves the wrong answer for that long. A second connection for reads doubles the sessions of a large cluster.
 

@@ -29,6 +29,7 @@ import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutPhase;
 import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.api.v1.SearchState;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.SubscriptionCursor;
 import io.pinlog.client.internal.Partitions;
@@ -220,7 +221,8 @@ public final class ProjectionClient {
   /**
    * Waits until the projection has applied the stream's record at {@code position}. The view has
    * only that stream's partition. Fails with {@code NOT_FOUND} if there is no such record, and with
-   * {@code UNAVAILABLE} if the watermark is still behind it after {@code timeout}.
+   * {@code UNAVAILABLE} if the watermark is still behind it after {@code timeout}. SQL readers may
+   * bypass the watermark view, so incomplete tables fail it like a read of incomplete rows.
    */
   public CompletableFuture<ProjectionView> awaitRecord(
       String name, String streamId, long position, Duration timeout) {
@@ -311,7 +313,14 @@ public final class ProjectionClient {
     return readTargetStatus(target)
         .thenCompose(
             status -> {
-              if (target.isReached(status)) {
+              boolean isIncomplete = status.getAreTablesIncomplete() && !allowsIncomplete;
+              boolean isUndecided =
+                  isIncomplete && status.getSearchState() != SearchState.SEARCH_IDLE;
+              if (target.isReached(status) && !isUndecided) {
+                if (isIncomplete) {
+                  ProjectionBuilds.checkComplete(
+                      createRequest(target.name()).build(), explainIncompleteness(target, status));
+                }
                 return CompletableFuture.completedFuture(
                     createView(target.name(), List.of(status)).build());
               } else if (target.measureElapsed().compareTo(timeout) >= 0) {
@@ -332,6 +341,13 @@ public final class ProjectionClient {
                       TimeUnit.MILLISECONDS)
                   .thenCompose(nextIntervalMs -> pollWatermark(target, timeout, nextIntervalMs));
             });
+  }
+
+  private static String explainIncompleteness(WatermarkTarget target, ProjectionResponse status) {
+    return status.getIncompleteReason().isEmpty()
+        ? "The rows of projection %s %s in another partition; `pinlog projection list` gives the cause."
+            .formatted(target.name(), ProjectionBuilds.INCOMPLETE_PHRASE)
+        : status.getIncompleteReason();
   }
 
   /**

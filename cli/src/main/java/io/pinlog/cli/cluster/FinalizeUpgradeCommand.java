@@ -41,7 +41,8 @@ public final class FinalizeUpgradeCommand extends ClientCommand {
   @Override
   protected void runCommand(PinlogClient client) throws InterruptedException {
     ClusterClient cluster = new ClusterClient(client);
-    if (FeatureLevels.getActiveLevel(await(cluster.getClusterMap())) < FeatureLevels.FOURTH_LEVEL) {
+    int previousLevel = FeatureLevels.getActiveLevel(await(cluster.getClusterMap()));
+    if (previousLevel < FeatureLevels.FOURTH_LEVEL) {
       awaitSearches(client, Set.of(SearchState.SEARCH_RUNNING))
           .ifPresent(FinalizeUpgradeCommand::refuseFinalization);
     }
@@ -49,10 +50,37 @@ public final class FinalizeUpgradeCommand extends ClientCommand {
     if (level >= FeatureLevels.FOURTH_LEVEL && !isStandby(cluster)) {
       awaitSearches(client, Set.of(SearchState.SEARCH_RUNNING, SearchState.SEARCH_FOUND))
           .ifPresent(this::printProgress);
+      if (previousLevel < FeatureLevels.FOURTH_LEVEL && !skipsSearches) {
+        printIncompleteProjections(client);
+      }
     }
     printResult(
         new FinalizationJson(level),
         "The cluster is at feature level " + level + ", the highest that its nodes support.");
+  }
+
+  /** Names each projection whose reads fail from feature level 4, with the cause and the remedy. */
+  private void printIncompleteProjections(PinlogClient client) {
+    ProjectionClient projections = new ProjectionClient(client);
+    for (ApplicationState state : await(new DeployClient(client).listApplications())) {
+      for (ProjectionManifest projection : state.getDeployment().getProjectionsList()) {
+        try {
+          await(projections.getStatus(projection.getName())).getPartitionsList().stream()
+              .map(ProjectionResponse::getIncompleteReason)
+              .filter(reason -> !reason.isEmpty())
+              .findFirst()
+              .ifPresent(
+                  reason ->
+                      printProgress(
+                          "Reads of projection %s now fail. %s"
+                              .formatted(projection.getName(), reason)));
+        } catch (PinlogException e) {
+          printProgress(
+              "Cannot tell whether projection %s is readable: %s"
+                  .formatted(projection.getName(), e.getFailure().getMessage()));
+        }
+      }
+    }
   }
 
   /** A standby runs no projection, and refuses to list applications. */

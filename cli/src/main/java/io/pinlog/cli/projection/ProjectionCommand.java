@@ -147,11 +147,17 @@ public final class ProjectionCommand implements TopLevelCommand {
         description = "How long to wait. Default: 30.")
     private int timeoutSeconds = 30;
 
+    @Option(
+        names = "--allow-incomplete",
+        description = "Succeed even if the projection's SQL tables are incomplete.")
+    private boolean allowsIncomplete;
+
     @Override
     protected void runCommand(PinlogClient client) {
+      ProjectionClient projections = new ProjectionClient(client);
       ProjectionView view =
           await(
-              new ProjectionClient(client)
+              (allowsIncomplete ? projections.allowIncomplete() : projections)
                   .awaitRecord(name, streamId, position, Duration.ofSeconds(timeoutSeconds)));
       printResult(
           ApiJson.formatProjection(view),

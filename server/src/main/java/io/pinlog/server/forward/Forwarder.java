@@ -435,10 +435,11 @@ public final class Forwarder {
   }
 
   public ProjectionView awaitProjection(
-      String name, String streamId, long position, Duration timeout) {
+      String name, String streamId, long position, Duration timeout, boolean allowsIncomplete) {
     StreamIds.validateName("projection", name);
+    ProjectionClient waiter = new ProjectionClient(this::executeUntilCancelled);
     return awaitResponse(
-        new ProjectionClient(this::executeUntilCancelled)
+        (allowsIncomplete ? waiter.allowIncomplete() : waiter)
             .awaitRecord(name, streamId, position, timeout));
   }
 

@@ -94,7 +94,8 @@ final class WorkflowRoutes {
         "/v1/projections/{name}/applied/{type}/{key}",
         WorkflowRoutes::awaitRecord,
         "position",
-        "timeoutMs");
+        "timeoutMs",
+        "allowIncomplete");
   }
 
   private static CompletableFuture<JsonNode> sendSignal(HttpCall call) {
@@ -282,7 +283,13 @@ final class WorkflowRoutes {
     Duration timeout =
         Duration.ofMillis(Math.min(query.getLong("timeoutMs", DEFAULT_WAIT_MS), MAX_WAIT_MS));
     return ApiJson.formatProjection(
-        call.forwarder().awaitProjection(call.getPathValue(1), streamId, position, timeout));
+        call.forwarder()
+            .awaitProjection(
+                call.getPathValue(1),
+                streamId,
+                position,
+                timeout,
+                query.getFlag("allowIncomplete")));
   }
 
   private static JsonNode getRow(HttpCall call) {

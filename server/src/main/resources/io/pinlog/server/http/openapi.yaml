@@ -773,6 +773,7 @@ paths:
         - $ref: "#/components/parameters/key"
         - $ref: "#/components/parameters/position"
         - $ref: "#/components/parameters/timeoutMs"
+        - $ref: "#/components/parameters/allowIncomplete"
       responses:
         "200":
           description: The status of the stream's partition.

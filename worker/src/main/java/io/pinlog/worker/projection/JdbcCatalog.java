@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +43,8 @@ final class JdbcCatalog {
   record BuildPlan(List<SqlStatement> statements, Map<Integer, ProjectionBuild> checkpoints) {}
 
   /** A row of the query for a partition's builds. {@code state} is null if there is no build. */
-  private record BuildRow(long epoch, @Nullable String state, ProjectionBuild progress) {}
+  private record BuildRow(
+      long epoch, boolean isViewFailing, @Nullable String state, ProjectionBuild progress) {}
 
   private final JdbcSession session;
   private final JdbcCatalogSchema schema;
@@ -50,6 +52,7 @@ final class JdbcCatalog {
   private final ProjectionManifest manifest;
   private final BuildTargets targets;
   private final String name;
+  private final BooleanSupplier isAtFourthLevel;
 
   /** By build ID: this partition's incompleteness when the build's view was last checked. */
   private final Map<Long, String> checkedIncompleteness = new ConcurrentHashMap<>();
@@ -58,7 +61,12 @@ final class JdbcCatalog {
   private volatile String clusterId = "";
   private volatile boolean isLiveSchemaRefused;
 
-  JdbcCatalog(JdbcSession session, OwnedApplication ownership, BuildTargets targets) {
+  JdbcCatalog(
+      JdbcSession session,
+      OwnedApplication ownership,
+      BuildTargets targets,
+      BooleanSupplier isAtFourthLevel) {
+    this.isAtFourthLevel = isAtFourthLevel;
     this.session = session;
     schema = new JdbcCatalogSchema(session);
     this.ownership = ownership;
@@ -290,23 +298,32 @@ final class JdbcCatalog {
         .toByteArray();
   }
 
-  private JdbcBuilds queryBuilds() throws SQLException {
+  /** Needs a transaction of the session. */
+  JdbcBuilds queryBuilds() throws SQLException {
     List<BuildRow> rows =
         schema.queryRows(
             row ->
                 new BuildRow(
                     row.getLong("epoch"),
+                    row.getBoolean("is_view_failing"),
                     row.getString("state"),
                     row.getString("state") == null
                         ? ProjectionBuild.getDefaultInstance()
                         : parseProgress(row)),
             """
-            SELECT epoch, state, build_id, progress FROM pinlog_projections.projections
+            SELECT epoch, state, build_id, progress, EXISTS (
+              SELECT FROM pg_depend
+              WHERE classid = 'pg_rewrite'::regclass AND refclassid = 'pg_proc'::regclass AND objid = (
+                SELECT oid FROM pg_rewrite WHERE rulename = '_RETURN' AND ev_class = (
+                  SELECT oid FROM pg_class WHERE relname = 'pinlog_watermarks' AND relnamespace = (
+                    SELECT oid FROM pg_namespace WHERE nspname = ?::name)))) AS is_view_failing
+            FROM pinlog_projections.projections
             LEFT JOIN pinlog_projections.owners ON owners.name = projections.name AND owners.group_id = ?
             LEFT JOIN (pinlog_projections.builds JOIN pinlog_projections.checkpoints USING (build_id))
               ON builds.name = projections.name AND slots @> ?::int
             WHERE projections.name = ? AND cluster_id = ? ORDER BY build_id
             """,
+            getLiveSchema(),
             ownership.groupId(),
             ownership.slots().getStart(),
             name,
@@ -315,7 +332,8 @@ final class JdbcCatalog {
         rows.isEmpty() ? 0 : rows.getFirst().epoch(),
         selectBuilds(rows, "live").findFirst(),
         selectBuilds(rows, "pending").toList(),
-        selectBuilds(rows, "obsolete").map(ProjectionBuild::getBuildId).toList());
+        selectBuilds(rows, "obsolete").map(ProjectionBuild::getBuildId).toList(),
+        rows.stream().anyMatch(BuildRow::isViewFailing));
   }
 
   private static Stream<ProjectionBuild> selectBuilds(List<BuildRow> rows, String state) {
@@ -454,8 +472,14 @@ final class JdbcCatalog {
         });
   }
 
-  /** Makes the watermark view fail exactly while the build is incomplete in any partition. */
+  /**
+   * Makes the watermark view fail exactly while the build is incomplete in any partition. At
+   * feature level 3 the cluster may return to release 0.3.0, which would never restore the view.
+   */
   private void updateView(String buildSchema, ProjectionBuild build) throws SQLException {
+    if (!isAtFourthLevel.getAsBoolean()) {
+      return;
+    }
     String own = targets.explainIncompleteness(build);
     // A failed commit is followed by acquireOwnership, which forgets this check.
     if (own.equals(checkedIncompleteness.put(build.getBuildId(), own))) {

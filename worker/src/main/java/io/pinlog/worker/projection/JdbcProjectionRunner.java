@@ -61,6 +61,8 @@ final class JdbcProjectionRunner extends ProjectionRunner {
   private final JdbcProjectorClient projector;
   private final Supplier<String> clusterId = Suppliers.memoize(this::readClusterId);
   private final ReportedWatermark reportedWatermark;
+  private final ReplicatedCheckpoints replicatedCheckpoints;
+  private final RetryingStep replicationStep;
   private final HistoryCheck historyCheck;
   private final ReentrantLock refreshLock = new ReentrantLock();
   private volatile JdbcBuilds builds = JdbcBuilds.NONE;
@@ -88,13 +90,27 @@ final class JdbcProjectionRunner extends ProjectionRunner {
       ProjectionManifest manifest,
       JdbcSession session) {
     super(context, ownership, manifest);
-    catalog = new JdbcCatalog(session, ownership, targets);
+    catalog = new JdbcCatalog(session, ownership, targets, this::isAtFourthLevel);
+    replicatedCheckpoints = new ReplicatedCheckpoints(session, catalog, context.getEnvironment());
+    replicationStep =
+        new RetryingStep(
+            context.getEnvironment(),
+            "projection-%s-%d-replication".formatted(manifest.getName(), ownership.groupId()),
+            replicatedCheckpoints::runCheckIfDue);
     projector =
         new JdbcProjectorClient(
             context, ownership.deployment().getApplication(), manifest.getName());
     reportedWatermark = new ReportedWatermark(store, context, ownership, manifest.getName());
     historyCheck =
         new HistoryCheck(new StoreClient(context.getExecutor()), feed, ownership.slots());
+  }
+
+  @Override
+  Duration runIteration() {
+    Duration delay = super.runIteration();
+    // A runner that cannot write may still read which records are applied.
+    replicationStep.runIfDue();
+    return delay;
   }
 
   @Override
@@ -111,9 +127,33 @@ final class JdbcProjectionRunner extends ProjectionRunner {
           "The rows of projection %s are in SQL schema %s of database %s"
               .formatted(manifest.getName(), catalog.getLiveSchema(), manifest.getJdbcSecret()));
     }
+    if (request.getRequiresReplication()) {
+      awaitReplicationCheck(requestNanos);
+    }
     boolean isFresh = awaitRefresh(requestNanos, request.getMaxCheckpointAgeMs());
-    ProjectionResponse status = describeStatus();
-    return isFresh ? status : markStale(status);
+    ProjectionResponse.Builder status = describeStatus().toBuilder();
+    if (request.getRequiresReplication()) {
+      // A runner whose iterations are slow answers a request from the check for an earlier one.
+      replicatedCheckpoints.limitWatermarks(
+          status,
+          replicationStep.findFailure().isPresent()
+              ? requestNanos
+              : requestNanos - Duration.ofMillis(request.getMaxCheckpointAgeMs()).toNanos());
+    }
+    return isFresh ? status.build() : markStale(status.build());
+  }
+
+  private void awaitReplicationCheck(long requestNanos) {
+    replicatedCheckpoints.requestCheck();
+    while (!replicatedCheckpoints.hasCheckedSince(requestNanos)
+        && replicationStep.findFailure().isEmpty()) {
+      Duration remaining =
+          REFRESH_TIMEOUT.minusNanos(context.getEnvironment().getNanoTime() - requestNanos);
+      if (!remaining.isPositive()) {
+        return;
+      }
+      loop.awaitIteration(remaining);
+    }
   }
 
   /** The tables are the only copy of what deleted streams have contributed. */
@@ -225,6 +265,21 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     if (catalog.isLiveSchemaRefused() || (!isKnown && report.getIsReplaced())) {
       // The watermark is that of other tables, so it confirms no record.
       response.setPendingStreamType(manifest.getStreamType());
+    }
+    if (isAtFourthLevel()) {
+      boolean isIncomplete = !response.getIncompleteReason().isEmpty();
+      response.setAreTablesIncomplete(isIncomplete || current.isViewFailing());
+      if (current.isViewFailing() && !isIncomplete && scanned == null) {
+        // This generation's first page may restore the view, so a wait must not end before it.
+        response.setPendingStreamType(manifest.getStreamType());
+      }
+    }
+    if (response.getWarning().isEmpty()) {
+      replicationStep
+          .findFailure()
+          .map(failure -> "Deletions wait for a check of the standbys. " + failure.getMessage())
+          .or(replicatedCheckpoints::describeLaggingStandby)
+          .ifPresent(response::setWarning);
     }
     if (isLoading) {
       response.setError(

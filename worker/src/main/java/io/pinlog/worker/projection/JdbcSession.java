@@ -15,8 +15,10 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +71,7 @@ final class JdbcSession implements AutoCloseable {
   }
 
   private final String secretName;
+  private final Supplier<Optional<String>> urlFinder;
   private final ReentrantLock lock = new ReentrantLock(true);
   private volatile @Nullable Connection connection;
   private volatile boolean closed;
@@ -76,7 +79,12 @@ final class JdbcSession implements AutoCloseable {
   private final StatementExecutor executor = new StatementExecutor(this);
 
   JdbcSession(String secretName) {
+    this(secretName, () -> NodeSecrets.findSecret(secretName));
+  }
+
+  JdbcSession(String secretName, Supplier<Optional<String>> urlFinder) {
     this.secretName = secretName;
+    this.urlFinder = urlFinder;
   }
 
   /** After a failure, the transaction may or may not have committed. */
@@ -171,7 +179,8 @@ final class JdbcSession implements AutoCloseable {
   private void openConnection() throws SQLException {
     String variable = NodeSecrets.getVariableName(secretName);
     String url =
-        NodeSecrets.findSecret(secretName)
+        urlFinder
+            .get()
             .orElseThrow(() -> new SQLException(variable + " is not set on this node"))
             .strip();
     Driver driver;
@@ -184,6 +193,7 @@ final class JdbcSession implements AutoCloseable {
     Properties defaults = new Properties();
     defaults.setProperty("connectTimeout", "5");
     defaults.setProperty("socketTimeout", "60");
+    defaults.setProperty("socketFactory", WriteTimeoutSocketFactory.class.getName());
     // Lets a String parameter fill a jsonb or enum column.
     defaults.setProperty("stringtype", "unspecified");
     try {

@@ -137,7 +137,7 @@ abstract class ProjectionRunner implements AutoCloseable {
     }
   }
 
-  private boolean isAtFourthLevel() {
+  final boolean isAtFourthLevel() {
     return targets.findDeployed().isPresent() || isFinalized();
   }
 

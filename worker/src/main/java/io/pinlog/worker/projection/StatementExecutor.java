@@ -1,6 +1,6 @@
 package io.pinlog.worker.projection;
 
-import com.google.common.collect.Lists;
+import com.google.common.base.Utf8;
 import io.pinlog.engine.SqlStatement;
 import java.net.SocketTimeoutException;
 import java.sql.PreparedStatement;
@@ -23,6 +23,16 @@ import org.postgresql.PGStatement;
  */
 final class StatementExecutor {
   private static final int PIPELINE_STATEMENT_COUNT = 32;
+
+  /**
+   * The driver writes a whole pipeline before it reads, and the server stops reading while its
+   * results are unread. So all that follows the first statement must fit in the socket buffers.
+   */
+  private static final int MAX_PIPELINE_BYTES = 64 << 10;
+
+  /** Exceeds the framing of a statement or a parameter, and a parameter of fixed size. */
+  private static final int OVERHEAD_BYTES = 64;
+
   private static final int MAX_DEFINITION_COUNT = 100_000;
 
   /**
@@ -101,7 +111,7 @@ final class StatementExecutor {
   /** Returns false, with the statements undone, if one has failed. */
   private boolean tryPipelines(String comment, List<SqlStatement> statements) throws SQLException {
     try {
-      for (List<SqlStatement> pipeline : Lists.partition(statements, pipelineStatementCount)) {
+      for (List<SqlStatement> pipeline : dividePipelines(statements, pipelineStatementCount)) {
         List<@Nullable Object> parameters = new ArrayList<>();
         pipeline.forEach(statement -> parameters.addAll(statement.parameters()));
         executeSql(
@@ -122,6 +132,39 @@ final class StatementExecutor {
       }
       return false;
     }
+  }
+
+  private static List<List<SqlStatement>> dividePipelines(
+      List<SqlStatement> statements, int maxCount) {
+    List<List<SqlStatement>> pipelines = new ArrayList<>();
+    int startIndex = 0;
+    while (startIndex < statements.size()) {
+      int endIndex = startIndex + 1;
+      long byteCount = 0;
+      while (endIndex < Math.min(statements.size(), startIndex + maxCount)) {
+        byteCount += estimateMessageBytes(statements.get(endIndex));
+        if (byteCount > MAX_PIPELINE_BYTES) {
+          break;
+        }
+        endIndex++;
+      }
+      pipelines.add(statements.subList(startIndex, endIndex));
+      startIndex = endIndex;
+    }
+    return pipelines;
+  }
+
+  private static long estimateMessageBytes(SqlStatement statement) {
+    long byteCount = OVERHEAD_BYTES + (long) Utf8.encodedLength(statement.sql());
+    for (Object parameter : statement.parameters()) {
+      byteCount += OVERHEAD_BYTES;
+      if (parameter instanceof String text) {
+        byteCount += Utf8.encodedLength(text);
+      } else if (parameter instanceof byte[] bytes) {
+        byteCount += bytes.length;
+      }
+    }
+    return byteCount;
   }
 
   /** Only a statement with a {@code comment} may be kept on the server. */

@@ -72,6 +72,7 @@ record RetentionStore(RequestExecutor executor, SlotRange slots) {
                     .setProjection(
                         ProjectionRequest.newBuilder()
                             .setName(name)
+                            .setRequiresReplication(true)
                             .setMaxCheckpointAgeMs(
                                 ProjectionBuilds.POLLED_CHECKPOINT_AGE.toMillis()))
                     .build()))

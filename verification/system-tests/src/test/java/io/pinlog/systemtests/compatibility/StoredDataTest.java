@@ -130,7 +130,7 @@ class StoredDataTest {
       String backups = directory.resolve("backup").toString();
       runCommand(cluster, "backup", "create", backups);
 
-      runCommand(cluster, "cluster", "finalize-upgrade");
+      String warnings = runProcess(cluster, "cluster", "finalize-upgrade").errorOutput();
       if (release.equals("0.3.0")) {
         runCommand(cluster, "backup", "create", backups);
         assertRestoredHistories(2);
@@ -144,6 +144,7 @@ class StoredDataTest {
       runCommand(cluster, "cluster", "scrub");
       // The later fixtures have a reset, and the projector does not declare that it ignores one.
       boolean hasReset = !release.equals("0.1.0");
+      assertThat(warnings.contains("now fail")).as(warnings).isEqualTo(hasReset);
       waitUntil(() -> hasIncompleteRows(client) == hasReset);
       assertContent(cluster, client, release, hasReset);
 
@@ -415,10 +416,13 @@ class StoredDataTest {
   }
 
   private String runCommand(LocalCluster cluster, String... arguments) {
+    return runProcess(cluster, arguments).output();
+  }
+
+  private CliProcess.Result runProcess(LocalCluster cluster, String... arguments) {
     return new CliProcess(directory, Map.of("PINLOG_ADDRESS", cluster.getAddresses()), arguments)
         .awaitResult(COMMAND_TIMEOUT)
-        .requireSuccess()
-        .output();
+        .requireSuccess();
   }
 
   /** The fixture has no database, and so no totals for the marker. */

@@ -150,7 +150,8 @@ class JdbcRestartTest {
     assertThat(ledger.readEntries()).isEmpty();
     ledger.queryColumn("ALTER TABLE crashed.entries SET LOGGED");
     restartNode(List.of());
-    applyRecord();
+    // The wait fails only once the record is applied.
+    assertThatThrownBy(this::applyRecord).hasMessageContaining("UNLOGGED");
     waitForStatus(status -> status.getIncompleteReason().contains("UNLOGGED"));
     assertThatThrownBy(this::waitForCommit).hasStackTraceContaining("may be incomplete");
 

@@ -59,6 +59,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -844,6 +845,49 @@ class ProjectionExactnessTest {
   }
 
   @Test
+  void waitFailsWhileTheTablesAreIncomplete() throws IOException {
+    name = "waiting";
+    deployRelease(formatLogic(1, "", ""));
+    sendPayment("closed", LAST_AMOUNT);
+    await(retention.deleteWorkflow(name + "/closed"));
+    deployRelease(formatScalingRelease(false, 1, "1"));
+    sendPayment("open", 1);
+
+    await(projections.allowIncomplete().awaitRecord(name, name + "/open", 0, TIMEOUT));
+
+    assertThatThrownBy(() -> await(projections.awaitRecord(name, name + "/open", 0, TIMEOUT)))
+        .hasMessageContainingAll("may be incomplete", "allowIncomplete");
+  }
+
+  @Test
+  void deletionWaitsUntilTheStandbysOfTheDatabaseHaveTheCheckpoint() throws IOException {
+    name = "replicated";
+    deployRelease(formatScalingRelease(false, 1, "1"));
+    SqlLedger ledger = new SqlLedger(POSTGRES, name);
+    ledger.queryColumn("SELECT pg_create_physical_replication_slot('replica', true)");
+    try {
+      sendPayment("closed", LAST_AMOUNT);
+      assertThat(readTotal()).isEqualTo(LAST_AMOUNT);
+
+      CompletableFuture<?> deletion = retention.deleteWorkflow(name + "/closed");
+      waitForStatus(status -> deletion.isDone() || status.getWarning().contains("'replica'"));
+      assertThat(deletion).isNotDone();
+
+      Awaitility.await()
+          .atMost(TIMEOUT)
+          .until(
+              () -> {
+                ledger.queryColumn(
+                    "SELECT pg_replication_slot_advance('replica', pg_current_wal_lsn())");
+                return deletion.isDone();
+              });
+      await(deletion);
+    } finally {
+      ledger.queryColumn("SELECT pg_drop_replication_slot('replica')");
+    }
+  }
+
+  @Test
   void watermarkOfAnotherDatabaseCoversNoRecord() throws IOException {
     name = "moved";
     deployRelease(formatScalingRelease(false, 1, "1"));
@@ -936,7 +980,8 @@ class ProjectionExactnessTest {
 
     changeDatabase(update.formatted(1));
 
-    await(projections.awaitRecord(name, name + "/open", 0, TIMEOUT));
+    ProjectionClient waiter = forgetsDeletedStreams ? projections.allowIncomplete() : projections;
+    await(waiter.awaitRecord(name, name + "/open", 0, TIMEOUT));
     assertThat(readTotal()).isEqualTo((forgetsDeletedStreams ? 1 : 2) * LAST_AMOUNT + 1);
     if (forgetsDeletedStreams) {
       assertReadsNeedAllowIncomplete();
