@@ -164,7 +164,7 @@ final class DataClassCheck {
         for (AbstractInsnNode source : flow.getOperandSources(instruction, 0)) {
           String name = flow.getSourceType(source).getInternalName();
           addDataClass(name);
-          if (instruction.getOpcode() != Opcodes.ARETURN) {
+          if (instruction instanceof MethodInsnNode call && !call.name.equals("completeWorkflow")) {
             Map<String, ClassNode> eventClasses = new TreeMap<>();
             collectDataClasses(hierarchy, name, eventClasses);
             naturalOrderClasses.removeAll(eventClasses.keySet());

@@ -79,7 +79,7 @@ public final class Dispatcher {
       RequestRelay requestRelay,
       AccessControl access,
       MemoryBudget storeBudget,
-      FairBudget reservations,
+      FairBudget leaseBudget,
       MeterRegistry registry) {
     this.node = node;
     this.workerLink = workerLink;
@@ -88,7 +88,7 @@ public final class Dispatcher {
     this.requestRelay = requestRelay;
     this.access = access;
     this.storeBudget = storeBudget;
-    this.responseAdmission = new ResponseAdmission(reservations);
+    this.responseAdmission = new ResponseAdmission(leaseBudget);
     this.metrics = new RequestMetrics(registry);
   }
 

@@ -15,8 +15,11 @@ import java.util.function.UnaryOperator;
 /**
  * Bounds the responses of the worker and of relays. A response is dropped only if a repeat of its
  * request has the same one. Thread-safe.
+ *
+ * @param leaseBudget has no other users, because a lease cannot wait in a queue, and its poll
+ *     already holds a reservation
  */
-record ResponseAdmission(FairBudget reservations) {
+record ResponseAdmission(FairBudget leaseBudget) {
   /**
    * Returns the function through which the response to {@code request} must pass, exactly once.
    * Throws {@code OVERLOADED} if the request must not start.
@@ -44,13 +47,13 @@ record ResponseAdmission(FairBudget reservations) {
     String key = "leases of " + request.getEffect().getEffect().getStreamType();
     long byteCount =
         EffectRequests.estimateLeaseBytes(List.of(request.getEffect().getLease().getGrant()));
-    if (connectionBudget.isExhausted() || !reservations.tryReserveBytes(key, byteCount)) {
+    if (connectionBudget.isExhausted() || !leaseBudget.tryReserveBytes(key, byteCount)) {
       throw new PinlogException(
           ErrorCode.OVERLOADED,
           "The node cannot reserve %d bytes for %s".formatted(byteCount, key));
     }
     return response -> {
-      reservations.releaseBytes(key, byteCount);
+      leaseBudget.releaseBytes(key, byteCount);
       return response;
     };
   }

@@ -267,6 +267,7 @@ public final class Forwarder {
             .reserveMemory(
                 key,
                 (long) maxSignalCount * BATCH_SIGNAL_BYTES,
+                /* responseBytes= */ bodyBytes,
                 canWait ? RESERVATION_TIMEOUT : Duration.ZERO));
     List<SignalRequest> signals = parser.get();
     getScope().reduceReservation((long) signals.size() * BATCH_SIGNAL_BYTES);
@@ -316,7 +317,11 @@ public final class Forwarder {
     try (ListingExecutor listing =
         openListing(
             "searches of " + request.getStreamType(), (count + matchCount) * SEARCH_MATCH_BYTES)) {
-      return new SearchClient(listing).searchWorkflows(request);
+      SearchResponse response = new SearchClient(listing).searchWorkflows(request);
+      pacing
+          .selectBudget(response.getSerializedSize())
+          .checkResponseFits(response.getSerializedSize());
+      return response;
     }
   }
 
@@ -367,7 +372,8 @@ public final class Forwarder {
     return byteCount == 0
         ? CompletableFuture.completedFuture(response)
         : getScope()
-            .reserveMemory("polls of " + streamType, byteCount, GRANT_RESERVATION_TIMEOUT)
+            .reserveMemory(
+                "polls of " + streamType, byteCount, byteCount, GRANT_RESERVATION_TIMEOUT)
             .thenApply(_ -> response);
   }
 

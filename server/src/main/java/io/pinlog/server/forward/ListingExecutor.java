@@ -58,7 +58,9 @@ final class ListingExecutor implements RequestExecutor, AutoCloseable {
   private synchronized CompletableFuture<?> reserveMemory() {
     if (reservation == null) {
       reservation =
-          scope.reserveMemory(key, maxBytes, reservationTimeout).thenRun(this::scheduleStallCheck);
+          scope
+              .reserveMemory(key, maxBytes, /* responseBytes= */ 0, reservationTimeout)
+              .thenRun(this::scheduleStallCheck);
     }
     return reservation;
   }

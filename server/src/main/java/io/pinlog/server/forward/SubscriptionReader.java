@@ -142,7 +142,10 @@ public final class SubscriptionReader implements AutoCloseable {
     } catch (PinlogException e) {
       // Polled changes must be delivered. If the failure persists, the next call reports it.
       // A single page has no next call, and its caller still has the checkpoint before it.
-      if (pageBytes == 0 || (isSinglePage && !e.isRetryable())) {
+      // The next page of a lasting subscription reads again what this node has dropped.
+      boolean isRepeated =
+          !isSinglePage && e.getFailure().getReason().equals(MemoryBudget.DROPPED_REASON);
+      if ((pageBytes == 0 && !isRepeated) || (isSinglePage && !e.isRetryable())) {
         throw e;
       }
     } catch (InterruptedException e) {

@@ -3,6 +3,7 @@ package io.pinlog.server.limits;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -11,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * a message larger than the whole limit is still admitted when nothing else is buffered.
  */
 public final class MemoryBudget {
+  public static final String DROPPED_REASON = "RESPONSE_DROPPED";
+
   private static final int SMALL_RESPONSE_BYTES = 4096;
 
   private final long limitBytes;
@@ -62,7 +65,11 @@ public final class MemoryBudget {
   public void checkResponseFits(long responseBytes) {
     if (!hasRoomForResponse(responseBytes)) {
       throw new PinlogException(
-          ErrorCode.UNAVAILABLE, "The node dropped the response because its buffer is full");
+          Failure.newBuilder()
+              .setCode(ErrorCode.UNAVAILABLE)
+              .setReason(DROPPED_REASON)
+              .setMessage("The node dropped the response because its buffer is full")
+              .build());
     }
   }
 

@@ -57,8 +57,11 @@ public final class RequestScope implements AutoCloseable {
   /**
    * Replaces the reservation by {@code byteCount} in the share of {@code key}. Fails with {@code
    * OVERLOADED} if that takes longer than {@code timeout}, or if the request is cancelled.
+   *
+   * @param responseBytes the size of a response that cannot be dropped, and otherwise 0
    */
-  public CompletableFuture<?> reserveMemory(String key, long byteCount, Duration timeout) {
+  public CompletableFuture<?> reserveMemory(
+      String key, long byteCount, long responseBytes, Duration timeout) {
     reduceReservation(0);
     CompletableFuture<Boolean> admission =
         budgets.getReservations().reserveBytes(key, byteCount, timeout);
@@ -67,15 +70,15 @@ public final class RequestScope implements AutoCloseable {
     }
     return admission.thenAccept(
         isReserved -> {
-          if (!isReserved || !tryKeepReservation(key, byteCount)) {
+          if (!isReserved || !tryKeepReservation(key, byteCount, responseBytes)) {
             throw createOverloadException(key, byteCount);
           }
         });
   }
 
   /** The response moves to the budget of its size, which must have room for it too. */
-  private synchronized boolean tryKeepReservation(String key, long byteCount) {
-    if (closed || budgets.selectBudget(byteCount).isExhausted()) {
+  private synchronized boolean tryKeepReservation(String key, long byteCount, long responseBytes) {
+    if (closed || budgets.selectBudget(responseBytes).isExhausted()) {
       budgets.getReservations().releaseBytes(key, byteCount);
       return false;
     }

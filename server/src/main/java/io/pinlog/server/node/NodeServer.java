@@ -189,7 +189,6 @@ public final class NodeServer implements AutoCloseable {
                 () ->
                     FeatureLevels.getActiveLevel(node.getClusterMap())
                         < FeatureLevels.FOURTH_LEVEL));
-    FairBudget reservations = new FairBudget(metrics.createBudget("reservations"));
     Dispatcher dispatcher =
         new Dispatcher(
             node,
@@ -199,7 +198,7 @@ public final class NodeServer implements AutoCloseable {
             new RequestRelay(client, access, pauses),
             access,
             metrics.createBudget("store_requests"),
-            reservations,
+            new FairBudget(metrics.createBudget("leases")),
             metrics.getRegistry());
 
     List<ServerServiceDefinition> services = new ArrayList<>();
@@ -220,7 +219,7 @@ public final class NodeServer implements AutoCloseable {
         new RequestBudgets(
             metrics.createBudget("forwarding_small"),
             forwardingBudget,
-            reservations,
+            new FairBudget(metrics.createBudget("reservations")),
             new FairBudget(metrics.createBudget("waits")));
     LocalSignals localSignals =
         new LocalSignals(

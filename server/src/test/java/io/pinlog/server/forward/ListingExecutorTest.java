@@ -28,12 +28,15 @@ class ListingExecutorTest {
 
   private final MemoryBudget memory = new MemoryBudget(LIMIT_BYTES);
   private final FairBudget budget = new FairBudget(memory);
+  private final MemoryBudget largeBudget = new MemoryBudget(1);
   private final RequestScope scope =
       new RequestScope(
-          new RequestBudgets(new MemoryBudget(1), new MemoryBudget(1), budget, budget), () -> {});
+          new RequestBudgets(new MemoryBudget(1), largeBudget, budget, budget), () -> {});
 
   @Test
   void searchReservesAfterItsIndexHasCaughtUp() {
+    // Slow downloads of other callers have filled this.
+    largeBudget.chargeBytes(1);
     List<Long> usedBytesByQuery = new CopyOnWriteArrayList<>();
     RequestExecutor partition =
         call -> {

@@ -36,6 +36,7 @@ class SubscriptionReaderTest {
   private int partitionCount;
   private int failingReadNumber;
   private int keyBytes;
+  private String streamId = "order/a";
 
   @Test
   void pagesThatEndEarlyReachEveryPartition() throws InterruptedException {
@@ -134,6 +135,22 @@ class SubscriptionReaderTest {
     assertThat(page.getCheckpoint().getLatePageCount()).isZero();
   }
 
+  @Test
+  void lastingSubscriptionOutlivesAFullBuffer() {
+    partitionCount = 1;
+    streamId = "order/" + "a".repeat(5_000);
+    MemoryBudget budget = new MemoryBudget(1 << 20);
+    var pacing = new RequestBudgets(budget, budget, new FairBudget(budget), new FairBudget(budget));
+    try (SubscriptionReader reader =
+        new SubscriptionReader(
+            this::executeRequest, budget, pacing, SubscribeRequest.getDefaultInstance())) {
+      budget.chargeBytes(1 << 20);
+      assertThat(reader.readPage(Duration.ZERO).getChangesList()).isEmpty();
+      budget.releaseBytes(1 << 20);
+      assertThat(reader.readPage(Duration.ZERO).getChangesList()).isNotEmpty();
+    }
+  }
+
   private SubscriptionPage readSinglePage() {
     return readSinglePage(this::executeRequest, SubscribeRequest.getDefaultInstance());
   }
@@ -189,7 +206,7 @@ class SubscriptionReaderTest {
                 .setHighIndex(cursor.getLowIndex() + 2)
                 .setLastKey(ByteString.copyFrom(new byte[endsInWindow ? keyBytes : 0])))
         .addChangesBuilder()
-        .setStreamId("order/a");
+        .setStreamId(streamId);
     return CompletableFuture.completedFuture(response.build());
   }
 }

@@ -52,7 +52,7 @@ class FairBudgetTest {
   void abandonedRequestLeavesTheQueue() {
     assertThat(budget.tryReserveBytes("a", 500)).isTrue();
     RequestScope scope = new RequestScope(budgets, () -> {});
-    CompletableFuture<?> reservation = scope.reserveMemory("a", 1, TIMEOUT);
+    CompletableFuture<?> reservation = scope.reserveMemory("a", 1, 0, TIMEOUT);
 
     scope.abandonRequest();
     assertThatThrownBy(reservation::join).hasMessageContaining("cannot reserve");
@@ -68,6 +68,7 @@ class FairBudgetTest {
           scope.reserveMemory(
               "key" + random.nextInt(4),
               1 + random.nextInt(300),
+              0,
               random.nextBoolean() ? TIMEOUT : Duration.ofNanos(random.nextInt(1_000_000)));
       assertThat(memory.getUsedBytes()).isLessThan(LIMIT_BYTES + 300);
       if (random.nextInt(4) == 0) {

@@ -32,6 +32,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.awaitility.Awaitility;
@@ -74,6 +76,13 @@ class RequestAdmissionTest {
         public static final class Handler implements RemoteEffectHandler<Work, Start> {
           public Start createFailureEvent(Work request, String message) { return new Start(0); }
         }
+        public abstract static class Counts implements Projector<Start, Long> {
+          public void applyEvent(Start start, RecordInfo record, Rows<Long> rows) { rows.mergeRow("all", 1L); }
+          public Long mergeRows(Long left, Long right) { return left + right; }
+        }
+        @Projection(type = "job", name = "counts0") public static final class Counts0 extends Counts {}
+        @Projection(type = "job", name = "counts1") public static final class Counts1 extends Counts {}
+        @Projection(type = "job", name = "counts2") public static final class Counts2 extends Counts {}
       }
       """;
   private static final String SIGNAL =
@@ -94,7 +103,7 @@ class RequestAdmissionTest {
     for (Socket socket : sockets) {
       socket.close();
     }
-    for (String buffer : List.of("forwarding", "reservations", "waits")) {
+    for (String buffer : List.of("forwarding", "reservations", "leases", "waits")) {
       waitUntil(() -> readBufferBytes(buffer) == 0);
     }
     assertThat(node.getLogFile()).content().doesNotContain("OutOfMemoryError");
@@ -132,6 +141,38 @@ class RequestAdmissionTest {
               callConcurrently(polls);
               assertThat(tokens.size()).isEqualTo(effectCount);
             });
+  }
+
+  /** Two listings of 8 MiB fill the reservations, and the others wait for each release. */
+  @Test
+  void listingsDoNotKeepEffectsFromTheirPollers() throws Exception {
+    startJob("job/listed", 10);
+    EffectClient effects = new EffectClient(CLUSTER.getClient(), "job", "process");
+    AtomicInteger leaseCount = new AtomicInteger();
+    AtomicBoolean isFinished = new AtomicBoolean();
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      try {
+        for (int index = 0; index < 12; index++) {
+          String path = "/v1/projections/counts" + index % 3 + "/rows";
+          var _ =
+              executor.submit(
+                  () -> {
+                    while (!isFinished.get()) {
+                      http.sendGet(path);
+                    }
+                    return true;
+                  });
+        }
+        waitUntil(() -> readBufferBytes("reservations") >= 16_000_000);
+        waitUntil(
+            () ->
+                leaseCount.addAndGet(
+                        await(effects.pollEffects("java", 1, Duration.ofMillis(200))).size())
+                    == 10);
+      } finally {
+        isFinished.set(true);
+      }
+    }
   }
 
   @Test
