@@ -110,7 +110,11 @@ public final class ReleaseArchive {
     return readEntries(name).findFirst().orElse(null);
   }
 
-  Stream<byte[]> readEntries(String name) {
+  public long countEntries(String name) {
+    return jars.stream().filter(jar -> jar.getFileNames().contains(name)).count();
+  }
+
+  public Stream<byte[]> readEntries(String name) {
     return jars.stream().flatMap(jar -> Stream.ofNullable(jar.readFile(name)));
   }
 

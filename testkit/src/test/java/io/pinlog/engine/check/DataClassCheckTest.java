@@ -85,7 +85,8 @@ class DataClassCheckTest {
     Release stored = compileRelease(type, "Holder", creation + "return holder;");
     Release emitted =
         compileRelease(type, "Holder", creation + "context.emitEvent(holder); return holder;");
-    Release completed = compileRelease(type, "Holder", creation + "return context.completeWorkflow(holder);");
+    Release completed =
+        compileRelease(type, "Holder", creation + "return context.completeWorkflow(holder);");
 
     assertThat(ReleaseChecks.findNondeterminism(stored)).isEmpty();
     assertThat(ReleaseChecks.findNondeterminism(completed)).isEmpty();

@@ -17,6 +17,7 @@ import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.engine.Release;
+import io.pinlog.engine.check.ClassPathCheck;
 import io.pinlog.engine.check.ReleaseChecks;
 import io.pinlog.worker.deploy.plan.EngineSelection;
 import java.util.LinkedHashMap;
@@ -165,6 +166,7 @@ final class ManifestCatalog {
       }
       return Stream.of(
               finding.stream().toList(),
+              ClassPathCheck.listWarnings(release.getArchive()),
               ReleaseChecks.listCollectionWarnings(release, engines::selectVersion),
               ReleaseChecks.listProjectorWarnings(release))
           .flatMap(List::stream)
