@@ -1206,6 +1206,7 @@ components:
       required: [state]
       properties:
         state: {description: Any JSON value.}
+        stateError: {type: string, description: Why the state of a closed or parked workflow is null.}
         importing: {type: boolean, description: Present while an import owns the stream.}
         tasks: {type: array, description: At most 100., items: {$ref: "#/components/schemas/Task"}}
         taskCount: {type: integer, format: int64}
