@@ -7,7 +7,7 @@ The scripts and harnesses that older entries cite under `verification/known-issu
 | Area | Lead |
 |---|---|
 | Clocks | A pause of a virtual machine that also stops its monotonic clock shifts its last majority. Both clocks of a tie may then match, which stops steps |
-| Import | `SET role`, or another login, may deny the importer's `pg_terminate_backend` |
+| Import | With several hosts in `source.url`, a frozen standby that is listed first may delay the first reopening of a fence by 10 s |
 | Import | Exchanged enum labels, or a column's `GRANT` before `VACUUM FULL`, may give a false gap |
 | Import | The marker SQL's key checks have not run on MariaDB |
 | Projections | A JDBC page that exhausts the handler's heap may be repeated unchanged, and end the process that runs the application's effects |

@@ -81,10 +81,12 @@ public final class BackupRestorer {
     progress.accept("Verifying the files of backup " + manifest.getNumber());
     verifier.checkFiles(BackupVerifier.listFiles(manifest), Instant.MIN);
     List<PartitionBackup> partitions = List.copyOf(backups.values());
+    int targetLevel = FeatureLevels.getActiveLevel(await(client.getClusterMap()));
     Parallel.runAll(
         partitions,
         partition ->
-            checkImportBuckets(readActivation(partition).getCatalog(), partition.getSlots()));
+            checkImportBuckets(
+                readActivation(partition).getCatalog(), partition.getSlots(), targetLevel));
     List<PartitionRestore> staged =
         BackupLocation.hasLayers(manifest) ? stageLayers(backups, progress) : List.of();
     // Both can take long.
@@ -278,16 +280,19 @@ public final class BackupRestorer {
             .formatted(requiredCount, partitionCount, requiredCount));
   }
 
-  /** An unfinished import could never release a bucket that spans two partitions. */
-  static void checkImportBuckets(StoredCatalog catalog, SlotRange partitionSlots) {
+  /** Below feature level 5, nothing could delete the streams of a divided, abandoned bucket. */
+  static void checkImportBuckets(StoredCatalog catalog, SlotRange partitionSlots, int targetLevel) {
+    if (targetLevel >= FeatureLevels.FIFTH_LEVEL) {
+      return;
+    }
     for (ImportFence fence : catalog.getImportFencesList()) {
       int bucketCount = Slots.COUNT / Slots.countSlots(fence.getSlots());
       int partitionCount = Slots.COUNT / Slots.countSlots(partitionSlots);
       if (fence.getImporting() && bucketCount < partitionCount) {
         throw new PinlogException(
             ErrorCode.CONFLICT,
-            "Expected a cluster with at most %d partitions, the bucket count of the unfinished import of %s, found %d"
-                .formatted(bucketCount, fence.getStreamIdPrefix(), partitionCount));
+            "Expected a cluster at feature level 5, or with at most %d partitions, the bucket count of the unfinished import of %s; found %d at level %d"
+                .formatted(bucketCount, fence.getStreamIdPrefix(), partitionCount, targetLevel));
       }
     }
   }
@@ -413,17 +418,18 @@ public final class BackupRestorer {
     writeMetadata(List.of(write.build()), requiresStandby);
   }
 
-  /** A promoted cluster replaces its primary, so it continues the checks of a completed import. */
+  /** A promoted cluster replaces its primary, so it continues the checks of the live buckets. */
   static ImportProgress restoreImport(ImportProgress progress, boolean isPromotion) {
-    if (progress.getPhase() != ImportPhase.IMPORT_PHASE_COMPLETED || !progress.getSourceWatched()) {
-      return abandonUnfinishedImport(progress);
+    ImportProgress.Builder restored = abandonUnfinishedImport(progress).toBuilder();
+    if (isPromotion) {
+      restored.setSourceWatched(progress.getSourceWatched());
+    } else if (progress.getSourceWatched()) {
+      restored.setSourceWarning(
+          progress.getPhase() == ImportPhase.IMPORT_PHASE_COMPLETED
+              ? "a restored cluster does not check the source until pinlog import resync has run"
+              : "a restored cluster does not check the source of an unfinished import");
     }
-    return isPromotion
-        ? progress
-        : abandonUnfinishedImport(progress).toBuilder()
-            .setSourceWarning(
-                "a restored cluster does not check the source until pinlog import resync has run")
-            .build();
+    return restored.build();
   }
 
   static ImportProgress abandonUnfinishedImport(ImportProgress progress) {

@@ -4,6 +4,7 @@ import static io.pinlog.client.Futures.await;
 
 import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.AdoptRequest;
@@ -168,6 +169,7 @@ public final class StandbyCluster {
   private void checkPromotable(StandbyLocation location, BackupManifest cut) throws IOException {
     BackupRestorer restorer = new BackupRestorer(client, location.cuts, cut);
     checkFeatureLevel(cut);
+    int targetLevel = FeatureLevels.getActiveLevel(await(cluster.getClusterMap()));
     Parallel.runAll(
         await(cluster.listPartitions()),
         partition -> {
@@ -175,7 +177,9 @@ public final class StandbyCluster {
               StandbyLocation.findPartition(cut, partition.getSlots());
           if (source.isPresent()) {
             BackupRestorer.checkImportBuckets(
-                restorer.readActivation(source.get()).getCatalog(), partition.getSlots());
+                restorer.readActivation(source.get()).getCatalog(),
+                partition.getSlots(),
+                targetLevel);
           }
         });
     replicas.awaitMajorities(

@@ -3,6 +3,7 @@ package io.pinlog.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.ImportFence;
@@ -26,10 +27,11 @@ class BackupRestorerTest {
   }
 
   @Test
-  void refusesToDivideABucketOnlyWhileItIsImporting() {
-    checkBucket(/* importing= */ true, 64);
-    checkBucket(/* importing= */ false, 32);
-    assertThatThrownBy(() -> checkBucket(/* importing= */ true, 32))
+  void refusesToDivideABucketOnlyWhileItIsImportingBelowTheFifthLevel() {
+    checkBucket(/* importing= */ true, 64, FeatureLevels.FOURTH_LEVEL);
+    checkBucket(/* importing= */ false, 32, FeatureLevels.FOURTH_LEVEL);
+    checkBucket(/* importing= */ true, 32, FeatureLevels.FIFTH_LEVEL);
+    assertThatThrownBy(() -> checkBucket(/* importing= */ true, 32, FeatureLevels.FOURTH_LEVEL))
         .hasMessageContainingAll("at most 256 partitions", "claim/legacy:", "found 512");
   }
 
@@ -58,9 +60,11 @@ class BackupRestorerTest {
   }
 
   @Test
-  void completedImportIsWatchedAfterAPromotionAndHasAWarningAfterARestore() {
+  void importIsWatchedAfterAPromotionAndHasAWarningAfterARestore() {
     ImportProgress.Builder progress = ImportProgress.newBuilder().setSourceWatched(true);
-    assertThat(BackupRestorer.restoreImport(progress.build(), true).getSourceWatched()).isFalse();
+    assertThat(BackupRestorer.restoreImport(progress.build(), true))
+        .isEqualTo(progress.clone().setPhase(ImportPhase.IMPORT_PHASE_ABANDONED).build());
+    assertThat(BackupRestorer.restoreImport(progress.build(), false).getSourceWatched()).isFalse();
 
     ImportProgress completed = progress.setPhase(ImportPhase.IMPORT_PHASE_COMPLETED).build();
     assertThat(BackupRestorer.restoreImport(completed, true)).isEqualTo(completed);
@@ -72,7 +76,7 @@ class BackupRestorerTest {
     assertThat(BackupRestorer.restoreImport(detached, false)).isEqualTo(detached);
   }
 
-  private static void checkBucket(boolean importing, int partitionSlotCount) {
+  private static void checkBucket(boolean importing, int partitionSlotCount, int targetLevel) {
     ImportFence.Builder fence =
         ImportFence.newBuilder()
             .setStreamIdPrefix("claim/legacy:")
@@ -80,6 +84,7 @@ class BackupRestorerTest {
             .setImporting(importing);
     BackupRestorer.checkImportBuckets(
         StoredCatalog.newBuilder().addImportFences(fence).build(),
-        Slots.createRange(0, partitionSlotCount));
+        Slots.createRange(0, partitionSlotCount),
+        targetLevel);
   }
 }

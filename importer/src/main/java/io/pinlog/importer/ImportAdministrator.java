@@ -3,6 +3,7 @@ package io.pinlog.importer;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.AcquireBucketRequest;
 import io.pinlog.api.v1.BucketPhase;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.Empty;
@@ -144,11 +145,21 @@ public final class ImportAdministrator {
                   : ImportStatus.createRefusal(failure.code(), failure.message());
             }
             case CUTTING_OVER ->
-                bucketCount < status.bucketCount() && status.liveBucketCount() >= bucketCount;
+                bucketCount < status.bucketCount()
+                    && status.liveBucketCount() >= bucketCount
+                    && areFirstBucketsLive(bucketCount);
             case COMPLETED -> true;
             case ABANDONED -> false;
           };
         });
+  }
+
+  /** An aborted cutover can have left any other buckets live. */
+  private boolean areFirstBucketsLive(int bucketCount) {
+    return buckets.listBuckets().stream()
+            .filter(state -> state.getBucket() < bucketCount && Imports.isLive(state.getPhase()))
+            .count()
+        == bucketCount;
   }
 
   /** Asks the importer to cut the first {@code bucketCount} buckets over once they are copied. */
@@ -242,6 +253,11 @@ public final class ImportAdministrator {
     stopCutover("rollback");
     List<BucketState> live =
         buckets.listBuckets().stream().filter(state -> Imports.isLive(state.getPhase())).toList();
+    // A completed bucket of a change log has no totals, so no later marker would match.
+    if (live.stream().anyMatch(state -> state.getPhase() == BucketPhase.BUCKET_COMPLETED)) {
+      throw createConflict(
+          "began to complete during the rollback, so no bucket was returned; pinlog import cutover finishes it");
+    }
     List<PinlogException> refusals =
         BucketClient.awaitAll(live.stream().map(this::rollBackBucket)).stream()
             .flatMap(Optional::stream)
@@ -316,6 +332,7 @@ public final class ImportAdministrator {
     }
     // Also on a repeated call, because an earlier release's abandonment kept the failures.
     registry.updateProgress(name, Imports::clearFailuresIfAbandoned);
+    declareGeneration();
     BucketClient.awaitAll(
         buckets.listBuckets().stream()
             .map(
@@ -333,14 +350,31 @@ public final class ImportAdministrator {
     }
   }
 
-  /** Ends the nodes' checks of a completed import's source. Changes nothing in the source. */
+  /** Only an importer declares a resynchronization to the partitions, and none may have run. */
+  private void declareGeneration() {
+    BucketClient owner =
+        new BucketClient(
+            environment,
+            buckets.getExecutor(),
+            namespace,
+            registry.getProgress(name).getImporterEpoch());
+    ImportCommand.Builder command =
+        ImportCommand.newBuilder()
+            .setAcquire(AcquireBucketRequest.newBuilder().setNamespace(namespace));
+    BucketClient.awaitAll(
+        buckets.listBuckets().stream()
+            .filter(state -> state.getGeneration() < namespace.getGeneration())
+            .map(state -> owner.sendCommand(state.getBucket(), command)));
+  }
+
+  /** Ends the nodes' checks of an ended import's source. Changes nothing in the source. */
   public void detachSource() {
     registry.updateProgress(
         name,
         progress -> {
-          if (progress.getPhase() != ImportPhase.IMPORT_PHASE_COMPLETED) {
+          if (!Imports.hasEnded(progress.build())) {
             throw createConflict(
-                "is not completed: expected COMPLETED, found " + progress.getPhase());
+                "is not completed: expected COMPLETED or ABANDONED, found " + progress.getPhase());
           }
           recordAction(progress, "detach", environment).clearSourceWatched().clearSourceWarning();
         });

@@ -8,8 +8,10 @@ import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.Slots;
 import io.pinlog.api.Splits;
 import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ColumnNames;
 import io.pinlog.api.v1.ErrorCode;
@@ -20,6 +22,7 @@ import io.pinlog.api.v1.ImportPhase;
 import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.api.v1.PartitionState;
 import io.pinlog.api.v1.Pin;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.SourceDescription;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
@@ -135,6 +138,7 @@ public final class ImportPlanner {
       return;
     }
     requireResynchronizable(previous, phase);
+    requireUndividedBuckets(buckets);
     SourceSetup setup =
         createSetup(
             createSetup().clusterId(),
@@ -238,6 +242,29 @@ public final class ImportPlanner {
     ImporterEpochs.fenceBuckets(buckets, fenced);
     requireNoLiveBucket(buckets);
     return ImporterEpochs.getOwnerEpoch(fenced);
+  }
+
+  /** A restore into more partitions can divide a bucket, which no partition could then cut over. */
+  private void requireUndividedBuckets(BucketClient buckets) {
+    int bucketCount = buckets.getNamespace().getBucketCount();
+    List<SlotRange> smallPartitions =
+        Futures.await(new ClusterClient(executor).listPartitions()).stream()
+            .map(GroupInfo::getSlots)
+            .filter(slots -> Imports.computeMinBucketCount(slots) > bucketCount)
+            .toList();
+    if (smallPartitions.isEmpty()) {
+      return;
+    }
+    for (BucketState state : buckets.listBuckets()) {
+      SlotRange bucketSlots = Imports.computeSlots(bucketCount, state.getBucket());
+      if (!Imports.isLive(state.getPhase())
+          && smallPartitions.stream().anyMatch(slots -> Slots.overlapsRange(slots, bucketSlots))) {
+        throw new PinlogException(
+            ErrorCode.CONFLICT,
+            "Import %s: expected bucket %d of %d in one partition, found it in several; import its entities under another name and streamPrefix"
+                .formatted(mapping.name(), state.getBucket(), bucketCount));
+      }
+    }
   }
 
   private void requireNoLiveBucket(BucketClient buckets) {

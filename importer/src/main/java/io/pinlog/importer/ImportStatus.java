@@ -137,7 +137,10 @@ public record ImportStatus(
         measuring || Imports.hasEnded(progress)
             ? Optional.of(progress.getRetainedSourceBytes())
             : retainedBytesReader.get();
-    boolean watched = progress.getSourceWatched() && phase != Phase.ABANDONED;
+    int liveBucketCount =
+        (int) buckets.stream().filter(bucket -> Imports.isLive(bucket.getPhase())).count();
+    // A promotion abandons an unfinished import, and keeps its live buckets.
+    boolean needsFence = phase != Phase.ABANDONED || liveBucketCount > 0;
     VerificationProgress verification = progress.getVerification();
     long quarantinedChangeCount =
         buckets.stream().mapToLong(BucketState::getQuarantinedChangeCount).sum();
@@ -158,7 +161,7 @@ public record ImportStatus(
         watermark,
         retainedBytes.orElse(null),
         namespace.getBucketCount(),
-        (int) buckets.stream().filter(bucket -> Imports.isLive(bucket.getPhase())).count(),
+        liveBucketCount,
         (int)
             buckets.stream()
                 .filter(
@@ -179,11 +182,9 @@ public record ImportStatus(
             : null,
         !running || progress.getWaitingFor().isEmpty() ? null : progress.getWaitingFor(),
         findCutoverId(progress).orElse(null),
-        watched,
+        progress.getSourceWatched() && needsFence,
         progress.getLostFenceCount(),
-        phase != Phase.ABANDONED && !progress.getSourceWarning().isEmpty()
-            ? progress.getSourceWarning()
-            : null,
+        needsFence && !progress.getSourceWarning().isEmpty() ? progress.getSourceWarning() : null,
         progress.hasFailure() ? new FailureReport(progress.getFailure()) : null,
         progress.getActionsList().stream()
             .map(
@@ -265,7 +266,7 @@ public record ImportStatus(
           .append(lostFenceCount)
           .append(" fences, and may have taken legacy writes (pinlog import resync)");
     }
-    if (sourceWarning != null && phase == Phase.COMPLETED) {
+    if (sourceWarning != null && (phase == Phase.COMPLETED || phase == Phase.ABANDONED)) {
       text.append("; the fence is unconfirmed (pinlog import detach ends the checks): ")
           .append(sourceWarning);
     }

@@ -1,5 +1,6 @@
 package io.pinlog.importer;
 
+import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.AcquireBucketRequest;
@@ -197,6 +198,11 @@ public final class Importer {
             .stream()
             .map(response -> response.getBuckets(0))
             .toList();
+    // After an abort or a rollback, changes can follow the marker that was verified.
+    if (progress.getMarkerVerified()
+        && states.stream().noneMatch(state -> Imports.isLive(state.getPhase()))) {
+      ownership.updateProgress(ImportProgress.Builder::clearMarkerVerified);
+    }
     if (!ImportCompletion.areBucketsCompleted(states)) {
       try (ImportSession session =
           new ImportSession(

@@ -22,6 +22,8 @@ import io.pinlog.importer.verify.RestoredLogCheck;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -91,30 +93,42 @@ final class LogRecovery {
     buckets.broadcastCommand(
         ImportCommand.newBuilder()
             .setAcquire(AcquireBucketRequest.newBuilder().setNamespace(namespace)));
-    RestoredLogCheck.Result result = RestoredLogCheck.compareLog(source, definition, buckets);
+    List<RestoredLogCheck.StreamResult> streams =
+        RestoredLogCheck.compareLog(source, definition, buckets);
+    RestoredLogCheck.Result result = RestoredLogCheck.getWorstResult(streams);
     ImportProgress previous = ownership.readProgress();
-
-    switch (result) {
-      case APPENDABLE -> {
-        // The partitions drop the changes that they already have as redeliveries.
-        long startOffset = LogOffsets.getNextPassStart(previous.getCheckpoint());
-        registry.replaceDefinition(
-            definition,
-            definition.toBuilder()
-                .setSource(definition.getSource().toBuilder().setStartOffset(startOffset))
-                .build(),
-            progress -> {
-              ownership.requireOwner(progress.build());
-              progress.setCheckpoint(startOffset).clearCheckpointChecksum();
-              CutoverIds.discardMarkerOffset(progress);
-            });
-      }
-      case OUT_OF_ORDER -> {
-        LOG.warn("A restored line precedes changes that its stream already has. Resynchronizing");
-        new ImportPlanner(environment, executor, configuration)
-            .resynchronizeImport(/* continuesCutover= */ true);
-      }
-      case REWRITTEN -> LOG.warn("The change log lacks changes that were imported from it");
+    if (result == RestoredLogCheck.Result.REWRITTEN) {
+      LOG.warn("The change log lacks changes that were imported from it");
+      return;
     }
+    Optional<Map<Long, Long>> restartPositions =
+        result == RestoredLogCheck.Result.APPENDABLE
+                || definition.getFormatVersion() >= ImportRegistry.FORMAT_VERSION
+            ? new StreamRestarter(source, definition, buckets).restartStreams(streams)
+            : Optional.empty();
+    if (restartPositions.isEmpty()) {
+      LOG.warn("A restored line precedes changes that its stream already has. Resynchronizing");
+      new ImportPlanner(environment, executor, configuration)
+          .resynchronizeImport(/* continuesCutover= */ true);
+      return;
+    }
+    if (result == RestoredLogCheck.Result.OUT_OF_ORDER) {
+      LOG.warn(
+          "Restored lines precede stored changes in {} streams, whose rows were retracted and are imported again",
+          streams.stream().filter(stream -> stream.result() == result).count());
+    }
+    // The partitions drop the changes that they already have as redeliveries.
+    long startOffset = LogOffsets.getNextPassStart(previous.getCheckpoint());
+    registry.replaceDefinition(
+        definition,
+        definition.toBuilder()
+            .setSource(definition.getSource().toBuilder().setStartOffset(startOffset))
+            .putAllRestartPositions(restartPositions.get())
+            .build(),
+        progress -> {
+          ownership.requireOwner(progress.build());
+          progress.setCheckpoint(startOffset).clearCheckpointChecksum();
+          CutoverIds.discardMarkerOffset(progress);
+        });
   }
 }

@@ -7,11 +7,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.BucketPhase;
+import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FeedRecord;
+import io.pinlog.api.v1.ImportCommand;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.importer.environment.SystemImportEnvironment;
+import io.pinlog.importer.state.BucketClient;
 import io.pinlog.importer.state.ImportRegistry;
 import io.pinlog.importer.verify.ImportVerifier;
 import java.nio.file.Files;
@@ -19,9 +25,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Imports that continue after a gap, a refused marker, an upgrade or a backlog. */
 final class ChangeLogResumeTest extends ChangeLogTestBase {
@@ -88,6 +97,136 @@ final class ChangeLogResumeTest extends ChangeLogTestBase {
     assertThat(readField("1", "/operation"))
         .containsExactly("INSERT", "INSERT", "", "INSERT", "DELETE", "INSERT");
     assertThat(readTypes("1").get(2)).isEqualTo("LegacyRetraction");
+  }
+
+  /** Restores one line at a time, so that stream 1 is restarted twice. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredLinesChangeOnlyTheirOwnStream(boolean isInterrupted) throws Exception {
+    cluster.setFeatureLevel(FeatureLevels.FIFTH_LEVEL);
+    List<String> lines =
+        List.of(
+            formatEvent("r", 1, null, "a"),
+            formatEvent("u", 2, "a", "b") + formatEvent("u", 3, "b", "a"),
+            formatEvent("d", 4, "a", null),
+            formatEvent("c", 5, null, "c").repeat(2),
+            IntStream.range(10, 60).mapToObj(id -> formatInsert(id, "a")).collect(joining()),
+            ONE_ROW_MARKER.replace(":1}", ":51}"));
+    appendText(lines.get(0) + lines.get(3) + lines.get(4) + lines.get(5));
+    assertCutoverFails("expected 51 rows, found 52");
+    administrator.abortCutover();
+
+    String withoutMarker = lines.get(3) + lines.get(4);
+    Files.writeString(logFile, lines.get(0) + lines.get(2) + withoutMarker);
+    if (isInterrupted) {
+      cluster.responseInterceptor =
+          request -> {
+            if (request.getImportCommand().hasRestartStream()) {
+              throw new PinlogException(ErrorCode.UNAVAILABLE, "Injected failure");
+            }
+          };
+      assertFails(ErrorCode.UNAVAILABLE, "Injected failure", this::startImporter);
+      cluster.responseInterceptor = _ -> {};
+    }
+    RunningImporter importer = startImporter();
+    assertVerified();
+    importer.stopImporter();
+
+    administrator.requestCutover(256);
+    Files.writeString(
+        logFile, String.join("", lines).replace("first", readProgress().getCutoverId()));
+    startImporter().awaitExit();
+
+    assertVerified();
+    assertThat(String.join(",", readField("1", "/operation")))
+        .isEqualTo("READ,INSERT,,READ,DELETE,INSERT,,READ,UPDATE,UPDATE,DELETE,INSERT");
+    for (int id = 10; id < 60; id++) {
+      assertThat(readTypes("" + id)).containsExactly("LegacyChange");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abandonmentReachesThePartitionsAfterAResynchronization(boolean wasAbandoned)
+      throws Exception {
+    appendText(formatEvent("c", 1, null, "a"));
+    startStreaming().stopImporter();
+    if (wasAbandoned) {
+      administrator.abandonImport();
+    }
+    resynchronizeImport();
+
+    new ImportAdministrator(cluster, "test").abandonImport();
+
+    assertThat(listBuckets())
+        .hasSize(256)
+        .allMatch(state -> state.getPhase() == BucketPhase.BUCKET_ABANDONED)
+        .allMatch(state -> state.getGeneration() == 1);
+  }
+
+  @Test
+  void rollbackThatTheCompletionOvertakesReturnsNoBucket() throws Exception {
+    appendText(formatEvent("c", 1, null, "a") + MARKER);
+    stopBeforeCompletion();
+    BucketClient buckets =
+        new BucketClient(
+            SystemImportEnvironment.INSTANCE,
+            cluster,
+            new ImportRegistry(cluster).getDefinition("test").getNamespace(),
+            readProgress().getImporterEpoch());
+    AtomicBoolean hasCompleted = new AtomicBoolean();
+    cluster.commandInterceptor =
+        command -> {
+          // The rollback has passed its check, and is about to fence the importer.
+          if (command.hasAcquire() && !hasCompleted.getAndSet(true)) {
+            buckets
+                .sendCommand(7, ImportCommand.newBuilder().setComplete(Empty.getDefaultInstance()))
+                .join();
+          }
+        };
+
+    assertFails(ErrorCode.CONFLICT, "pinlog import cutover", administrator::rollBackCutover);
+
+    assertThat(administrator.getStatus().liveBucketCount()).isEqualTo(256);
+    completeImport();
+  }
+
+  @Test
+  void rollbackEndsTheVerificationOfTheMarker() throws Exception {
+    appendText(formatEvent("c", 1, null, "a") + MARKER);
+    stopBeforeCompletion();
+    new ImportRegistry(cluster)
+        .updateProgress("test", progress -> progress.setMarkerVerified(true));
+    administrator.rollBackCutover();
+
+    appendText(formatEvent("u", 2, "a", "b"));
+    startImporter();
+    administrator.awaitStatus(status -> status.appliedChangeCount() == 2);
+
+    assertThat(readProgress().getMarkerVerified()).isFalse();
+  }
+
+  /** Leaves every bucket live, and no importer running. */
+  private void stopBeforeCompletion() throws Exception {
+    cluster.commandInterceptor =
+        command -> {
+          if (command.hasComplete()) {
+            throw new PinlogException(ErrorCode.UNAVAILABLE, "Injected failure");
+          }
+        };
+    RunningImporter importer = startImporter();
+    administrator.requestCutover(256);
+    administrator.awaitStatus(status -> status.liveBucketCount() == 256);
+    importer.stopImporter();
+    cluster.commandInterceptor = _ -> {};
+  }
+
+  private List<BucketState> listBuckets() {
+    return new BucketClient(
+            SystemImportEnvironment.INSTANCE,
+            cluster,
+            new ImportRegistry(cluster).getDefinition("test").getNamespace())
+        .listBuckets();
   }
 
   @Test

@@ -1,6 +1,7 @@
 package io.pinlog.importer;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.awaitility.Awaitility.await;
 
 import io.pinlog.api.Imports;
@@ -27,6 +28,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -319,6 +321,28 @@ final class PostgresCutoverTest extends PostgresTestBase {
         .anyMatch(text -> text.contains("quarantined") && text.contains("\"note\":\"bypassed\""));
     assertThat(readEvents("" + claim)).hasSize(1);
     assertFails(ErrorCode.STREAM_PARKED, "bypassed the fence", () -> appendEvent("" + claim));
+  }
+
+  @Test
+  void partialCutoverWaitsForItsOwnBuckets() throws Exception {
+    startStreaming();
+    int claim = findClaim(bucket -> bucket < 8);
+    Connection writer = openSession("BEGIN; " + formatUpdate(claim, "slow"));
+    administrator.requestCutover(256);
+    administrator.awaitStatus(status -> status.liveBucketCount() >= 8);
+    administrator.abortCutover();
+
+    AtomicInteger pollCount = new AtomicInteger();
+    administrator.cutOverBuckets(
+        8,
+        _ -> {
+          if (pollCount.incrementAndGet() == 2) {
+            assertThatCode(() -> executeSql(writer, "COMMIT")).doesNotThrowAnyException();
+          }
+        });
+
+    assertThat(pollCount).hasValueGreaterThan(1);
+    assertSqlState("PL001", () -> executeSql(formatUpdate(claim, "late")));
   }
 
   @Test

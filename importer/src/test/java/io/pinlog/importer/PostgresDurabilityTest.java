@@ -449,7 +449,36 @@ final class PostgresDurabilityTest extends PostgresTestBase {
   }
 
   @Test
-  void resynchronizationEndsTheTransactionOfAPausedReader() throws Exception {
+  void loginThatSetsARoleTakesTheSlotFromAnotherImporter() throws Exception {
+    useLoginThatSetsARole("feed");
+    startStreaming();
+    awaitCondition("EXISTS (SELECT FROM pg_replication_slots WHERE active)");
+
+    resynchronizeImport();
+
+    startStreaming();
+    assertVerified();
+  }
+
+  /** The owner's role has no privilege over the sessions of the login. */
+  private void useLoginThatSetsARole(String name) throws Exception {
+    executeSql(
+        """
+        CREATE ROLE NAME_owner REPLICATION; GRANT CREATE ON DATABASE legacy TO NAME_owner;
+        ALTER TABLE claims OWNER TO NAME_owner; ALTER TABLE items OWNER TO NAME_owner;
+        CREATE ROLE NAME_login LOGIN REPLICATION IN ROLE NAME_owner;
+        ALTER ROLE NAME_login SET role = NAME_owner
+        """
+            .replace("NAME", name));
+    editConfiguration("user: " + LocalPostgres.USER, "user: " + name + "_login");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resynchronizationEndsTheTransactionOfAPausedReader(boolean setsRole) throws Exception {
+    if (setsRole) {
+      useLoginThatSetsARole("copy");
+    }
     Importer.acquireImport(cluster, readConfiguration());
     CompletableFuture<Boolean> paused = new CompletableFuture<>();
     CompletableFuture<Boolean> resumed = new CompletableFuture<>();

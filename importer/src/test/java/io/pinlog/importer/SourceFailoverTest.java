@@ -5,12 +5,18 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
+import io.pinlog.api.Imports;
+import io.pinlog.api.v1.BucketState;
+import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.ImportCommand;
+import io.pinlog.api.v1.ImportPhase;
 import io.pinlog.client.Futures;
 import io.pinlog.importer.cutover.FenceWatchdog;
 import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.environment.SystemImportEnvironment;
 import io.pinlog.importer.source.ChangeSource;
+import io.pinlog.importer.state.BucketClient;
 import io.pinlog.importer.state.ImportRegistry;
 import io.pinlog.local.cluster.Processes;
 import io.pinlog.local.postgres.LocalPostgres;
@@ -213,6 +219,79 @@ final class SourceFailoverTest extends PostgresTestBase {
     assertThat(queryLong("SELECT " + CLOSED_FENCE_COUNT)).isEqualTo(256);
     assertThat(administrator.getStatus().sourceWatched()).isTrue();
     assertThat(administrator.getStatus().verified()).isTrue();
+  }
+
+  /** The primary may have rolled its buckets back after the cut that the promotion has adopted. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void promotedClusterClosesTheFencesOfAnUnfinishedImport(boolean wasRolledBack) throws Exception {
+    RunningImporter importer = startStreaming();
+    if (!wasRolledBack) {
+      createSnapshot();
+    }
+    administrator.cutOverBuckets(8, _ -> {});
+    importer.stopImporter();
+    promoteCluster();
+    if (wasRolledBack) {
+      executeSql("UPDATE pinlog_test.fence SET closed = false");
+    } else {
+      restoreSnapshot();
+    }
+
+    try (FenceWatchdog _ = startWatchdog()) {
+      assertThat(administrator.getStatus().sourceWatched()).isTrue();
+      awaitCondition(CLOSED_FENCE_COUNT + " = 8");
+      assertThat(administrator.getStatus().lostFenceCount()).isEqualTo(8);
+      assertSqlState(
+          "PL001", () -> executeSql(formatUpdate(findClaim(index -> index < 8), "late")));
+      executeSql(formatUpdate(findClaim(index -> index >= 8), "legacy"));
+    }
+    if (wasRolledBack) {
+      administrator.detachSource();
+      assertThat(administrator.getStatus().sourceWatched()).isFalse();
+    } else {
+      executeSql("DROP SCHEMA pinlog_test CASCADE");
+      resynchronizeImport();
+      assertThat(queryLong("SELECT " + CLOSED_FENCE_COUNT)).isEqualTo(8);
+      startImporter();
+      assertThat(administrator.cutOverImport(_ -> {}).verified()).isTrue();
+    }
+  }
+
+  /** Ends the import as a promotion does: it completes the live buckets and abandons the others. */
+  private void promoteCluster() {
+    ImportRegistry registry = new ImportRegistry(cluster);
+    BucketClient buckets =
+        new BucketClient(
+            SystemImportEnvironment.INSTANCE,
+            cluster,
+            registry.getDefinition("test").getNamespace(),
+            registry.getProgress("test").getImporterEpoch());
+    for (BucketState state : buckets.listBuckets()) {
+      ImportCommand.Builder command =
+          Imports.isLive(state.getPhase())
+              ? ImportCommand.newBuilder().setComplete(Empty.getDefaultInstance())
+              : ImportCommand.newBuilder().setAbandonGeneration(0);
+      buckets.sendCommand(state.getBucket(), command).join();
+    }
+    registry.updateProgress(
+        "test", progress -> progress.setPhase(ImportPhase.IMPORT_PHASE_ABANDONED));
+    cluster.becomeRestoredCluster();
+  }
+
+  @Test
+  void nodesReopenTheFencesThatARestoreHasClosed() throws Exception {
+    RunningImporter importer = startStreaming();
+    administrator.cutOverBuckets(8, _ -> {});
+    importer.stopImporter();
+    createSnapshot();
+    administrator.rollBackCutover();
+    restoreSnapshot();
+    assertThat(queryLong("SELECT " + CLOSED_FENCE_COUNT)).isEqualTo(8);
+
+    try (FenceWatchdog _ = startWatchdog()) {
+      awaitCondition(CLOSED_FENCE_COUNT + " = 0");
+    }
   }
 
   /** Pauses the command before each of its statements that remove or install something. */

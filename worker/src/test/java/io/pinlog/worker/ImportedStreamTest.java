@@ -28,6 +28,7 @@ import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.SourcePosition;
@@ -43,6 +44,7 @@ import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ImportedStreamTest extends WorkerTestBase {
@@ -82,7 +84,7 @@ class ImportedStreamTest extends WorkerTestBase {
   }
 
   @Test
-  void firstAcceptedSignalAfterTheCutoverCompletesTheImport() {
+  void firstDecidedSignalAfterTheCutoverCompletesTheImport() {
     assertFailure(worker.startDeposit(FIRST, "r", 1), ErrorCode.NOT_CUT_OVER);
     assertFailure(worker.startDeposit("account/legacy:new", "r", 1), ErrorCode.NOT_CUT_OVER);
     worker.sendDeposit(STREAM, 1);
@@ -90,7 +92,8 @@ class ImportedStreamTest extends WorkerTestBase {
 
     assertFailure(
         worker.startSignal(FIRST, "w", "Withdraw", "{'amount':5000}"), ErrorCode.REJECTED);
-    assertThat(partition.readRecords(FIRST)).hasSize(1);
+    assertThat(partition.readRecords(FIRST)).hasSize(2);
+    assertThat(worker.getBalance(FIRST)).as("the state that rejected the signal").isEqualTo(1050);
     worker.sendDeposit(FIRST, 1);
     worker.sendDeposit(FIRST, 1);
     assertThat(partition.readRecords(FIRST))
@@ -99,6 +102,76 @@ class ImportedStreamTest extends WorkerTestBase {
             RecordKind.IMPORTED, RecordKind.IMPORT_COMPLETED, RecordKind.SIGNAL, RecordKind.SIGNAL);
     assertThat(worker.getBalance(FIRST)).isEqualTo(1052);
     assertThat(worker.getBalance(SECOND)).isEqualTo(50);
+  }
+
+  @Test
+  void acceptedSignalIsStoredWithTheCompletionOfTheImport() {
+    activateBucket();
+
+    assertThat(worker.sendDeposit(FIRST, 1).getPosition()).isEqualTo(2);
+    assertThat(partition.readRecords(FIRST))
+        .extracting(StreamRecord::getKind)
+        .containsExactly(RecordKind.IMPORTED, RecordKind.IMPORT_COMPLETED, RecordKind.SIGNAL);
+  }
+
+  @Test
+  void malformedSignalLeavesTheBucketReversible() {
+    activateBucket();
+
+    assertFailure(
+        worker.startSignal(FIRST, "typo", "Deposit", "{'amount':'text'}"),
+        ErrorCode.INVALID_ARGUMENT);
+
+    sendCommand(ImportCommand.newBuilder().setRollback(FenceAttempt.newBuilder().setAttempt(1)));
+    assertThat(partition.readRecords(FIRST)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "context.startTimer(\"review\", java.time.Duration.ofDays(30), new Deposit(1)); return state; | 1",
+        "return context.completeWorkflow(state); | 2"
+      })
+  void rejectionStoresTheCompletionOnlyIfItChangesTheWorkflow(String body, int recordCount) {
+    long generation = checkMapping(1).getGeneration();
+    String source =
+        AccountReleases.SOURCE.replace("return new State(state.balance() + 1000);", body);
+    partition.deployVersions(assignVersion(1, AccountReleases.compileRelease(source)));
+    waitUntil(() -> checkMapping(1).getGeneration() > generation);
+    activateBucket();
+
+    assertFailure(
+        worker.startSignal(FIRST, "w", "Withdraw", "{'amount':5000}"), ErrorCode.REJECTED);
+
+    assertThat(partition.readRecords(FIRST)).hasSize(recordCount);
+  }
+
+  @Test
+  void streamWhoseMappingFailsCanBeCancelled() {
+    appendChange("1", "null");
+    activateBucket();
+
+    Futures.await(worker.client.cancelWorkflow(FIRST, "cancellation", "test"));
+
+    assertThat(partition.getHead(FIRST).getStatus()).isEqualTo(StreamStatus.STREAM_CANCELLED);
+  }
+
+  @Test
+  void cancellationInALiveBucketCanBeUndone() {
+    activateBucket();
+    Futures.await(worker.client.cancelWorkflow(FIRST, "cancellation", "test"));
+
+    Futures.await(
+        worker.client.resetWorkflow(
+            ResetWorkflowRequest.newBuilder()
+                .setStreamId(FIRST)
+                .setRequestId("undo")
+                .setUndoClose(true)
+                .build()));
+
+    worker.sendDeposit(FIRST, 1);
+    assertThat(worker.getBalance(FIRST)).isEqualTo(1051);
   }
 
   @ParameterizedTest

@@ -21,6 +21,7 @@ import io.pinlog.api.v1.ImportNamespace;
 import io.pinlog.api.v1.Parking;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.RestartStreamRequest;
 import io.pinlog.api.v1.RetractRequest;
 import io.pinlog.api.v1.Retraction;
 import io.pinlog.api.v1.SettleRequest;
@@ -174,6 +175,23 @@ final class Bucket {
       new FeedApplier(this).clearQuarantine();
       state.setRetracting(false).setRetractionLogIndex(context.getLogIndex());
     }
+  }
+
+  void restartStream(RestartStreamRequest request) {
+    requirePhase(BUCKET_IMPORTING);
+    StreamKey stream = resolveStream(request.getKey());
+    if (request.getRetractionsCount() == 0
+        || request.getPosition()
+            != context.getTransaction().getStream(stream).getHead().getNextPosition()) {
+      return;
+    }
+    for (ByteString data : request.getRetractionsList()) {
+      appendRecord(stream, Imports.RETRACTION_TYPE, data, request.getTimeMs(), /* requestId= */ "");
+    }
+    new RowFingerprints(this).addDeltas(request.getFingerprintDeltas());
+    BucketTotals totals = new BucketTotals();
+    totals.addDeltas(request.getTotalDeltas());
+    totals.storeTotals(this);
   }
 
   void armAttempt(FenceAttempt attempt) {

@@ -143,6 +143,7 @@ final class FeedApplier {
     }
     StreamRecord last = transaction.getRecord(stream, nextPosition - 1);
     if (last.getLogIndex() > state.getRetractionLogIndex()
+        && !last.getPayload().getType().equals(Imports.RETRACTION_TYPE)
         && !Imports.isSnapshotRow(last.getRequestId())) {
       throw bucket.createError(
           ErrorCode.IMPORT_GAP,

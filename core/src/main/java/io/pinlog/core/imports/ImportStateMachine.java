@@ -65,6 +65,13 @@ public final class ImportStateMachine implements ImportHandler {
         bucket.requireImporter(command.getImporterEpoch());
         bucket.retractRows(command.getRetract());
       }
+      case RESTART_STREAM -> {
+        if (context.getFeatureLevel() < FeatureLevels.FIFTH_LEVEL) {
+          throw createUnknownOperationError(command.getImportName());
+        }
+        bucket.requireImporterAfterRetraction(command.getImporterEpoch());
+        bucket.restartStream(command.getRestartStream());
+      }
       case DELETE_FINGERPRINTS ->
           new RowFingerprints(bucket)
               .deletePage(command.getDeleteFingerprints())

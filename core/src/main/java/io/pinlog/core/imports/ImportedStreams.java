@@ -13,6 +13,7 @@ import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.history.Table;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The import state that concerns the deletion of one stream. */
@@ -31,11 +32,20 @@ public final class ImportedStreams {
         .orElse(true);
   }
 
-  public static boolean isAbandoned(HistoryReader reader, StreamKey stream) {
+  /**
+   * An importer stores a bucket's state before any record. If a stream has records without that
+   * state, a restore into more partitions has divided and ended its bucket. For one that is not
+   * {@code cutOver}, that needs feature level 5.
+   */
+  public static boolean isAbandoned(HistoryReader reader, StreamKey stream, boolean cutOver) {
     return findNamespace(reader, stream)
         .map(namespace -> findBucket(reader, namespace, stream))
-        .filter(bucket -> bucket.getPhase() == BucketPhase.BUCKET_ABANDONED)
-        .isPresent();
+        .map(bucket -> bucket.getPhase() == BucketPhase.BUCKET_ABANDONED)
+        .orElseGet(
+            () ->
+                !cutOver
+                    && listNamespaces(reader, stream).findAny().isPresent()
+                    && reader.getStreamState(stream) != null);
   }
 
   /** Keeps only the source position and the time of each change, because they are read by index. */
@@ -62,15 +72,19 @@ public final class ImportedStreams {
                     }));
   }
 
-  /** Only a completed bucket can be split, and its state stays in the half with its first slot. */
+  /** The state of a divided bucket is only in the partition with its first slot. */
   private static Optional<ImportNamespace> findNamespace(HistoryReader reader, StreamKey stream) {
-    return Namespaces.listNamespaces(reader).stream()
-        .filter(namespace -> stream.getStreamId().startsWith(namespace.getStreamPrefix()))
+    return listNamespaces(reader, stream)
         .filter(
             namespace ->
                 Slots.containsSlot(
                     reader.getSlots(), Keys.decodeSlot(createBucketKey(namespace, stream), 0)))
         .findAny();
+  }
+
+  private static Stream<ImportNamespace> listNamespaces(HistoryReader reader, StreamKey stream) {
+    return Namespaces.listNamespaces(reader).stream()
+        .filter(namespace -> stream.getStreamId().startsWith(namespace.getStreamPrefix()));
   }
 
   private static @Nullable BucketState findBucket(

@@ -6,13 +6,16 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BucketPhase;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FeedRecord;
+import io.pinlog.api.v1.RowTotals;
 import io.pinlog.core.history.HistoryTransaction;
 import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.Table;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * The multiset of a bucket's current rows, which below feature level 3 is a set. The positions in a
@@ -53,6 +56,17 @@ final class RowFingerprints {
       // Under a deferrable key, two rows can be equal within a transaction.
       writeRowCount(key, readRowCount(key) + 1);
     }
+  }
+
+  /** Adds each value of {@code deltas} to the row count of the fingerprint that is its ID. */
+  void addDeltas(RowTotals deltas) {
+    Map<Long, Long> deltasByFingerprint = new TreeMap<>();
+    Imports.addTotals(deltasByFingerprint, deltas);
+    deltasByFingerprint.forEach(
+        (fingerprint, delta) -> {
+          ByteString key = createKey(fingerprint);
+          writeRowCount(key, Math.max(0, readRowCount(key) + delta));
+        });
   }
 
   /** Deletes the keys of every generation. Returns the cursor of the next page, if there is one. */

@@ -55,7 +55,7 @@ final class StreamDeletion {
         && !DeliveryOutcomes.hasRefusals(reader, stream)
         && !RequestOutcomes.hasOutcomes(reader, stream)) {
       return createRefusal(ErrorCode.NOT_FOUND, "Stream %s does not exist", stream).getFailure();
-    } else if (isImported(catalog, stream) && ImportedStreams.isAbandoned(reader, stream)) {
+    } else if (isAbandoned(reader, catalog, stream)) {
       // It is read-only, so it can neither close nor have tasks.
       return GroupCheckpoints.findDeletionRefusal(reader, stream, state.getNextPosition());
     } else if (!isEmpty
@@ -67,10 +67,7 @@ final class StreamDeletion {
       return createConflict(
           stream, "TASKS_PENDING", "no pending tasks, found " + state.getTaskCount());
     } else if (isImported(catalog, stream)
-        && !ImportedStreams.isCompleted(
-            reader,
-            stream,
-            !catalog.getWriteAccess(stream, Ownership.getDefaultInstance()).isImporting())) {
+        && !ImportedStreams.isCompleted(reader, stream, isCutOver(catalog, stream))) {
       return createConflict(
           stream, "IMPORT_UNFINISHED", "a completed import, found an unfinished one");
     }
@@ -199,8 +196,7 @@ final class StreamDeletion {
     return refusal != null
         && (context.featureLevel >= FeatureLevels.FIFTH_LEVEL
             || !refusal.getReason().equals(ConsumerGroups.GROUP_BEHIND)
-            || !isImported(context.getCatalog(), stream)
-            || !ImportedStreams.isAbandoned(context.transaction, stream));
+            || !isAbandoned(context.transaction, context.getCatalog(), stream));
   }
 
   /** The tombstone forgets its archive, so the sender must name it as one that it has cleared. */
@@ -208,6 +204,15 @@ final class StreamDeletion {
     return !command.hasConfigurationIndex()
         && tombstone.getExpired()
         && tombstone.getArchiveNumber() == command.getArchiveNumber();
+  }
+
+  private static boolean isAbandoned(HistoryReader reader, Catalog catalog, StreamKey stream) {
+    return isImported(catalog, stream)
+        && ImportedStreams.isAbandoned(reader, stream, isCutOver(catalog, stream));
+  }
+
+  private static boolean isCutOver(Catalog catalog, StreamKey stream) {
+    return !catalog.getWriteAccess(stream, Ownership.getDefaultInstance()).isImporting();
   }
 
   private static boolean isImported(Catalog catalog, StreamKey stream) {

@@ -40,6 +40,9 @@ import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.TransactionSnapshot;
+import io.pinlog.core.history.HistoryTransaction;
+import io.pinlog.core.history.StreamKey;
+import io.pinlog.core.history.Table;
 import io.pinlog.core.history.keyvalue.InMemoryHistoryStore;
 import io.pinlog.core.partition.PartitionStateMachine;
 import java.util.ArrayList;
@@ -337,6 +340,58 @@ final class ImportStateMachineTest {
     assertThat(partition.executeQuery(quarantine).getImportResponse().getQuarantinedChange())
         .isEqualTo(
             FeedRecord.newBuilder().setPosition(SourcePosition.newBuilder().setOffset(2)).build());
+  }
+
+  @Test
+  void streamRestartsOnceAndOnlyFromTheFifthLevel() {
+    loadSlice();
+    ImportCommand.Builder restart = ImportCommand.newBuilder();
+    restart
+        .getRestartStreamBuilder()
+        .setKey("1")
+        .setPosition(1)
+        .addRetractions(ByteString.copyFromUtf8("{}"))
+        .getTotalDeltasBuilder()
+        .addIds(7)
+        .addValues(-1);
+    assertThat(applyCommand(restart).getFailure())
+        .isEqualTo(applyCommand(ImportCommand.newBuilder()).getFailure());
+
+    featureLevel = FeatureLevels.FIFTH_LEVEL;
+    assertThat(applyCommand(restart).hasFailure()).isFalse();
+    assertThat(applyCommand(restart).hasFailure()).isFalse();
+
+    ImportQuery.Builder query =
+        ImportQuery.newBuilder().setImportName("test").setSumTotals(Empty.getDefaultInstance());
+    assertThat(
+            partition
+                .executeQuery(Request.newBuilder().setImportQuery(query).build())
+                .getImportResponse()
+                .getTotals())
+        .isEqualTo(restart.getRestartStream().getTotalDeltas());
+  }
+
+  /** A restore into more partitions leaves the bucket's state only with its first slot. */
+  @Test
+  void dividedBucketIsAbandonedInEachPartition() {
+    InMemoryHistoryStore store = new InMemoryHistoryStore();
+    partition = new PartitionStateMachine(store, Slots.ALL);
+    acquireBucket(NAMESPACE);
+    loadSlice();
+    HistoryTransaction transaction = store.beginTransaction();
+    StreamKey stream = new StreamKey(PREFIX + 1);
+    assertThat(ImportedStreams.isAbandoned(transaction, stream, /* cutOver= */ false)).isFalse();
+
+    transaction.deleteValue(
+        Table.IMPORT_BUCKETS, ImportTables.startBucketKey(NAMESPACE, 0).build());
+
+    assertThat(ImportedStreams.isAbandoned(transaction, stream, /* cutOver= */ false)).isTrue();
+    assertThat(ImportedStreams.isAbandoned(transaction, stream, /* cutOver= */ true)).isFalse();
+    assertThat(
+            ImportedStreams.isAbandoned(
+                transaction, new StreamKey(PREFIX + 2), /* cutOver= */ false))
+        .as("an empty stream, as in a bucket that no importer has acquired")
+        .isFalse();
   }
 
   private Response acquireBucket(ImportNamespace namespace) {

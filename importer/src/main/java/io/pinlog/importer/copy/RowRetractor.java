@@ -103,7 +103,7 @@ public final class RowRetractor {
   }
 
   /** A retraction has the same JSON as a baseline. */
-  private List<Baseline> encodeCurrentRows(StreamHead head) {
+  public List<Baseline> encodeCurrentRows(StreamHead head) {
     RowSet rows = new RowSet(mapping);
     store
         .scanRecords(head.getStreamId(), 0)

@@ -110,7 +110,7 @@ public final class FenceWatchdog implements AutoCloseable {
 
   /** A watcher idles while this node does not lead the first partition. */
   private void startWatcher(ImportNamespace namespace) {
-    if (!namespace.getAbandoned() && ChangeSources.hasAutomaticFence(namespace)) {
+    if (ChangeSources.hasAutomaticFence(namespace)) {
       String name = namespace.getImportName();
       watchersByImport.compute(
           name,

@@ -3,6 +3,7 @@ package io.pinlog.importer.cutover;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.BucketPhase;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportNamespace;
@@ -23,8 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Closes the fences of live buckets that a failover or a restore of the source has opened, until
- * the import's source is detached. Any number of processes may do this at once.
+ * Repeats the closings and the reopenings of fences that a failover or a restore of the source has
+ * undone, until the import's source is detached. Any number of processes may do this at once.
  */
 final class SourceWatcher {
   private static final Logger LOG = LoggerFactory.getLogger(SourceWatcher.class);
@@ -42,26 +43,31 @@ final class SourceWatcher {
   /** Blocks. Returns false if the import has ended, and needs no further check. */
   boolean checkSource() {
     ImportProgress progress = registry.getProgress(importName);
-    if (progress.getPhase() == ImportPhase.IMPORT_PHASE_ABANDONED) {
-      return false;
-    }
     if (!progress.getSourceWatched()) {
       return !Imports.hasEnded(progress);
     }
     // Unlike a partition's copy, this one has the URL of the last import start or resync.
     ImportDefinition definition = registry.getDefinition(importName);
     ImportNamespace namespace = definition.getNamespace();
+    BucketClient buckets = new BucketClient(SystemImportEnvironment.INSTANCE, executor, namespace);
+    // Only an import that a promotion has abandoned has live buckets.
+    boolean isAbandoned = progress.getPhase() == ImportPhase.IMPORT_PHASE_ABANDONED;
+    if (isAbandoned && countLiveBuckets(buckets) == 0) {
+      return false;
+    }
     String warning;
     try (ChangeSource source = ChangeSources.createSource(namespace)) {
-      BucketClient buckets =
-          new BucketClient(SystemImportEnvironment.INSTANCE, executor, namespace);
       Fence.Automatic fence = (Fence.Automatic) source.getFence();
       SourceOwner owner =
-          progress.getPhase() == ImportPhase.IMPORT_PHASE_COMPLETED
+          Imports.hasEnded(progress)
               ? buckets.readCompletedOwner(fence)
               : buckets.readSourceOwner();
-      String fenceWarning = closeLostFences(buckets, fence, owner);
-      warning = checkTriggers(buckets, source, definition.getSource()).orElse(fenceWarning);
+      String fenceWarning = repairFences(buckets, fence, owner, Imports.hasEnded(progress));
+      warning =
+          checkTriggers(buckets, source, definition.getSource())
+              .map(
+                  text -> isAbandoned ? text + ", once you have dropped the import's schema" : text)
+              .orElse(fenceWarning);
     } catch (PinlogException e) {
       warning = e.getFailure().getMessage();
     }
@@ -87,11 +93,7 @@ final class SourceWatcher {
     if (source.listUnfencedTables(description).isEmpty()) {
       return Optional.empty();
     }
-    int liveCount =
-        (int)
-            buckets.listBuckets().stream()
-                .filter(state -> Imports.isLive(state.getPhase()))
-                .count();
+    int liveCount = countLiveBuckets(buckets);
     // The triggers precede every live bucket, so only a read that follows the buckets' is a loss.
     List<String> tables = source.listUnfencedTables(description);
     if (liveCount == 0 || tables.isEmpty()) {
@@ -105,29 +107,55 @@ final class SourceWatcher {
             .formatted(tables.getFirst()));
   }
 
+  private static int countLiveBuckets(BucketClient buckets) {
+    return (int)
+        buckets.listBuckets().stream().filter(state -> Imports.isLive(state.getPhase())).count();
+  }
+
   /** Returns why some fence may be open, or an empty text. */
-  private String closeLostFences(BucketClient buckets, Fence.Automatic fence, SourceOwner owner) {
+  private String repairFences(
+      BucketClient buckets, Fence.Automatic fence, SourceOwner owner, boolean hasEnded) {
     Optional<Map<Integer, Long>> openFences = fence.readOpenFences(owner);
     if (openFences.isEmpty()) {
       return "the source lacks the import's schema, so it accepts legacy writes";
     }
-    if (openFences.get().isEmpty()) {
+    if (hasEnded && openFences.get().isEmpty()) {
       return "";
     }
-    List<BucketState> live =
-        buckets.listBuckets().stream()
-            .filter(state -> Imports.isLive(state.getPhase()))
-            .filter(state -> openFences.get().containsKey(state.getBucket()))
+    List<BucketState> states = buckets.listBuckets();
+    // The source ignores this for a bucket that a later attempt has closed since.
+    List<BucketState> reopened =
+        states.stream()
+            .filter(state -> state.getPhase() == BucketPhase.BUCKET_IMPORTING)
+            .filter(state -> state.getAttempt() > 0 && !Imports.hasUnresolvedAttempt(state))
+            .filter(state -> !openFences.get().containsKey(state.getBucket()))
             .toList();
+    String warning =
+        closeLostFences(
+            fence,
+            owner,
+            states.stream()
+                .filter(state -> Imports.isLive(state.getPhase()))
+                .filter(state -> openFences.get().containsKey(state.getBucket()))
+                .toList());
+    if (!reopened.isEmpty()) {
+      fence.reopenBuckets(owner, reopened);
+    }
+    return warning;
+  }
+
+  private String closeLostFences(Fence.Automatic fence, SourceOwner owner, List<BucketState> live) {
     // The source stores an attempt before its bucket is live, and keeps it at a rollback. So only
-    // a loss leaves a lower one in a read that follows the buckets'.
+    // a loss leaves a lower one in a read that follows the buckets'. A completed bucket is never
+    // rolled back, except by the primary after the cut that a promotion has adopted.
     Map<Integer, Long> attempts =
         live.isEmpty() ? Map.of() : fence.readOpenFences(owner).orElse(Map.of());
     List<BucketState> lost =
         live.stream()
-            .filter(
-                state ->
-                    attempts.getOrDefault(state.getBucket(), Long.MAX_VALUE) < state.getAttempt())
+            .filter(state -> attempts.containsKey(state.getBucket()))
+            .map(
+                state -> raiseCompletedAttempt(state, attempts.getOrDefault(state.getBucket(), 0L)))
+            .filter(state -> attempts.getOrDefault(state.getBucket(), 0L) < state.getAttempt())
             .toList();
     if (lost.isEmpty()) {
       return "";
@@ -140,5 +168,12 @@ final class SourceWatcher {
         lost.size());
     int openCount = fence.closeEachBucket(owner, lost).size();
     return openCount == 0 ? "" : "legacy transactions keep " + openCount + " lost fences open";
+  }
+
+  /** The source closes a fence only for an attempt above {@code sourceAttempt}. */
+  private static BucketState raiseCompletedAttempt(BucketState state, long sourceAttempt) {
+    return state.getPhase() == BucketPhase.BUCKET_COMPLETED
+        ? state.toBuilder().setAttempt(Math.max(state.getAttempt(), sourceAttempt + 1)).build()
+        : state;
   }
 }

@@ -25,6 +25,7 @@ import io.pinlog.importer.connector.changelog.ChangeLogSource;
 import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.environment.SystemImportEnvironment;
 import io.pinlog.importer.source.ChangeSource;
+import io.pinlog.importer.source.RestartPositions;
 import io.pinlog.importer.source.RowSet;
 import io.pinlog.importer.state.BucketClient;
 import io.pinlog.importer.state.ImportRegistry;
@@ -256,11 +257,12 @@ public final class ImportVerifier {
     SourceComparison.StreamComparison streamComparison = comparison.startStream(key, fingerprints);
     RowSet rows = new RowSet();
     RowSet earlierRows = new RowSet(mapping);
+    long restartPosition = RestartPositions.getPosition(definition, key);
     long importedCount = 0;
     for (; records.hasNext(); importedCount++) {
       StreamRecord record = records.next();
       JsonNode event = RowSet.parseJson(record.getPayload().getData());
-      if (record.getLogIndex() <= retractionLogIndex) {
+      if (record.getLogIndex() <= retractionLogIndex || record.getPosition() < restartPosition) {
         // An earlier generation may have a gap, but must leave no row behind.
         earlierRows.applyEvent(record.getPayload().getType(), event);
         continue;

@@ -12,14 +12,13 @@ import io.pinlog.importer.connector.changelog.ChangeLogSource;
 import io.pinlog.importer.source.RowSet;
 import io.pinlog.importer.state.BucketClient;
 import java.io.IOException;
-import java.util.Collections;
-import java.util.EnumSet;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 
 /** Finds out whether a change log that was edited still holds every change that was imported. */
 public final class RestoredLogCheck {
@@ -35,21 +34,31 @@ public final class RestoredLogCheck {
     REWRITTEN
   }
 
+  /**
+   * The comparison of one stream.
+   *
+   * @param restartPosition follows the stream's last retraction in this generation; 0 without one
+   */
+  public record StreamResult(String key, Result result, long restartPosition) {}
+
   private RestoredLogCheck() {}
 
-  /** Reads the whole log and every stream. No importer may be writing. */
-  public static Result compareLog(
+  /**
+   * Reads the whole log and every stream. No importer may be writing. Returns the streams that were
+   * restarted or are not {@code APPENDABLE}, and may omit some once one is {@code REWRITTEN}.
+   */
+  public static List<StreamResult> compareLog(
       ChangeLogSource source, ImportDefinition definition, BucketClient buckets)
       throws IOException, InterruptedException {
     ImportNamespace namespace = definition.getNamespace();
     String prefix = namespace.getStreamPrefix();
     StoreClient store = new StoreClient(buckets.getExecutor());
     List<BucketState> states = buckets.listBuckets();
-    Set<Result> results = EnumSet.of(Result.APPENDABLE);
+    List<StreamResult> results = new ArrayList<>();
     try (FingerprintFiles files = new FingerprintFiles(prefix, Slots.ALL)) {
       new LogComparison(source, definition).collectFingerprints(files);
       for (int range = 0;
-          range < FingerprintFiles.RANGE_COUNT && !results.contains(Result.REWRITTEN);
+          range < FingerprintFiles.RANGE_COUNT && getWorstResult(results) != Result.REWRITTEN;
           range++) {
         Map<String, List<Long>> fingerprintsByKey = files.readRange(range);
         store
@@ -66,32 +75,49 @@ public final class RestoredLogCheck {
                       long retractionLogIndex =
                           states.get(Imports.computeBucket(namespace, key)).getRetractionLogIndex();
                       return compareStream(
+                          key,
                           fingerprintsByKey.getOrDefault(key, List.of()).stream()
                               .distinct()
                               .toList(),
                           store
                               .scanRecords(prefix + key, 0)
-                              .filter(record -> record.getLogIndex() > retractionLogIndex));
+                              .filter(record -> record.getLogIndex() > retractionLogIndex)
+                              .iterator());
                     }))
+            .filter(stream -> stream.result() != Result.APPENDABLE || stream.restartPosition() > 0)
             .forEach(results::add);
       }
     }
-    return Collections.max(results);
+    return results;
   }
 
-  private static Result compareStream(List<Long> logged, Stream<StreamRecord> records) {
-    List<Long> stored =
-        records
-            .map(
-                record ->
-                    LogComparison.computeFingerprint(
-                        record.getRequestId(), RowSet.parseJson(record.getPayload().getData())))
-            .toList();
-    if (!new HashSet<>(logged).containsAll(stored)) {
-      return Result.REWRITTEN;
+  public static Result getWorstResult(List<StreamResult> results) {
+    return results.stream()
+        .map(StreamResult::result)
+        .max(Comparator.naturalOrder())
+        .orElse(Result.APPENDABLE);
+  }
+
+  private static StreamResult compareStream(
+      String key, List<Long> logged, Iterator<StreamRecord> records) {
+    List<Long> stored = new ArrayList<>();
+    long restartPosition = 0;
+    while (records.hasNext()) {
+      StreamRecord record = records.next();
+      if (record.getPayload().getType().equals(Imports.RETRACTION_TYPE)) {
+        stored.clear();
+        restartPosition = record.getPosition() + 1;
+      } else {
+        stored.add(
+            LogComparison.computeFingerprint(
+                record.getRequestId(), RowSet.parseJson(record.getPayload().getData())));
+      }
     }
-    return logged.subList(0, stored.size()).equals(stored)
-        ? Result.APPENDABLE
-        : Result.OUT_OF_ORDER;
+    if (!new HashSet<>(logged).containsAll(stored)) {
+      return new StreamResult(key, Result.REWRITTEN, restartPosition);
+    }
+    boolean isPrefix = logged.subList(0, stored.size()).equals(stored);
+    return new StreamResult(
+        key, isPrefix ? Result.APPENDABLE : Result.OUT_OF_ORDER, restartPosition);
   }
 }

@@ -24,6 +24,8 @@ import io.pinlog.client.Futures;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.link.StoreLink;
+import io.pinlog.worker.logic.LogicRunner.CallKey;
+import io.pinlog.worker.logic.LogicRunner.CallKind;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.stream.Operation.Step;
 import java.util.ArrayList;
@@ -200,6 +202,7 @@ final class StepBatch {
   private void answerRound(Round executed) {
     long appendPosition = session.getHead().getNextPosition();
     if (executed.acceptances().isEmpty()) {
+      commitImportCompletion(executed);
       answerRefusals(executed.refusals());
     } else if (commitSteps(executed.execution(), executed.acceptances())) {
       answerRefusals(answerConfirmedRefusals(executed, appendPosition));
@@ -207,6 +210,33 @@ final class StepBatch {
         answerRepeatedSteps(executed.acceptances());
       }
     }
+  }
+
+  /**
+   * A final refusal must not depend on an {@code IMPORT_COMPLETED} step that is not stored. That
+   * step prevents the bucket's rollback, so it is committed only if a refusal can depend on it.
+   */
+  private void commitImportCompletion(Round executed) {
+    StepExecution execution = executed.execution();
+    if (execution.getRecordCount() > 0
+        && executed.refusals().stream()
+            .anyMatch(refusal -> canDependOnCompletion(refusal.failure(), execution.getInstance()))
+        && !execution.commitRecords()) {
+      throw session.createOutdatedException();
+    }
+  }
+
+  private boolean canDependOnCompletion(Failure refusal, WorkflowInstance completed) {
+    if (refusal.getCode() != ErrorCode.REJECTED) {
+      return Outcomes.isStoredRefusal(refusal.getCode())
+          && refusal.getCode() != ErrorCode.INVALID_ARGUMENT;
+    }
+    // Logic cannot read its tasks, so a step that only adds some changes no rejection.
+    WorkflowInstance stored = StreamActions.replayInstance(session);
+    return completed.getStatus() != stored.getStatus()
+        || session.runner.runLogic(
+            new CallKey(CallKind.SNAPSHOT, ByteString.EMPTY),
+            () -> !completed.encodeState().equals(stored.encodeState()));
   }
 
   /**

@@ -107,15 +107,27 @@ public final class StreamSweeper {
       List<SlotRange> ranges =
           namespace.getCompleted() ? List.of(partition.getSlots()) : listRestoredBuckets(namespace);
       for (SlotRange slots : ranges) {
-        resumeStreams(
-            ListStreamsRequest.newBuilder()
-                .setSlots(slots)
-                .setStreamIdPrefix(prefix)
-                .setImportedOnly(true)
-                .addStatuses(StreamStatus.STREAM_OPEN));
+        completeStreams(prefix, slots);
       }
       if (!ranges.isEmpty()) {
         sweptGenerationsByPrefix.put(prefix, namespace.getGeneration());
+      }
+    }
+  }
+
+  private void completeStreams(String prefix, SlotRange slots) throws InterruptedException {
+    try {
+      resumeStreams(
+          ListStreamsRequest.newBuilder()
+              .setSlots(slots)
+              .setStreamIdPrefix(prefix)
+              .setImportedOnly(true)
+              .addStatuses(StreamStatus.STREAM_OPEN));
+    } catch (PinlogException e) {
+      // A partition that lies within an abandoned bucket lacks its state, and so reports
+      // completion.
+      if (e.getCode() != ErrorCode.NOT_CUT_OVER) {
+        throw e;
       }
     }
   }

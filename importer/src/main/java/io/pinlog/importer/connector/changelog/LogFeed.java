@@ -12,6 +12,7 @@ import io.pinlog.importer.source.FeedListener;
 import io.pinlog.importer.source.FeedTarget;
 import io.pinlog.importer.source.FeedTransaction;
 import io.pinlog.importer.source.LogOffsets;
+import io.pinlog.importer.source.RestartPositions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,6 +35,7 @@ final class LogFeed {
 
   private final LogFile file;
   private final ImportMapping mapping;
+  private final ImportDefinition definition;
   private final ImportNamespace namespace;
   private final LogFormat format;
   private final EnvelopeDecoder decoder;
@@ -53,6 +55,7 @@ final class LogFeed {
       FeedListener listener) {
     this.file = file;
     this.mapping = mapping;
+    this.definition = definition;
     this.namespace = definition.getNamespace();
     this.format = LogFormat.selectFormat(definition);
     this.decoder = new EnvelopeDecoder(mapping, format);
@@ -201,7 +204,11 @@ final class LogFeed {
     FeedTransaction transaction = startTransaction(offset, change.transactionId(), change.timeMs());
     String requestId = formatRequestId(change, occurrence);
     for (LogEvent.StreamChange part : change.parts()) {
-      transaction.emitChange(part.change(), part.checks().toBuilder().setRequestId(requestId));
+      long restartPosition = RestartPositions.getPosition(definition, part.change().getKey());
+      transaction.emitChange(
+          part.change(),
+          part.checks().toBuilder()
+              .setRequestId(restartPosition == 0 ? requestId : requestId + "@" + restartPosition));
     }
   }
 

@@ -329,15 +329,18 @@ public final class PostgresSource implements ChangeSource {
   /** A paused or disconnected importer keeps the table locks of its chunk's transaction. */
   private void terminateStalledReaders() {
     // Selects Pinlog's transactions that have only read a fenced table, and await their client.
+    // A role that the login sets can neither see nor end them.
     session.executeScript(
         """
-      SELECT pg_terminate_backend(pid) FROM pg_stat_activity
+      DO $$ BEGIN SET LOCAL ROLE NONE;
+      PERFORM pg_terminate_backend(pid) FROM pg_stat_activity
       WHERE datname = current_database() AND usename = session_user
         AND application_name = 'pinlog-import'
         AND backend_type = 'client backend' AND backend_xid IS NULL
         AND wait_event_type = 'Client' AND xact_start < now() - interval '2 s'
         AND pid IN (SELECT pid FROM pg_locks JOIN pg_trigger ON tgrelid = relation
-          WHERE tgname = '%s_fence' AND granted)
+          WHERE tgname = '%s_fence' AND granted);
+      END $$
       """
             .formatted(objectName));
   }

@@ -212,10 +212,13 @@ final class ReplicationSlot {
         .start();
   }
 
-  /** A paused importer still holds the slot. */
+  /** A paused importer still holds the slot. A role that the login sets cannot end its sessions. */
   private String formatTerminateSql() {
-    return "SELECT pg_terminate_backend(active_pid, 5000) FROM pg_replication_slots WHERE slot_name = '%s' AND database = current_database() AND active;"
-        .formatted(name);
+    String terminate =
+        "PERFORM pg_terminate_backend(active_pid, 5000) FROM pg_replication_slots WHERE slot_name = '%s' AND database = current_database() AND active;"
+            .formatted(name);
+    return "DO $$ BEGIN %1$s EXCEPTION WHEN insufficient_privilege THEN SET LOCAL ROLE NONE; %1$s SET LOCAL role TO DEFAULT; END $$;"
+        .formatted(terminate);
   }
 
   /**
