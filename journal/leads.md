@@ -10,7 +10,7 @@ The scripts and harnesses that older entries cite under `verification/known-issu
 | Import | With several hosts in `source.url`, a frozen standby that is listed first may delay the first reopening of a fence by 10 s |
 | Import | Exchanged enum labels, or a column's `GRANT` before `VACUUM FULL`, may give a false gap |
 | Import | The marker SQL's key checks have not run on MariaDB |
-| Projections | A JDBC page that exhausts the handler's heap may be repeated unchanged, and end the process that runs the application's effects |
+| Projections | A JDBC page ends at 8 MiB of statements, but one record's statements, or the pages of many partitions at once, may exhaust the heap of the process that runs the application's effects |
 | Resets | Nothing is known to bound the memory of concurrent background resets |
 | Workers | Three concurrent readers of a state of over 100 MB once delayed a signal to that stream by 60 s |
 | Commands | `cluster drain` and `cluster split` each exited once with "Request timed out" after 2 to 3 s during a fault, instead of waiting |
