@@ -25,6 +25,6 @@ A committed key is harmless once its parts are deleted. So each batch of up to 3
 ## Limits
 
 - An unreadable object can remain. Repeating the deletion removes it.
-- A worker that fails between the commit and that write leaves one batch's keys only in the cluster.
+- A worker that fails between the commit and that write leaves one batch's keys [to the next owner](bugs/interrupted-expiry-loses-archive-keys.md).
 - A proxy that replays an acknowledged upload, and the plaintext uploads of earlier releases, are outside the guarantee.
 - A restored cluster cannot know an archive that its original began to use after the backup. Those copies belong to the original.

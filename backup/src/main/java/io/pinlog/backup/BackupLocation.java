@@ -28,6 +28,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -208,6 +209,12 @@ public final class BackupLocation {
                       : e.getMessage()),
           e);
     }
+  }
+
+  /** Like {@link #readManifest}, with the revocations of tokens that later backups have. */
+  public BackupManifest readManifestForRestore(int number, Consumer<String> progress)
+      throws IOException {
+    return TokenRevocations.addLaterRevocations(this, readManifest(number), progress);
   }
 
   /** Every file that {@code manifest} names must be durable. */

@@ -179,6 +179,7 @@ public final class StandbyLocation {
 
   /** Returns the fence that was created first. */
   PrimaryFence createFence(PrimaryFence fence) throws IOException {
+    checkFileOwner();
     return createMessage(FENCE_NAME, fence, PrimaryFence.parser());
   }
 

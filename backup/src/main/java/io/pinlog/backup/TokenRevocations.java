@@ -5,11 +5,13 @@ import static io.pinlog.client.Futures.await;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.BackupManifest;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Identity;
+import io.pinlog.api.v1.MetadataEntry;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.TokenKeyFingerprint;
@@ -17,9 +19,14 @@ import io.pinlog.api.v1.TokenRecord;
 import io.pinlog.api.v1.TokenResponse;
 import io.pinlog.api.v1.TokenRole;
 import io.pinlog.client.TokenClient;
+import java.io.IOException;
 import java.util.Base64;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -44,6 +51,43 @@ final class TokenRevocations {
     if (!tokens.isEmpty()) {
       manifest.setTokenKey(createFingerprint(callerToken));
     }
+  }
+
+  /** Returns {@code manifest} with the revocations that the location's latest backup has. */
+  static BackupManifest addLaterRevocations(
+      BackupLocation location, BackupManifest manifest, Consumer<String> progress)
+      throws IOException {
+    int latestNumber = location.findLatestNumber();
+    if (latestNumber <= manifest.getNumber() || !manifest.hasTokenKey()) {
+      return manifest;
+    }
+    BackupManifest latest;
+    try {
+      latest = location.readManifest(latestNumber);
+    } catch (PinlogException e) {
+      if (e.isRetryable()) {
+        throw e;
+      }
+      progress.accept("Repeat the revocations that followed this backup. " + e.getMessage());
+      return manifest;
+    }
+    BackupManifest.Builder merged = manifest.toBuilder();
+    Set<String> names = new LinkedHashSet<>(manifest.getRevokedTokenNamesList());
+    names.addAll(latest.getRevokedTokenNamesList());
+    merged.clearRevokedTokenNames().addAllRevokedTokenNames(names);
+    // A manifest without entries is restored by name.
+    if (manifest.getTokenEntriesCount() > 0) {
+      Map<String, MetadataEntry> entries = new TreeMap<>();
+      manifest.getTokenEntriesList().forEach(entry -> entries.put(entry.getKey(), entry));
+      for (MetadataEntry entry : latest.getTokenEntriesList()) {
+        if (entry.getKey().contains(Protocol.REVOCATION_KEY_INFIX)
+            || !TokenRecord.parseFrom(entry.getValue()).getRevokedBy().isEmpty()) {
+          entries.put(entry.getKey(), entry);
+        }
+      }
+      merged.clearTokenEntries().addAllTokenEntries(entries.values());
+    }
+    return merged.build();
   }
 
   /** An earlier release's node does not name its key, but has accepted {@code token}. */

@@ -71,7 +71,8 @@ class StandbyLocationTest {
     Files.setOwner(
         cuts, cuts.getFileSystem().getUserPrincipalLookupService().lookupPrincipalByName("nobody"));
 
-    assertThatThrownBy(location::checkFileOwner).hasMessageContaining("as user nobody");
+    assertThatThrownBy(() -> location.createFence(PrimaryFence.getDefaultInstance()))
+        .hasMessageContaining("as user nobody");
     assertThat(directory.toFile().list()).containsExactly(BackupLocation.CUT_DIRECTORY);
   }
 }

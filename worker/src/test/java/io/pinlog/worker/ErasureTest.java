@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.base.Splitter;
+import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Digests;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.Schedules;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.AcquireBucketRequest;
@@ -477,6 +479,53 @@ class ErasureTest extends WorkerTestBase {
     assertThat(holdNanos).isDone();
     assertThat(Duration.ofNanos(await(deletionNanos) - await(holdNanos)))
         .isGreaterThanOrEqualTo(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void nextOwnerWritesTheKeysOfAnInterruptedExpiry(
+      @TempDir(deletionStrategy = TempDirDeletionStrategy.IgnoreFailures.class) Path directory) {
+    new Archive(directory.toUri().toString(), CLUSTER_ID, Map.of()).createMarker();
+    worker.sendDeposit(STREAM, 1);
+    worker.sendSignal(STREAM, "Close", "{}");
+    Response.Builder clusterMap = Response.newBuilder();
+    clusterMap.getClusterBuilder().getClusterMapBuilder().setClusterId(CLUSTER_ID);
+    CompletableFuture<Response> expiry = new CompletableFuture<>();
+    worker.network =
+        request -> {
+          if (request.hasCluster()) {
+            return CompletableFuture.completedFuture(clusterMap.build());
+          } else if (request.getStoreCommand().getRetention().hasDeleteStreams()) {
+            expiry.complete(await(partition.execute(request)));
+            return new CompletableFuture<>();
+          }
+          return partition.execute(request);
+        };
+    setPolicy(1000, directory.toUri().toString());
+    startJobs(Slots.ALL);
+    waitUntil(expiry::isDone);
+    retention.close();
+    Path keyDirectory = directory.resolve(CLUSTER_ID + "/keys");
+    assertThat(keyDirectory).doesNotExist();
+
+    retention = new RetentionExtension(worker.runtime.getContext());
+    startJobs(Slots.ALL);
+
+    String key =
+        Hashes.formatHex(
+            await(expiry)
+                .getStore()
+                .getInspections()
+                .getStreams(0)
+                .getTombstone()
+                .getArchiveHash());
+    Awaitility.await()
+        .atMost(Duration.ofMinutes(1))
+        .ignoreExceptions()
+        .untilAsserted(
+            () -> {
+              Path file = MoreFiles.listFiles(keyDirectory).getFirst();
+              assertThat(file).hasExtension("txt").content().endsWith(" " + key + "\n");
+            });
   }
 
   private void setPolicy(long closedAfterMs, String archiveUrl) {

@@ -162,7 +162,8 @@ public final class BackupCommand implements TopLevelCommand {
     @Override
     protected void runCommand(PinlogClient client) throws IOException {
       BackupLocation location = openLocation(selection.location).selectManifests();
-      BackupManifest manifest = location.readManifest(selection.number);
+      BackupManifest manifest =
+          location.readManifestForRestore(selection.number, this::printProgress);
       new BackupRestorer(client, location, manifest).restoreBackup(this::printProgress);
       Summary summary = new Summary(manifest);
       printResult(summary, summary.formatText("Restored"));

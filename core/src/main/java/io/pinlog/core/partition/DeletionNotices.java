@@ -118,7 +118,8 @@ final class DeletionNotices {
               remainingCount);
       for (StreamChange notice : notices) {
         Tombstone tombstone = notice.getRecord().getTombstone();
-        if (tombstone.getArchiveNumber() > 0) {
+        // A tombstone from below feature level 4 has a hash instead of a key.
+        if (tombstone.getArchiveNumber() > 0 && tombstone.hasLastLogIndex()) {
           page.addStreamsBuilder()
               .setTombstone(tombstone)
               .getHeadBuilder()

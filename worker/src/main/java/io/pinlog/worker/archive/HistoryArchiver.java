@@ -16,7 +16,6 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.StoreClient;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.logic.FirstPage;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
@@ -38,7 +37,6 @@ public final class HistoryArchiver {
 
   private final WorkerContext context;
   private final Archive archive;
-  private final Map<String, ByteString> unpublishedKeys = new HashMap<>();
   private final Set<ByteString> archivedReleases = new HashSet<>();
 
   public HistoryArchiver(WorkerContext context, Archive archive) {
@@ -90,13 +88,10 @@ public final class HistoryArchiver {
     return keys;
   }
 
-  /** See {@link Archive#writeKeys}. A failure leaves the keys to the next call. */
-  public synchronized void publishKeys(Map<String, ByteString> committedKeys) {
-    unpublishedKeys.putAll(committedKeys);
-    if (!unpublishedKeys.isEmpty()) {
-      archive.writeKeys(unpublishedKeys);
-      unpublishedKeys.clear();
-    }
+  /** See {@link Archive#writeKeys}. */
+  public void publishKeys(Map<String, ByteString> committedKeys) {
+    archive.checkMarker();
+    archive.writeKeys(committedKeys);
   }
 
   private ByteString archiveHistory(StreamHead head, Deployment deployment) {

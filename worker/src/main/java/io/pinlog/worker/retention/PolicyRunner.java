@@ -38,10 +38,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +97,10 @@ final class PolicyRunner {
   private long retryNanos;
   private @Nullable ArchiveLocation location;
   private @Nullable HistoryArchiver archiver;
+
+  /** Whether the last expiry, which may be an earlier owner's, may lack its keys in the archive. */
+  private boolean mayLackKeys = true;
+
   private volatile List<Obstacle> obstacles = List.of();
 
   PolicyRunner(
@@ -137,8 +141,9 @@ final class PolicyRunner {
       store.executeCommand(RetentionCommand.newBuilder().setAddArchive(getLocation()));
       return Duration.ZERO;
     }
-    if (archiver != null) {
-      archiver.publishKeys(Map.of());
+    if (mayLackKeys && !policy.getArchiveUrl().isEmpty()) {
+      // No expiry begins before the keys of the previous one are in the archive.
+      publishKeys(state, store.listLastArchived(policy.getStreamType()));
     }
     if (startNanos - rescanNanos >= 0) {
       rescanNanos = startNanos + RESCAN_INTERVAL.toNanos();
@@ -251,6 +256,7 @@ final class PolicyRunner {
     }
     Map<String, ByteString> keys = hasArchive ? archiveStreams(candidates, problems) : Map.of();
     List<StreamInspection> streams = new ArrayList<>();
+    mayLackKeys = true;
     // A hold or a rebuild may have started during the checks or the upload.
     List<StreamInspection> results =
         holds.runAfterHolds(
@@ -268,8 +274,8 @@ final class PolicyRunner {
         addBlockedStream(streams.get(index), "");
       }
     }
-    if (archiver != null) {
-      archiver.publishKeys(selectCommittedKeys(keys, results));
+    if (hasArchive) {
+      publishKeys(state, results.stream().filter(result -> hasKey(result, keys)).toList());
     }
   }
 
@@ -290,19 +296,30 @@ final class PolicyRunner {
     return streams;
   }
 
-  private static Map<String, ByteString> selectCommittedKeys(
-      Map<String, ByteString> keys, List<StreamInspection> results) {
-    return results.stream()
-        .filter(
-            result ->
-                result
-                    .getTombstone()
-                    .getArchiveHash()
-                    .equals(keys.get(result.getHead().getStreamId())))
-        .collect(
-            Collectors.toMap(
-                result -> result.getHead().getStreamId(),
-                result -> result.getTombstone().getArchiveHash()));
+  private static boolean hasKey(StreamInspection result, Map<String, ByteString> keys) {
+    return result.getTombstone().getArchiveHash().equals(keys.get(result.getHead().getStreamId()));
+  }
+
+  /** Omits the tombstones of other archives. */
+  private void publishKeys(RetentionState state, List<StreamInspection> expired) {
+    int archiveNumber = state.getArchivesList().indexOf(getLocation()) + 1;
+    Map<String, ByteString> keys = new TreeMap<>();
+    for (StreamInspection stream : expired) {
+      if (stream.getTombstone().getArchiveNumber() == archiveNumber) {
+        keys.put(stream.getHead().getStreamId(), stream.getTombstone().getArchiveHash());
+      }
+    }
+    if (!keys.isEmpty()) {
+      getArchiver().publishKeys(keys);
+    }
+    mayLackKeys = false;
+  }
+
+  private HistoryArchiver getArchiver() {
+    if (archiver == null) {
+      archiver = new HistoryArchiver(context, RetentionExtension.openArchive(getLocation()));
+    }
+    return archiver;
   }
 
   private int getFeatureLevel() {
@@ -325,13 +342,10 @@ final class PolicyRunner {
                             + " yet"));
     // A node of release 0.3.0 could not read an encrypted part.
     FeatureLevels.requireFourthLevel(getFeatureLevel(), "Expiry with an archive");
-    if (archiver == null) {
-      archiver = new HistoryArchiver(context, RetentionExtension.openArchive(getLocation()));
-    }
     List<StreamHead> heads = Lists.transform(streams, StreamInspection::getHead);
     heads.forEach(head -> uploadingStreamIds.add(head.getStreamId()));
     try {
-      return archiver.archiveHistories(heads, deployment, problems::put);
+      return getArchiver().archiveHistories(heads, deployment, problems::put);
     } finally {
       heads.forEach(head -> uploadingStreamIds.remove(head.getStreamId()));
     }

@@ -63,6 +63,12 @@ record RetentionStore(RequestExecutor executor, SlotRange slots) {
     return executeQuery(RetentionQuery.newBuilder().setListClosedStreams(request)).getInspections();
   }
 
+  List<StreamInspection> listLastArchived(String streamType) {
+    return executeQuery(RetentionQuery.newBuilder().setListLastArchived(streamType))
+        .getInspections()
+        .getStreamsList();
+  }
+
   ProjectionResponse readProjectionStatus(int groupId, String name) {
     return await(
             executor.execute(
