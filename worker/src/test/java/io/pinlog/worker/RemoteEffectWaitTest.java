@@ -34,6 +34,16 @@ class RemoteEffectWaitTest extends RemoteEffectTestBase {
     super.startWorker();
   }
 
+  @Test
+  void leaseOfAParkedWorkflowLearnsOfItsCancellationRequest() {
+    String leaseToken = leaseEffect(effects);
+    await(worker.client.requestCancellation(STREAM, "request", ""));
+    parkStream(STREAM);
+
+    assertThat(await(effects.sendHeartbeat(leaseToken)).getCancelRequested()).isTrue();
+    assertThat(await(effects.failEffect(leaseToken, "stopped")).getWillRetry()).isFalse();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {FeatureLevels.FOURTH_LEVEL, FeatureLevels.FIFTH_LEVEL})
   void effectKeepsItsPositionInTheQueueFromTheFifthLevel(int featureLevel) {

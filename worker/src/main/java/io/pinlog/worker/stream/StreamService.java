@@ -340,6 +340,15 @@ public final class StreamService {
         session -> StreamActions.createTaskContext(session, /* isCancellationRequested= */ false));
   }
 
+  /** The result is whether {@code task} precedes a cancellation request, also while parked. */
+  public CompletableFuture<Boolean> isCancellationRequested(OwnedPartition partition, Task task) {
+    return submitAction(
+        partition,
+        task.getStreamId(),
+        /* isRead= */ true,
+        session -> StreamActions.isCancellationRequested(session, task));
+  }
+
   /** Fails unless the stream's logic can read {@code result}, after the deployment's converters. */
   public CompletableFuture<?> checkEffectResult(
       OwnedPartition partition, Task task, Payload result) {

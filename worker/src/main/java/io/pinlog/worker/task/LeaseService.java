@@ -330,9 +330,7 @@ public final class LeaseService {
   }
 
   private boolean isCancellationRequested(Task task) {
-    return Futures.await(streams.prepareTask(partition, task))
-        .filter(TaskContext::isCancellationRequested)
-        .isPresent();
+    return Futures.await(streams.isCancellationRequested(partition, task));
   }
 
   private long getTimeMs(Task task) {
