@@ -108,7 +108,7 @@ class RolloutTest {
                 SampleApplication.TIMEOUT))
         .isTrue();
     assertThat(application.readState().getDeployment())
-        .isEqualTo(original.toBuilder().setGeneration(3).build());
+        .isEqualTo(createRevertedDeployment(original, 3));
     assertThat(await(application.sendAdd("0", 13)).getPosition()).isEqualTo(1);
     assertThat(
             await(new WorkflowClient(CLUSTER.getClient()).getWorkflow("shadow/0"))
@@ -267,11 +267,21 @@ class RolloutTest {
     assertThat(await(application.sendAdd("version-1", 1)).getPosition()).isEqualTo(1);
     await(deploys.rollBackApplication(application.name));
     assertThat(application.readState().getDeployment())
-        .isEqualTo(original.toBuilder().setGeneration(4).build());
+        .isEqualTo(createRevertedDeployment(original, 4));
 
     patchLibrary.apply(REFACTORED).requireSuccess();
     assertThat(patchLibrary.apply("total - -amount").requireSuccess().output())
         .contains("generation 6", "Prepared 2 streams");
+  }
+
+  /** All that remains of a reverted takeover is that its versions' steps store their generation. */
+  private static Deployment createRevertedDeployment(Deployment original, long generation) {
+    Deployment.Builder reverted = original.toBuilder().setGeneration(generation);
+    reverted
+        .getStreamTypesBuilder(0)
+        .getVersionsBuilderList()
+        .forEach(assignment -> assignment.setStoresGeneration(true));
+    return reverted.build();
   }
 
   private SampleApplication deployApplication(String name) {
