@@ -67,7 +67,9 @@ final class RepeatedChanges {
   /** The current redelivery has dropped a line that could also be a repeated change. */
   private boolean droppedPossibleRepeat;
 
+  /** The last line was taken for a repeated change, although it may belong to a redelivery. */
   private boolean lastLineRepeated;
+
   private long lastProcessingTimeMicros;
 
   /** The first delivery since the connector's clock last changed. */
@@ -136,16 +138,19 @@ final class RepeatedChanges {
     }
     requireCompleteRedelivery();
     droppedPossibleRepeat = false;
+    // The last line and this one would fit a redelivery that started elsewhere than was assumed.
+    if ((canRecur ? nextIndex < deliveries.size() : lastLineRepeated)
+        && hasFollowed(occurrences, deliveries.get(nextIndex - 1).change())) {
+      throw createAmbiguityError();
+    }
     if (mayStartRedelivery && occurrences.count > 0 && !canRecur) {
-      if (lastLineRepeated) {
-        requireRedeliveryStart(occurrences);
-      }
       lastLineRepeated = false;
       nextIndex = occurrences.firstIndex + 1;
       clockChangeIndex = Math.min(clockChangeIndex, occurrences.firstIndex);
       return 0;
     }
-    lastLineRepeated = mayStartRedelivery && occurrences.count > 0;
+    lastLineRepeated =
+        (mayStartRedelivery || lastLineRepeated) && occurrences.count > 0 && canRecur;
     Delivery delivery =
         new Delivery(
             occurrences,
@@ -166,14 +171,13 @@ final class RepeatedChanges {
     }
   }
 
-  /**
-   * Throws if the previous line, which was taken for a repeated change, fits the redelivery too.
-   */
-  private void requireRedeliveryStart(Occurrences first) {
-    if (first.firstIndex > 0
-        && deliveries.get(first.firstIndex - 1).change().equals(deliveries.getLast().change())) {
-      throw createAmbiguityError();
-    }
+  /** Returns whether {@code change} has been delivered directly after {@code predecessor}. */
+  private boolean hasFollowed(Occurrences change, Occurrences predecessor) {
+    return IntStream.range(Math.max(1, change.firstIndex), deliveries.size())
+        .anyMatch(
+            index ->
+                deliveries.get(index).change().equals(change)
+                    && deliveries.get(index - 1).change().equals(predecessor));
   }
 
   /**
