@@ -175,11 +175,6 @@ public final class CutShipper {
       writer.followSplits();
       return false;
     }
-    // The level may have risen while the cut was chosen.
-    manifest.setFeatureLevel(
-        Math.max(
-            manifest.getFeatureLevel(),
-            FeatureLevels.getActiveLevel(await(new ClusterClient(client).getClusterMap()))));
     // The leaders may have fenced the partitions, but not yet the metadata that this cut has read.
     manifest.setIsFinal(
         fence.isPresent()

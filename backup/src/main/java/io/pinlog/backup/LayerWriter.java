@@ -5,6 +5,7 @@ import static io.pinlog.client.Futures.await;
 import com.google.common.base.Stopwatch;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.BackupPieces;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
@@ -30,6 +31,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Adds one backup of feature level 4. The leaders write the data, and this process only directs
@@ -249,7 +251,7 @@ final class LayerWriter {
       Stopwatch age = Stopwatch.createStarted();
       // The marker of an interrupted run may be days old.
       boolean isResumed = uploads.stream().anyMatch(PartitionUpload::hasOpenLayers);
-      uploads = extendChains(uploads);
+      Parallel.runConcurrently(uploads, this::extendChain);
       if (round == MAX_ROUND_COUNT || (!isResumed && age.elapsed().compareTo(MAX_TAIL_AGE) < 0)) {
         return age;
       }
@@ -261,20 +263,13 @@ final class LayerWriter {
     }
   }
 
-  /** Returns the uploads of the partitions that exist afterwards. */
-  private List<PartitionUpload> extendChains(List<PartitionUpload> started) {
-    return Parallel.mapConcurrently(started, this::extendChain).stream()
-        .flatMap(List::stream)
-        .toList();
-  }
-
-  private List<PartitionUpload> extendChain(PartitionUpload upload) throws IOException {
+  private void extendChain(PartitionUpload upload) throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {
         if (upload.needsMarker()) {
           upload.extendChain();
         }
-        return List.of(upload);
+        return;
       } catch (PinlogException e) {
         if (e.getCode() != ErrorCode.WRONG_PARTITION || attempt == MAX_ATTEMPT_COUNT) {
           throw e;
@@ -284,9 +279,22 @@ final class LayerWriter {
       Parallel.sleepFor(RETRY_DELAY);
       List<PartitionUpload> halves = divideUploads(List.of(upload));
       if (halves.size() > 1) {
-        return extendChains(halves);
+        replaceUpload(upload, halves);
+        Parallel.runConcurrently(halves, this::extendChain);
+        return;
       }
     }
+  }
+
+  /**
+   * The halves must outlast a failed round. New ones would each add a marker, and so evict that of
+   * the latest backup.
+   */
+  private synchronized void replaceUpload(PartitionUpload parent, List<PartitionUpload> halves) {
+    uploads =
+        uploads.stream()
+            .flatMap(upload -> upload.equals(parent) ? halves.stream() : Stream.of(upload))
+            .toList();
   }
 
   private List<PartitionUpload> divideUploads(List<PartitionUpload> earlier) {
@@ -330,6 +338,11 @@ final class LayerWriter {
     manifest.addAllPartitions(
         Parallel.mapAll(
             listUploadIndexes(), index -> writeIndex(partitions.get(index), indexes.get(index))));
+    // The level may have risen since the manifest was started.
+    manifest.setFeatureLevel(
+        Math.max(
+            manifest.getFeatureLevel(),
+            FeatureLevels.getActiveLevel(await(new ClusterClient(client).getClusterMap()))));
     return indexes;
   }
 
