@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.BackupPieces;
+import io.pinlog.api.DurableFiles;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.BackupLayer;
@@ -28,12 +29,14 @@ import io.pinlog.storage.runs.BackgroundThreads;
 import io.pinlog.storage.runs.LayerReader;
 import io.pinlog.storage.runs.RunEnvironment;
 import io.pinlog.storage.runs.StoreOptions;
+import io.pinlog.storage.runs.file.RunKind;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,9 +48,10 @@ class FollowedStoreTest {
   private static final StreamKey STREAM = new StreamKey("order/1");
 
   private final BackgroundThreads threads = new BackgroundThreads();
+  private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
   private final RunEnvironment stores =
       new RunEnvironment(
-          StoreOptions.createForHeap(64 << 20), threads, new SplittableRandom(1), _ -> {});
+          StoreOptions.createForHeap(64 << 20), threads, new SplittableRandom(1), fatalErrors::add);
 
   @TempDir Path directory;
   private FollowedStore followed;
@@ -113,6 +117,24 @@ class FollowedStoreTest {
 
     assertThat(report.getIsStaged()).isFalse();
     assertThat(report.getProblem()).contains("lack 1 records");
+  }
+
+  @Test
+  void failedFsyncOfALoadIsFatal() throws IOException {
+    writeCut(/* nextPosition= */ 1, /* lastDeletionIndex= */ 0);
+    Path storeDirectory = Files.createDirectories(directory.resolve("followed"));
+    assertThat(followed.useCompleteStore(cut.getBackupId(), _ -> {})).isFalse();
+    // The store is open. Its next runs accept writes, and their fsync fails with EINVAL.
+    for (int fileNumber = 1; fileNumber <= 4; fileNumber++) {
+      for (RunKind kind : RunKind.values()) {
+        Files.createSymbolicLink(
+            storeDirectory.resolve(fileNumber + "." + kind.getExtension() + ".run"),
+            Path.of("/dev/null"));
+      }
+    }
+
+    assertThat(loadCut(/* isPromoted= */ false).getProblem()).contains("Cannot sync");
+    assertThat(fatalErrors).anyMatch(DurableFiles::isSyncFailure);
   }
 
   private StandbyReport loadCut(boolean isPromoted) {

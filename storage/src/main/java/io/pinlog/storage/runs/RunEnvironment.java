@@ -85,7 +85,8 @@ public final class RunEnvironment {
   /**
    * Creates an environment without stores.
    *
-   * @param fatalErrorHandler must stop the node; it gets background failures other than corruption
+   * @param fatalErrorHandler must stop the node; it gets background failures other than corruption,
+   *     and each failed fsync of a store on disk
    */
   public RunEnvironment(
       StoreOptions options,
@@ -134,7 +135,7 @@ public final class RunEnvironment {
 
   public HistoryStore openStore(Path directory, boolean repairable) {
     try {
-      return openStore(new DiskRunDirectory(directory), repairable);
+      return openStore(new DiskRunDirectory(directory, fatalErrorHandler), repairable);
     } catch (IOException e) {
       throw createOpenFailure(directory, e);
     }

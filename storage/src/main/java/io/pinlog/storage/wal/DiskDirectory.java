@@ -9,12 +9,14 @@ import io.pinlog.api.DurableFiles;
 import io.pinlog.api.PrivateFiles;
 import io.pinlog.storage.DiskSpace;
 import java.io.IOException;
+import java.io.SyncFailedException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.OpenOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -29,9 +31,11 @@ public final class DiskDirectory implements LogDirectory {
   static final int DIRECT_BLOCK_BYTES = 4096;
 
   private final Path path;
+  private final Consumer<Throwable> syncFailureHandler;
 
-  private DiskDirectory(Path path) {
+  private DiskDirectory(Path path, Consumer<Throwable> syncFailureHandler) {
     this.path = path;
+    this.syncFailureHandler = syncFailureHandler;
   }
 
   /**
@@ -39,16 +43,23 @@ public final class DiskDirectory implements LogDirectory {
    * and its entries are made durable too, because a process may have died before it synced them.
    */
   public static DiskDirectory open(Path path) throws IOException {
+    return open(path, _ -> {});
+  }
+
+  /** Like {@link #open(Path)}. Each failed fsync reaches the handler before it is thrown. */
+  public static DiskDirectory open(Path path, Consumer<Throwable> syncFailureHandler)
+      throws IOException {
+    DiskDirectory directory = new DiskDirectory(path, syncFailureHandler);
     Path parent = path.toAbsolutePath().getParent();
     if (Files.isDirectory(path)) {
-      syncIfWritable(path);
-      syncIfWritable(parent);
+      directory.syncIfWritable(path);
+      directory.syncIfWritable(parent);
     } else if (parent != null) {
-      DiskDirectory parentDirectory = open(parent);
+      DiskDirectory parentDirectory = open(parent, syncFailureHandler);
       DiskSpace.retryWhileFull(parent, () -> PrivateFiles.createDirectories(path));
       parentDirectory.syncDirectory();
     }
-    return new DiskDirectory(path);
+    return directory;
   }
 
   @Override
@@ -60,7 +71,7 @@ public final class DiskDirectory implements LogDirectory {
 
   @Override
   public LogFile openFile(String name) throws IOException {
-    return new DiskFile(path, openChannel(name, CREATE, READ, WRITE), 1);
+    return new DiskFile(path, openChannel(name, CREATE, READ, WRITE), 1, syncFailureHandler);
   }
 
   @Override
@@ -73,9 +84,10 @@ public final class DiskDirectory implements LogDirectory {
    * Opens an existing file for reads that bypass the page cache, if its file system allows that.
    */
   public static LogFile openUncachedReader(Path file) throws IOException {
-    DiskDirectory parent = new DiskDirectory(requireNonNull(file.toAbsolutePath().getParent()));
+    DiskDirectory parent =
+        new DiskDirectory(requireNonNull(file.toAbsolutePath().getParent()), _ -> {});
     LogFile direct = parent.findDirectFile(file.toFile().getName(), READ);
-    return direct == null ? new DiskFile(parent.path, FileChannel.open(file), 1) : direct;
+    return direct == null ? new DiskFile(parent.path, FileChannel.open(file), 1, _ -> {}) : direct;
   }
 
   @Override
@@ -93,7 +105,13 @@ public final class DiskDirectory implements LogDirectory {
 
   @Override
   public void syncDirectory() throws IOException {
-    DurableFiles.syncPath(path);
+    syncPath(path);
+  }
+
+  /** Durably deletes the directory, which must be empty. */
+  public void deleteDirectory() throws IOException {
+    Files.delete(path);
+    syncPath(requireNonNull(path.toAbsolutePath().getParent()));
   }
 
   @Override
@@ -102,9 +120,18 @@ public final class DiskDirectory implements LogDirectory {
   }
 
   /** Without write access, no earlier process has changed {@code directory}, and fsync may fail. */
-  private static void syncIfWritable(@Nullable Path directory) throws IOException {
+  private void syncIfWritable(@Nullable Path directory) throws IOException {
     if (directory != null && Files.isWritable(directory) && Files.isReadable(directory)) {
-      new DiskDirectory(directory).syncDirectory();
+      syncPath(directory);
+    }
+  }
+
+  private void syncPath(Path directory) throws IOException {
+    try {
+      DurableFiles.syncPath(directory);
+    } catch (SyncFailedException e) {
+      syncFailureHandler.accept(e);
+      throw e;
     }
   }
 
@@ -123,7 +150,7 @@ public final class DiskDirectory implements LogDirectory {
             List.of(options).contains(WRITE)
                 ? openChannel(name, allOptions)
                 : FileChannel.open(path.resolve(name), allOptions);
-        return new DiskFile(path, channel, DIRECT_BLOCK_BYTES);
+        return new DiskFile(path, channel, DIRECT_BLOCK_BYTES, syncFailureHandler);
       }
     } catch (IOException | ReflectiveOperationException | UnsupportedOperationException e) {
       LOG.debug("Cannot open {} in {} with O_DIRECT", name, path, e);

@@ -4,14 +4,18 @@ import com.google.common.math.IntMath;
 import io.pinlog.api.DurableFiles;
 import io.pinlog.storage.DiskSpace;
 import java.io.IOException;
+import java.io.SyncFailedException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.util.function.Consumer;
 
 /**
  * A file of a {@link DiskDirectory}. With O_DIRECT, {@code channel} transfers only whole blocks.
  */
-record DiskFile(Path directory, FileChannel channel, int blockBytes) implements LogFile {
+record DiskFile(
+    Path directory, FileChannel channel, int blockBytes, Consumer<Throwable> syncFailureHandler)
+    implements LogFile {
   private static final int MAX_TRANSFER_BYTES = 1 << 20;
 
   /** Given a heap buffer, the JDK would allocate an aligned one for most O_DIRECT transfers. */
@@ -60,7 +64,12 @@ record DiskFile(Path directory, FileChannel channel, int blockBytes) implements 
 
   @Override
   public void syncData() throws IOException {
-    DurableFiles.syncChannel(channel, /* withMetadata= */ false, directory);
+    try {
+      DurableFiles.syncChannel(channel, /* withMetadata= */ false, directory);
+    } catch (SyncFailedException e) {
+      syncFailureHandler.accept(e);
+      throw e;
+    }
   }
 
   @Override

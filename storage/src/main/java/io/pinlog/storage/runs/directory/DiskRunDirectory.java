@@ -1,10 +1,7 @@
 package io.pinlog.storage.runs.directory;
 
-import static java.util.Objects.requireNonNull;
-
 import com.google.common.util.concurrent.MoreExecutors;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.pinlog.api.DurableFiles;
 import io.pinlog.storage.DiskSpace;
 import io.pinlog.storage.PageCache;
 import io.pinlog.storage.wal.DiskDirectory;
@@ -24,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A store's directory in the real file system. Writes wait while the disk is full. */
@@ -46,8 +44,13 @@ public final class DiskRunDirectory implements RunDirectory {
 
   /** Opens {@code path}, after durably creating it if it is absent. */
   public DiskRunDirectory(Path path) throws IOException {
+    this(path, _ -> {});
+  }
+
+  /** Each failed fsync reaches {@code syncFailureHandler} before it is thrown. */
+  public DiskRunDirectory(Path path, Consumer<Throwable> syncFailureHandler) throws IOException {
     this.path = path;
-    directory = DiskDirectory.open(path);
+    directory = DiskDirectory.open(path, syncFailureHandler);
   }
 
   @Override
@@ -111,8 +114,7 @@ public final class DiskRunDirectory implements RunDirectory {
 
   @Override
   public void deleteDirectory() throws IOException {
-    Files.delete(path);
-    DurableFiles.syncPath(requireNonNull(path.toAbsolutePath().getParent()));
+    directory.deleteDirectory();
   }
 
   @Override
