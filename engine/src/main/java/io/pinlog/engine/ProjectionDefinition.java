@@ -47,6 +47,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +78,7 @@ public final class ProjectionDefinition {
   private final boolean ignoresStateChanges;
   private final boolean receivesCancellations;
   private final @Nullable String declarationError;
+  private final @Nullable String fourthLevelError;
 
   /** Reads with the upcasters of the projector's class and those of {@code workflow}. */
   ProjectionDefinition(
@@ -110,7 +112,10 @@ public final class ProjectionDefinition {
     mirrorsState = overridesMethod(type, sdkInterface, "applyReset");
     receivesCancellations = overridesMethod(type, sdkInterface, "applyCancellation");
     ignoresStateChanges = annotation.ignoresStateChanges() && !mirrorsState;
-    declarationError = findDeclarationError(type, sdkInterface, annotation);
+    declarationError =
+        findDeclarationError(name -> overridesMethod(type, sdkInterface, name), annotation);
+    fourthLevelError =
+        findDeclarationError(name -> hasOwnMethod(type, sdkInterface, name), annotation);
     eventType = codecs.resolveTypeArgument(type, sdkInterface, 0);
     // A JDBC projector has no row class.
     rowType =
@@ -184,6 +189,12 @@ public final class ProjectionDefinition {
     UserCode.checkDeclaration(
         declarationError == null,
         constructor.getDeclaringClass().getName() + ": " + declarationError);
+  }
+
+  /** Returns why release 0.4.0, which recognizes methods by their names, cannot load this. */
+  public Optional<String> findFourthLevelError() {
+    return Optional.ofNullable(fourthLevelError)
+        .map(error -> constructor.getDeclaringClass().getName() + ": " + error);
   }
 
   public boolean ignoresStateChanges() {
@@ -362,15 +373,20 @@ public final class ProjectionDefinition {
                                     method.getParameterTypes(), declared.getParameterTypes())));
   }
 
+  private static boolean hasOwnMethod(Class<?> type, Class<?> sdkInterface, String name) {
+    return Stream.of(type.getMethods())
+        .anyMatch(
+            method -> method.getName().equals(name) && method.getDeclaringClass() != sdkInterface);
+  }
+
   private static @Nullable String findDeclarationError(
-      Class<?> type, Class<?> sdkInterface, Projection annotation) {
-    if (overridesMethod(type, sdkInterface, "applyReset")) {
+      Predicate<String> hasMethod, Projection annotation) {
+    if (hasMethod.test("applyReset")) {
       return annotation.ignoresStateChanges()
           ? "expected either applyReset or ignoresStateChanges, found both"
           : null;
     }
-    return overridesMethod(type, sdkInterface, "applyCancellation")
-            || overridesMethod(type, sdkInterface, "applyMigration")
+    return hasMethod.test("applyCancellation") || hasMethod.test("applyMigration")
         ? "a projector with applyMigration or applyCancellation needs applyReset too, because a reset undoes both"
         : null;
   }

@@ -150,6 +150,14 @@ public final class ReleaseChecks {
     }
   }
 
+  /** Returns why a node of release 0.4.0 cannot load {@code release}. */
+  public static Optional<String> findFourthLevelError(Release release) {
+    return release.getManifest().getProjectorsList().stream()
+        .map(projector -> release.findProjection(projector.getProjection().getName()).orElseThrow())
+        .flatMap(projector -> projector.findFourthLevelError().stream())
+        .findFirst();
+  }
+
   /** Throws {@code RELEASE_REFUSED}, with call paths, if logic can reach nondeterministic code. */
   public static void checkDeterminism(Release release) {
     checkDeterminism(release, logic -> EngineVersions.LATEST_VERSION, List::of);

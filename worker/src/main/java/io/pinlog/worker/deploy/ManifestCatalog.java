@@ -8,6 +8,7 @@ import com.google.common.collect.Interner;
 import com.google.common.collect.Interners;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
@@ -38,12 +39,14 @@ final class ManifestCatalog {
   private static final long MAX_CACHED_BYTES = 32 << 20;
   private static final int MAX_CACHED_RELEASE_COUNT = 8_192;
 
+  private record PatchScan(Optional<String> fourthLevelError) {}
+
   private final ApplicationRepository repository;
   private final Function<ByteString, Release> releases;
   private final Cache<ByteString, ReleaseManifest> cache = createManifestCache();
 
   private final Cache<ByteString, ReleaseManifest> analyzedManifests = createManifestCache();
-  private final Cache<PatchOptions.Replacement, Boolean> scannedReplacements =
+  private final Cache<PatchOptions.Replacement, PatchScan> scannedReplacements =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(MAX_CACHED_RELEASE_COUNT).build();
 
   /** Most releases of an application have equal libraries, and share one map. */
@@ -158,6 +161,8 @@ final class ManifestCatalog {
         finding = ReleaseChecks.findNondeterminism(release, engines::selectVersion);
       } else {
         ReleaseChecks.checkDeclarations(release);
+        ReleaseChecks.findFourthLevelError(release)
+            .ifPresent(error -> requireFifthLevel(engines, error));
         finding =
             ReleaseChecks.checkDeterminism(
                 release,
@@ -173,13 +178,25 @@ final class ManifestCatalog {
           .map(message -> "Warning: " + message)
           .toList();
     }
-    request.getPatch().getReplacementsList().forEach(this::scanReplacement);
+    for (PatchOptions.Replacement replacement : request.getPatch().getReplacementsList()) {
+      scanReplacement(replacement).ifPresent(error -> requireFifthLevel(engines, error));
+    }
     return List.of();
+  }
+
+  /** Until the finalization, every node must be able to return to the previous build. */
+  private static void requireFifthLevel(EngineSelection engines, String fourthLevelError) {
+    if (engines.featureLevel() < FeatureLevels.FIFTH_LEVEL) {
+      throw new PinlogException(
+          ErrorCode.RELEASE_REFUSED,
+          "A node that returns to Pinlog 0.4.0 could not load this release, because it recognizes a method by its name alone. Rename the method, or run pinlog cluster finalize-upgrade first. "
+              + fourthLevelError);
+    }
   }
 
   /** Scans a patched release, and caches all that a plan needs of it and of its original. */
   void prepareReplacement(PatchOptions.Replacement replacement) {
-    scanReplacement(replacement);
+    var _ = scanReplacement(replacement);
     ReleaseManifest original = getManifest(replacement.getOriginal());
     ReleaseManifest patched = getManifest(replacement.getPatched());
     // A plan analyzes a release only if a handler or projector has another fingerprint.
@@ -194,12 +211,20 @@ final class ManifestCatalog {
     }
   }
 
-  private void scanReplacement(PatchOptions.Replacement replacement) {
-    if (scannedReplacements.getIfPresent(replacement) == null) {
-      ReleaseChecks.checkPatch(
-          releases.apply(replacement.getOriginal()), releases.apply(replacement.getPatched()));
-      scannedReplacements.put(replacement, true);
+  /** Returns why release 0.4.0 cannot load the patched release, if it can load the original. */
+  private Optional<String> scanReplacement(PatchOptions.Replacement replacement) {
+    PatchScan cached = scannedReplacements.getIfPresent(replacement);
+    if (cached != null) {
+      return cached.fourthLevelError();
     }
+    Release original = releases.apply(replacement.getOriginal());
+    Release patched = releases.apply(replacement.getPatched());
+    ReleaseChecks.checkPatch(original, patched);
+    Optional<String> error =
+        ReleaseChecks.findFourthLevelError(patched)
+            .filter(_ -> ReleaseChecks.findFourthLevelError(original).isEmpty());
+    scannedReplacements.put(replacement, new PatchScan(error));
+    return error;
   }
 
   /** Returns the releases whose versions {@code release} has, or none if it adds a version. */

@@ -309,7 +309,9 @@ final class RolloutStarter {
     EngineSelection engines =
         new EngineSelection(
             state.getDeployment(),
-            request.hasDeploy() ? readActiveLevel() : FeatureLevels.FOURTH_LEVEL);
+            request.hasDeploy() || request.hasPatch()
+                ? readActiveLevel()
+                : FeatureLevels.FOURTH_LEVEL);
     if (request.hasPatch()) {
       getPreparation(state, request).runRemainingSteps();
     }

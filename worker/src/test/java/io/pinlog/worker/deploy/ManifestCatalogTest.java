@@ -23,10 +23,12 @@ import io.pinlog.testkit.ReleaseCompiler;
 import io.pinlog.worker.deploy.plan.DeployPlanner;
 import io.pinlog.worker.deploy.plan.EngineSelection;
 import io.pinlog.worker.deploy.plan.Plan;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ManifestCatalogTest {
@@ -180,6 +182,58 @@ class ManifestCatalogTest {
       assertThat(catalog.checkDeterminism(createDeploy(release), engines))
           .hasSize(ignoresStateChanges ? 0 : 1)
           .allMatch(warning -> warning.contains("projector of renames"));
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "applyCancellation, false, true",
+    "applyMigration, true, true",
+    "applyReset, true, true",
+    "applyReset, false, false",
+    "applyReset applyMigration applyCancellation, false, false",
+    "applyRowChange, true, false"
+  })
+  void releaseThatThePreviousBuildCannotLoadNeedsTheFifthLevel(
+      String methodNames, boolean ignoresStateChanges, boolean isRefused) {
+    String source =
+        SOURCE.replace("rename.name() == \"\"", "rename.name().isEmpty()")
+            + """
+            @Projection(type = "sample", name = "renames", ignoresStateChanges = %s)
+            class Renames implements Projector<Rename, Long> {
+              public void applyEvent(Rename rename, RecordInfo record, Rows<Long> rows) {}
+              public Long mergeRows(Long left, Long right) { return left + right; }
+              // METHODS
+            }
+            """
+                .formatted(ignoresStateChanges);
+    String methods = methodNames.replaceAll("\\w+", "public void $0(int count) {}");
+    try (Release original = Release.load(ReleaseCompiler.compileRelease(source));
+        Release changed =
+            Release.load(ReleaseCompiler.compileRelease(source.replace("// METHODS", methods)))) {
+      var catalog =
+          new ManifestCatalog(
+              new ApplicationRepository(_ -> new CompletableFuture<>()),
+              id -> id.equals(original.getId()) ? original : changed);
+      RolloutRequest.Builder patch = RolloutRequest.newBuilder();
+      patch
+          .getPatchBuilder()
+          .addReplacementsBuilder()
+          .setOriginal(original.getId())
+          .setPatched(changed.getId());
+      Deployment deployment = Deployment.getDefaultInstance();
+
+      for (RolloutRequest request : List.of(createDeploy(changed), patch.build())) {
+        catalog.checkDeterminism(
+            request, new EngineSelection(deployment, FeatureLevels.FIFTH_LEVEL));
+        var engines = new EngineSelection(deployment, FeatureLevels.FOURTH_LEVEL);
+        if (isRefused) {
+          assertThatThrownBy(() -> catalog.checkDeterminism(request, engines))
+              .hasMessageContainingAll("Renames", methodNames, "0.4.0", "finalize-upgrade");
+        } else {
+          catalog.checkDeterminism(request, engines);
+        }
+      }
     }
   }
 
