@@ -5,10 +5,10 @@ import static io.pinlog.client.Futures.await;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.ClusterStatus;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ProjectionManifest;
 import io.pinlog.api.v1.ProjectionResponse;
-import io.pinlog.api.v1.ReplicaReport;
 import io.pinlog.api.v1.SearchState;
 import io.pinlog.cli.ClientCommand;
 import io.pinlog.client.ClusterClient;
@@ -47,7 +47,7 @@ public final class FinalizeUpgradeCommand extends ClientCommand {
           .ifPresent(FinalizeUpgradeCommand::refuseFinalization);
     }
     int level = FeatureLevels.getActiveLevel(await(cluster.finalizeUpgrade()));
-    if (level >= FeatureLevels.FOURTH_LEVEL && !isStandby(cluster)) {
+    if (level >= FeatureLevels.FOURTH_LEVEL && runsProjections(await(cluster.getStatus()))) {
       awaitSearches(client, Set.of(SearchState.SEARCH_RUNNING, SearchState.SEARCH_FOUND))
           .ifPresent(this::printProgress);
       if (previousLevel < FeatureLevels.FOURTH_LEVEL && !skipsSearches) {
@@ -83,11 +83,11 @@ public final class FinalizeUpgradeCommand extends ClientCommand {
     }
   }
 
-  /** A standby runs no projection, and refuses to list applications. */
-  private static boolean isStandby(ClusterClient cluster) {
-    return await(cluster.getStatus()).getNodesList().stream()
+  /** A standby refuses to list applications, and a fenced primary to report on projections. */
+  static boolean runsProjections(ClusterStatus status) {
+    return status.getNodesList().stream()
         .flatMap(node -> node.getReplicasList().stream())
-        .anyMatch(ReplicaReport::hasStandby);
+        .noneMatch(replica -> replica.hasStandby() || !replica.getFencedBy().isEmpty());
   }
 
   private static void refuseFinalization(String problem) {
