@@ -7,6 +7,8 @@ initialize: false
 zones: []
 zoneLabel: topology.kubernetes.io/zone
 nodesPerZone: 1
+# Two pods on one machine can fail together. Disable it only for a trial.
+onePodPerMachine: true
 
 # Has the files of one node directory from `pinlog security init`, and admin.token.
 securitySecret: pinlog-security
@@ -20,14 +22,16 @@ allowedHosts: []
 
 storeHeap: 1g
 workerHeap: 1g
-# Leave room for the page cache and the handler processes. A CPU limit would delay heartbeats.
+# Leave room for the page cache, and for each handler process to reach workerHeap: at the memory
+# limit, Linux kills the whole container. A CPU limit would delay heartbeats.
 resources:
   requests: {cpu: 2, memory: 4Gi}
-  limits: {memory: 4Gi}
+  limits: {memory: 8Gi}
 
 storage:
   size: 100Gi
   className: ""
 
-# A terminating pod waits this long for its stop permit, and then stops without one.
-permitTimeoutSeconds: 900
+# A terminating pod waits this long for its stop permit, and then stops without one. If an
+# updated pod cannot start, this is the time to roll back before the other zones' pods stop too.
+permitTimeoutSeconds: 86400

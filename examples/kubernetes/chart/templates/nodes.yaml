@@ -25,6 +25,15 @@ spec:
       {{- include "pinlog.podSettings" $ | nindent 6 }}
       nodeSelector:
         {{ $.Values.zoneLabel }}: {{ $zone | quote }}
+      {{- if $.Values.onePodPerMachine }}
+      affinity:
+        podAntiAffinity:
+          requiredDuringSchedulingIgnoredDuringExecution:
+            - topologyKey: kubernetes.io/hostname
+              labelSelector:
+                matchLabels:
+                  {{- include "pinlog.nodeLabels" $ | nindent 18 }}
+      {{- end }}
       terminationGracePeriodSeconds: {{ add $.Values.permitTimeoutSeconds 60 }}
       containers:
         - name: node
@@ -61,10 +70,13 @@ spec:
             httpGet: {path: /health/live, port: pinlog}
             periodSeconds: 2
             failureThreshold: 300
+            # A failed probe runs preStop too, and a hung node must not wait for a permit.
+            terminationGracePeriodSeconds: 30
           livenessProbe:
             httpGet: {path: /health/live, port: pinlog}
             timeoutSeconds: 5
             failureThreshold: 6
+            terminationGracePeriodSeconds: 30
           readinessProbe:
             httpGet: {path: /health/ready, port: pinlog}
             periodSeconds: 2
@@ -78,7 +90,7 @@ spec:
                   - -c
                   - >-
                     pinlog cluster permit-stop $POD_NAME.{{ include "pinlog.domain" $ }}:{{ $.Values.port }}
-                    --timeout={{ $.Values.permitTimeoutSeconds }} --token-file=/etc/pinlog/security/admin.token
+                    --timeout={{ int $.Values.permitTimeoutSeconds }} --token-file=/etc/pinlog/security/admin.token
           volumeMounts:
             - {name: data, mountPath: /var/lib/pinlog/data}
             - {name: identity, mountPath: /var/lib/pinlog/identity}

@@ -56,6 +56,22 @@ final class StatefulSetTest {
   }
 
   @Test
+  void chartChecksTheImageFirstAndSeparatesFailures() throws Exception {
+    Map<String, JsonNode> objects = renderChart("--is-upgrade", "--set=image=next");
+
+    JsonNode check = objects.get("Job/pinlog-image-check");
+    assertThat(check.at("/metadata/annotations/helm.sh~1hook").asText()).isEqualTo("pre-upgrade");
+    assertThat(check.at("/spec/template/spec/containers/0/image").asText()).isEqualTo("next");
+    JsonNode pod = objects.get("StatefulSet/pinlog-a").at("/spec/template/spec");
+    assertThat(pod.at("/affinity/podAntiAffinity").findValuesAsText("topologyKey"))
+        .containsExactly("kubernetes.io/hostname");
+    for (String probe : List.of("startupProbe", "livenessProbe")) {
+      assertThat(pod.at("/containers/0/" + probe + "/terminationGracePeriodSeconds").asInt())
+          .isEqualTo(30);
+    }
+  }
+
+  @Test
   void clusterKeepsItsDataThroughAnUpdateAndScaling(
       @TempDir(cleanup = CleanupMode.ON_SUCCESS) Path directory) throws Exception {
     objectsByName = renderChart("--set=initialize=true");
