@@ -157,6 +157,7 @@ final class ClusterClock {
     long minTimeMs = nowMs - MAX_SAMPLE_AGE.toMillis();
     samples.values().removeIf(sample -> sample.receiveTimeMs() < minTimeMs);
     probeTimesMs.values().removeIf(timeMs -> timeMs < minTimeMs);
+    samples.values().removeIf(sample -> !isRecent(sample, nowMs) && wasOutvoted(sample));
     List<Long> offsetsMs = new ArrayList<>(List.of(localOffsetMs));
     samples.values().forEach(sample -> offsetsMs.add(sample.offsetMs()));
     offsetsMs.sort(null);
@@ -180,7 +181,20 @@ final class ClusterClock {
     if (!time.getDisputed() && !samples.isEmpty()) {
       lastMajorityOffsetMs = time.getMonotonicOffsetMs();
     }
-    if (!time.getDisputed() || hasStepMajority(offsetsMs, localOffsetMs)) {
+    if (!time.getDisputed()) {
+      return time;
+    }
+    if (hasStepMajority(offsetsMs, localOffsetMs)) {
+      // The clock that has left the last majority's time is the wrong one.
+      samples.values().stream()
+          .filter(peer -> isRecent(peer, nowMs) && peer.jumpCount() == jumpCount)
+          .filter(peer -> isWithinStepSkew(peer.offsetMs(), localOffsetMs))
+          .filter(
+              peer ->
+                  keepsLastMajority(peer.offsetMs(), peer)
+                      && !keepsLastMajority(localOffsetMs, peer))
+          .findFirst()
+          .ifPresent(peer -> time.setMonotonicOffsetMs(peer.offsetMs()));
       return time;
     }
     if (hasStepMajority(offsetsMs, medianOffsetMs)) {
@@ -214,9 +228,30 @@ final class ClusterClock {
     }
     List<Long> recentOffsetsMs = new ArrayList<>(List.of(localOffsetMs));
     samples.values().stream()
-        .filter(sample -> nowMs - sample.receiveTimeMs() <= RECENT_SAMPLE_AGE.toMillis())
+        .filter(sample -> isRecent(sample, nowMs))
         .forEach(sample -> recentOffsetsMs.add(sample.offsetMs()));
     return !hasStepMajority(recentOffsetsMs, medianOffsetMs);
+  }
+
+  private static boolean isRecent(Sample sample, long nowMs) {
+    return nowMs - sample.receiveTimeMs() <= RECENT_SAMPLE_AGE.toMillis();
+  }
+
+  /**
+   * A peer that stopped with a wrong clock must not form a majority with the next wrong one. {@link
+   * #dependsOnStoppedPeers} covers the larger errors.
+   */
+  private boolean wasOutvoted(Sample sample) {
+    return lastMajorityOffsetMs != null
+        && !ClockLimits.isWithinSkew(sample.offsetMs(), lastMajorityOffsetMs)
+        && isWithinStepSkew(sample.offsetMs(), lastMajorityOffsetMs);
+  }
+
+  /** Like {@link #matchesLastMajority}, but within the skew of an undisputed time. */
+  private boolean keepsLastMajority(long offsetMs, Sample peer) {
+    return Stream.of(lastMajorityOffsetMs, peer.lastMajorityOffsetMs())
+        .anyMatch(
+            majorityMs -> majorityMs != null && ClockLimits.isWithinSkew(majorityMs, offsetMs));
   }
 
   /** A restart clears a node's last majority, so that of either node counts. */

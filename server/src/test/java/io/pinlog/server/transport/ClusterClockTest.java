@@ -81,6 +81,32 @@ class ClusterClockTest {
     assertTime(0, false);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {-40_000, 5_000, 40_000})
+  void peerThatStoppedWithAWrongClockFormsNoMajorityWithTheOtherPeer(long skewMs) {
+    stopPeerWithWrongClock(skewMs);
+    receiveProbe(2, skewMs, 0);
+    assertTime(0, true);
+    assertThat(readTime().getContradicted()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-40_000, 5_000, 40_000})
+  void peerThatStoppedWithAWrongClockFormsNoMajorityWithThisNode(long skewMs) {
+    stopPeerWithWrongClock(skewMs);
+    localSkewMs = skewMs;
+    receiveProbe(2, 0, 0);
+    assertTime(0, true);
+    assertThat(readTime().getContradicted()).isFalse();
+  }
+
+  private void stopPeerWithWrongClock(long skewMs) {
+    receiveProbe(1, skewMs, 0);
+    receiveProbe(2, 0, 0);
+    assertTime(0, false);
+    monotonicMs += 11_000;
+  }
+
   @Test
   void wrongPeerChangesNothing() {
     receiveProbe(1, DAY_MS, 0);
