@@ -34,6 +34,9 @@ public final class TokenAccessControl implements AccessControl, AutoCloseable {
   private static final Duration METADATA_TIMEOUT = Duration.ofSeconds(5);
   private static final int MAX_LOOKUPS_PER_REQUEST = 64;
 
+  /** A declaration of a lost node waits this long for each other node that is down. */
+  private static final Duration PEER_TIMEOUT = Duration.ofSeconds(2);
+
   /** Every valid token may send this. */
   private static final Request STATUS_REQUEST =
       Request.newBuilder()
@@ -45,6 +48,8 @@ public final class TokenAccessControl implements AccessControl, AutoCloseable {
   private final AccessCache cache;
   private final TokenService tokens;
   private final DownloadRights downloads;
+  private final PinlogClient client;
+  private final PeerRevocations peers;
   private final IntSupplier nodeCount;
   private final MemoryBudget lookupBudget;
 
@@ -70,6 +75,10 @@ public final class TokenAccessControl implements AccessControl, AutoCloseable {
     cache = new AccessCache(dataDirectory, metadata, key, nodeCount, fatalErrorHandler);
     tokens = new TokenService(key, metadata, new RevocationSender(client), cache::refreshEntries);
     downloads = new DownloadRights(metadata);
+    this.client = client;
+    peers =
+        new PeerRevocations(
+            address -> request -> client.executeOnNode(address, request, PEER_TIMEOUT));
   }
 
   @Override
@@ -91,6 +100,17 @@ public final class TokenAccessControl implements AccessControl, AutoCloseable {
   public CompletableFuture<Request> authorizeRequest(Identity caller, Request request) {
     CompletableFuture<Request> decision =
         authorizeRequest(caller, request, needsCurrentRevocations(request));
+    if (request.getCluster().hasDeclareLost() && caller.getRole() != TokenRole.ROLE_NODE) {
+      return decision.thenCompose(
+          authorized ->
+              client
+                  .getClusterMap()
+                  .thenCompose(
+                      map ->
+                          peers.checkToken(
+                              map, request.getCluster().getDeclareLost(), caller.getName()))
+                  .thenApply(_ -> authorized));
+    }
     return request.getBlob().hasReadChunk()
         ? decision.thenCompose(
             authorized ->
@@ -104,6 +124,9 @@ public final class TokenAccessControl implements AccessControl, AutoCloseable {
       Identity caller, Request request, boolean readsRevocation) {
     try {
       if (caller.getRole() == TokenRole.ROLE_NODE) {
+        if (request.getCluster().hasGetNodeStatus() && cache.isRevoked(request.getTokenName())) {
+          throw PeerRevocations.createRefusal(request.getTokenName());
+        }
         return CompletableFuture.completedFuture(Attribution.attributeRequest(caller, request));
       }
       checkNotRevoked(caller);

@@ -308,6 +308,22 @@ class SecuredClusterTest {
   }
 
   @Test
+  void nodeTellsAPeerThatDeclaresALostNodeOfARevocation() {
+    CLUSTER.createToken("declaring", ROLE_ADMIN);
+    try (PinlogClient node = CLUSTER.connectAsNode()) {
+      ClusterClient peer =
+          new ClusterClient(
+              request -> node.execute(request.toBuilder().setTokenName("declaring").build()));
+      assertThat(getOutcome(peer.getNodeStatus())).isEqualTo("OK");
+      runAsAdmin("token", "revoke", "declaring").requireSuccess();
+      assertThat(getOutcome(peer.getNodeStatus())).isEqualTo("UNAUTHENTICATED");
+    }
+    ClusterClient admin = new ClusterClient(EXTENSION.getClient());
+    long runningNodeId = await(admin.getNodeStatus()).getNode().getNodeId();
+    assertThat(getOutcome(admin.declareLostNode(runningNodeId))).isEqualTo("CONFLICT");
+  }
+
+  @Test
   void waitReturnsNothingThatFollowsTheRevocationOfItsToken() {
     CLUSTER.deployExample("freight-v1");
     String streamId = "claim/awaited";
