@@ -5,6 +5,7 @@ import io.pinlog.api.MapDeltas;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.Gossip;
+import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.NodeReport;
 import io.pinlog.api.v1.SubtreeReport;
@@ -22,7 +23,8 @@ import java.util.Set;
  *
  * <p>The nodes of each zone form a heap in map order, so the loss of a zone detaches no node of
  * another. A zone's first node reports to a replica of the metadata group, and those replicas
- * report to their leader. A node that cannot reach its parent uses the next ancestor.
+ * report to their leader. A node that cannot reach its parent uses the next ancestor, and a replica
+ * that cannot reach its leader uses the other replicas.
  */
 public final class ControlTree {
   public static final long REPORT_INTERVAL_MS = 1_000;
@@ -92,6 +94,9 @@ public final class ControlTree {
     if (++failedAttemptCount % ATTEMPTS_PER_ANCESTOR == 0 && ancestorLimit < ancestorIds.size()) {
       ancestorLimit++;
     }
+    if (isDetached()) {
+      sendToOtherRoots(map, gossip);
+    }
   }
 
   public void onReport(long childId, SubtreeReport report, ClusterMap map, long nowMs) {
@@ -135,6 +140,20 @@ public final class ControlTree {
     }
     reports.put(nodeId, localReport);
     return reports;
+  }
+
+  /**
+   * Only the link to the leader may be cut, which would otherwise make this node count as failed.
+   */
+  private void sendToOtherRoots(ClusterMap map, Gossip gossip) {
+    ClusterMaps.findGroup(map, Protocol.METADATA_GROUP_ID)
+        .map(GroupInfo::getReplicaNodeIdsList)
+        .filter(rootIds -> rootIds.contains(nodeId))
+        .ifPresent(
+            rootIds ->
+                rootIds.stream()
+                    .filter(id -> id != nodeId)
+                    .forEach(id -> sender.sendGossip(id, gossip)));
   }
 
   private List<Long> listAncestors(ClusterMap map, long metadataLeaderId) {

@@ -62,6 +62,13 @@ public record NodeObservation(
       return info.getReplicaNodeIds(0);
     }
 
+    /** Returns the learners that the group is moving to. */
+    List<Long> listLearnerIds() {
+      return status.configuration().learners().stream()
+          .filter(info.getReplicaNodeIdsList()::contains)
+          .toList();
+    }
+
     boolean isPartition() {
       return getId() != Protocol.METADATA_GROUP_ID;
     }
@@ -90,6 +97,21 @@ public record NodeObservation(
         groups,
         peers,
         roundTripsMs);
+  }
+
+  /** Returns the other nodes that this node's groups are moving to. */
+  public List<Long> listLearnerIds() {
+    return groups.stream()
+        .flatMap(group -> group.listLearnerIds().stream())
+        .filter(id -> id != nodeId)
+        .distinct()
+        .toList();
+  }
+
+  /** Returns whether the voter has a connection to each node that the group is moving to. */
+  boolean reachesLearners(HostedGroup group, long voterId) {
+    return (voterId == nodeId ? peers.keySet() : getReport(voterId).getConnectedLearnerIdsList())
+        .containsAll(group.listLearnerIds());
   }
 
   LeadershipReport getReport(long peerId) {

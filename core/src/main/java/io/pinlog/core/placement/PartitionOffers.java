@@ -31,6 +31,9 @@ final class PartitionOffers {
   private static final long MAX_SATURATION_MS = 60 * 60_000;
   private static final long MAX_RETURN_BACKOFF_MS = 16_000;
 
+  /** Outlasts the delay between two dials, and a heartbeat. */
+  private static final long LEARNER_CONNECT_TIMEOUT_MS = 3_000;
+
   /** The CPU use is measured again after each move. */
   private static final long SLOW_OFFER_INTERVAL_MS = 3_000;
 
@@ -42,6 +45,8 @@ final class PartitionOffers {
   private final MoveBackoff saturation = new MoveBackoff(MIN_SATURATION_MS, MAX_SATURATION_MS);
   private final Map<Integer, MoveBackoff> grantBackoffs = new HashMap<>();
   private final Map<Integer, Long> leavingSinceMs = new HashMap<>();
+  // By group ID, since when another voter reaches a learner that this node does not.
+  private final Map<Integer, Long> disconnectedSinceMs = new HashMap<>();
   private final LeaderSuccessors successors;
   private final LongConsumer sheddingListener;
   private final CpuDemand cpu;
@@ -84,9 +89,19 @@ final class PartitionOffers {
       LeadershipReport.Builder report,
       long nowMs) {
     grantBackoffs.keySet().retainAll(node.groups().stream().map(HostedGroup::getId).toList());
+    node.listLearnerIds().stream()
+        .filter(node.peers()::containsKey)
+        .forEach(report::addConnectedLearnerIds);
+    List<Integer> disconnectedIds =
+        node.listLedGroups().stream()
+            .filter(group -> findConnectedVoterId(node, group).isPresent())
+            .map(HostedGroup::getId)
+            .toList();
+    disconnectedSinceMs.keySet().retainAll(disconnectedIds);
+    disconnectedIds.forEach(groupId -> disconnectedSinceMs.putIfAbsent(groupId, nowMs));
     List<Integer> leavingIds =
         node.listLedGroups().stream()
-            .filter(group -> !node.eligible() || findReplacementId(node, group).isPresent())
+            .filter(group -> !node.eligible() || findReplacementId(node, group, nowMs).isPresent())
             .map(HostedGroup::getId)
             .toList();
     leavingSinceMs.keySet().retainAll(leavingIds);
@@ -142,6 +157,7 @@ final class PartitionOffers {
 
     if ((!group.isBusy()
             || (nowMs >= nextBusyReturnMs && (!overloadsBoth || mustShed(node, nowMs))))
+        && (node.reachesLearners(group, preferredId) || !node.reachesLearners(group, node.nodeId()))
         && tryGrantRequest(node, group, preferredId, nowMs)) {
       if (group.isBusy()) {
         nextBusyReturnMs = nowMs + OBSERVATION_MS;
@@ -179,7 +195,7 @@ final class PartitionOffers {
       transfer.ifPresent(_ -> recordSaturation(node.sumLedLoads(), nowMs));
       return transfer;
     }
-    return findReplacementId(node, group)
+    return findReplacementId(node, group, nowMs)
         .filter(id -> !group.isPartition() || isReplacement(node.getReport(id)))
         .map(id -> new Transfer(id, "placement prefers it"));
   }
@@ -220,8 +236,23 @@ final class PartitionOffers {
     return true;
   }
 
-  /** Returns the voter that must lead before this node's replica can move away. */
-  private static Optional<Long> findReplacementId(NodeObservation node, HostedGroup group) {
+  /** Returns a voter that reaches the group's learners, if this node does not. */
+  private static Optional<Long> findConnectedVoterId(NodeObservation node, HostedGroup group) {
+    if (node.reachesLearners(group, node.nodeId())) {
+      return Optional.empty();
+    }
+    return node.listTargetIds(group).stream()
+        .filter(group.status().caughtUpMembers()::contains)
+        .filter(id -> node.reachesLearners(group, id))
+        .findFirst();
+  }
+
+  /** Returns the voter that must lead before a move can continue. */
+  private Optional<Long> findReplacementId(NodeObservation node, HostedGroup group, long nowMs) {
+    if (nowMs - disconnectedSinceMs.getOrDefault(group.getId(), nowMs)
+        >= LEARNER_CONNECT_TIMEOUT_MS) {
+      return findConnectedVoterId(node, group);
+    }
     return MoveStep.planStep(group.info(), group.status(), node.nodeId(), _ -> false)
         .filter(step -> step.action() == MoveStep.Action.TRANSFER_LEADERSHIP)
         .map(MoveStep::nodeId);

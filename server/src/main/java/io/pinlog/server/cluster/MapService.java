@@ -10,12 +10,14 @@ import io.pinlog.api.v1.ControlResponse;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.NodeInfo;
+import io.pinlog.api.v1.RelayRequest;
 import io.pinlog.client.Futures;
 import io.pinlog.core.placement.MapUpdates;
 import io.pinlog.server.group.GroupTable;
 import io.pinlog.server.membership.Membership;
 import io.pinlog.server.transport.ControlClient;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -47,7 +49,10 @@ final class MapService {
     return forwardUpdate(ClusterMapUpdate.getDefaultInstance());
   }
 
-  /** Tries the presumed leader of the metadata group, then each of its replicas once. */
+  /**
+   * Tries the presumed leader of the metadata group, then each of its replicas once. A follower
+   * then relays the update to those that failed, because only this node's link may be cut.
+   */
   ClusterMap forwardUpdate(ClusterMapUpdate update) {
     List<Long> hostIds =
         ClusterMaps.listHostIds(
@@ -58,6 +63,8 @@ final class MapService {
             .map(group -> group.getStatus().leaderId())
             .stream();
     String lastError = "it has no leader";
+    List<NodeInfo> failedNodes = new ArrayList<>();
+    NodeInfo follower = null;
     for (NodeInfo node :
         Stream.concat(leaderId, hostIds.stream())
             .distinct()
@@ -74,7 +81,17 @@ final class MapService {
         if (e.getCode() != ErrorCode.NOT_LEADER) {
           lastError = e.getFailure().getMessage();
         }
+        if (node.getNodeId() != membership.getNodeId()) {
+          if (e.getCode() == ErrorCode.NOT_LEADER) {
+            follower = node;
+          } else {
+            failedNodes.add(node);
+          }
+        }
       }
+    }
+    if (follower != null && !failedNodes.isEmpty() && relayUpdate(follower, failedNodes, update)) {
+      return membership.getMap();
     }
     throw new PinlogException(
         ErrorCode.UNAVAILABLE, "The metadata group did not complete the request: " + lastError);
@@ -107,6 +124,35 @@ final class MapService {
   int announceNode(NodeInfo seed) {
     return sendRequest(seed, ControlRequest.newBuilder().setAnnounceNode(membership.getLocalNode()))
         .getWaitingNodeCount();
+  }
+
+  /** Returns whether one of {@code targets} has executed {@code update}, and adopts its map. */
+  private boolean relayUpdate(NodeInfo relayNode, List<NodeInfo> targets, ClusterMapUpdate update) {
+    RelayRequest.Builder relay =
+        RelayRequest.newBuilder()
+            .addAllNodes(targets)
+            .setRequest(
+                ControlRequest.newBuilder()
+                    .setExecuteUpdate(update)
+                    .setCachedMapVersion(membership.getMap().getVersion()))
+            .setTimeoutMs((int) REQUEST_TIMEOUT.toMillis());
+    ControlResponse relayed =
+        Futures.await(
+            control
+                .sendRequest(
+                    relayNode, ControlRequest.newBuilder().setRelay(relay), REQUEST_TIMEOUT)
+                .exceptionally(ControlClient::createFailureResponse));
+    for (ControlResponse response : relayed.getRelay().getResponsesList()) {
+      if (!response.hasFailure()) {
+        membership.adoptDelta(response.getMapDelta());
+        return true;
+      }
+      PinlogException failure = new PinlogException(response.getFailure());
+      if (!failure.isRetryable()) {
+        throw failure;
+      }
+    }
+    return false;
   }
 
   /** Returns a map that is at least as new as the one in the response. */

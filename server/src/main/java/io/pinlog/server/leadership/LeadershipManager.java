@@ -122,6 +122,8 @@ public final class LeadershipManager {
     }
     lastActiveRunMs = threads.isIdle() ? null : nowMs;
     NodeObservation node = observeNode(nowMs);
+    // A leader that cannot reach a learner needs to know which voter can.
+    node.listLearnerIds().forEach(transport::keepConnected);
     advanceWarmUp(node);
     boolean warmingUp = isWarmingUp();
     if (!warmingUp) {

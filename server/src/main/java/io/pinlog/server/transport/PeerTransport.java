@@ -188,6 +188,16 @@ public final class PeerTransport implements Transport, AutoCloseable {
     return new ChannelMover(loop, new PeerConnection(this, clock, listener, remote, dialerId));
   }
 
+  /** Dials the peer, or keeps this node from closing its connection as unused. */
+  public void keepConnected(long peerId) {
+    PeerConnection connection = connections.get(peerId);
+    if (connection == null) {
+      connectPeer(peerId);
+    } else {
+      connection.markUsed();
+    }
+  }
+
   /** Dials the peer, unless it is connected or its redial delay is running. */
   public void connectPeer(long peerId) {
     if (closed || connections.containsKey(peerId) || !dialingPeerIds.add(peerId)) {

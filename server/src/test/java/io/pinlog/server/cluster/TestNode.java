@@ -14,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 
 /** A node in the test's JVM. Its loopback port stays bound while the node is stopped. */
@@ -22,6 +23,7 @@ final class TestNode {
   final String address;
   List<String> seedAddresses = List.of();
   volatile ClusterNode node;
+  final AtomicBoolean refusesNextConnection = new AtomicBoolean();
 
   private final Consumer<Throwable> fatalErrorHandler;
 
@@ -37,7 +39,7 @@ final class TestNode {
                   @Override
                   protected void initChannel(Channel channel) {
                     ClusterNode current = node;
-                    if (current == null) {
+                    if (current == null || refusesNextConnection.getAndSet(false)) {
                       channel.close();
                     } else {
                       current.initializePeerPipeline(channel.pipeline());
