@@ -1,12 +1,14 @@
 package io.pinlog.cli.cluster;
 
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ClusterStatus;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.ScrubReport;
+import io.pinlog.api.v1.SplitPhase;
 import io.pinlog.cli.ClientCommand;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.Futures;
@@ -32,33 +34,30 @@ import picocli.CommandLine.Command;
 public final class ScrubCommand extends ClientCommand {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration REBUILD_TIMEOUT = Duration.ofHours(1);
+  private static final Duration SPLIT_TIMEOUT = Duration.ofMinutes(5);
 
+  private final Map<Integer, ScrubReport> groupReports = new TreeMap<>();
   private final ScrubReport.Builder total = ScrubReport.newBuilder().setDone(true);
 
   @Override
   protected void runCommand(PinlogClient client) {
-    ClusterClient cluster = new ClusterClient(client);
+    scrubCluster(
+        new ClusterClient(client),
+        address -> new ClusterClient(request -> client.executeOnNode(address, request)));
+  }
+
+  void scrubCluster(ClusterClient cluster, Function<String, ClusterClient> nodeConnector) {
     ClusterMap map = Futures.await(cluster.getClusterMap());
     long scrubId = ThreadLocalRandom.current().nextLong();
     runScrubs(
             "nodes",
             map.getNodesList().stream().map(NodeInfo::getAddress).toList(),
-            address ->
-                new ClusterClient(request -> client.executeOnNode(address, request))
-                    .pollNodeScrub(scrubId))
+            address -> nodeConnector.apply(address).pollNodeScrub(scrubId))
         .forEach((address, report) -> addReport("Node " + address + ": ", report));
-    List<Integer> repairedGroupIds =
-        scrubGroups(
-            cluster, map.getGroupsList().stream().map(GroupInfo::getGroupId).toList(), scrubId);
-    if (!repairedGroupIds.isEmpty()) {
-      // Comparing the replicas again confirms the rebuilds.
-      new StatusPoller(cluster, this::printProgress, REBUILD_TIMEOUT)
-          .waitUntilDone(status -> findRebuild(status, repairedGroupIds));
-      scrubGroups(cluster, repairedGroupIds, scrubId + 1)
-          .forEach(
-              groupId ->
-                  total.addUnrepairedProblems(
-                      "Group " + groupId + " needed another rebuild after the first"));
+    // The child of a split takes over runs that the parent's scrub may not have read.
+    while (!listUnscrubbedGroupIds(map).isEmpty()) {
+      scrubAndConfirmRepairs(cluster, listUnscrubbedGroupIds(map), scrubId);
+      map = waitForSplits(cluster);
     }
 
     List<String> problems =
@@ -87,12 +86,67 @@ public final class ScrubCommand extends ClientCommand {
         String.join("\n", lines));
   }
 
+  private List<Integer> listUnscrubbedGroupIds(ClusterMap map) {
+    return map.getGroupsList().stream()
+        .map(GroupInfo::getGroupId)
+        .filter(groupId -> !groupReports.containsKey(groupId))
+        .toList();
+  }
+
+  private void scrubAndConfirmRepairs(ClusterClient cluster, List<Integer> groupIds, long scrubId) {
+    List<Integer> repairedGroupIds = scrubGroups(cluster, groupIds, scrubId);
+    if (!repairedGroupIds.isEmpty()) {
+      // Comparing the replicas again confirms the rebuilds.
+      new StatusPoller(cluster, this::printProgress, REBUILD_TIMEOUT)
+          .waitUntilDone(status -> findRebuild(status, repairedGroupIds));
+      scrubGroups(cluster, repairedGroupIds, scrubId + 1)
+          .forEach(
+              groupId ->
+                  total.addUnrepairedProblems(
+                      "Group " + groupId + " needed another rebuild after the first"));
+    }
+  }
+
+  /** Returns a map that has the child of every split that preceded the end of a group's scrub. */
+  private ClusterMap waitForSplits(ClusterClient cluster) {
+    long deadlineNanos = System.nanoTime() + SPLIT_TIMEOUT.toNanos();
+    while (true) {
+      ClusterMap map = Futures.await(cluster.getClusterMap());
+      List<Integer> groupIds =
+          map.getGroupsList().stream()
+              .filter(this::hasUnlistedChild)
+              .map(GroupInfo::getGroupId)
+              .toList();
+      if (groupIds.isEmpty()) {
+        return map;
+      } else if (System.nanoTime() - deadlineNanos > 0) {
+        total.addUnverifiedReplicas(
+            "Not verified: the splits of groups %s did not end within %d s"
+                .formatted(groupIds, SPLIT_TIMEOUT.toSeconds()));
+        return map;
+      }
+      Polling.sleepFor(POLL_INTERVAL);
+    }
+  }
+
+  private boolean hasUnlistedChild(GroupInfo group) {
+    ScrubReport report = groupReports.get(group.getGroupId());
+    if (report == null) {
+      return false;
+    }
+    // A leader of a release before 0.5.0 reports no slots.
+    return report.hasSlots()
+        ? Slots.countSlots(report.getSlots()) < Slots.countSlots(group.getSlots())
+        : group.getSplitPhase() != SplitPhase.SPLIT_NONE;
+  }
+
   /** Returns the IDs of the groups in which a rebuild has started. */
   private List<Integer> scrubGroups(ClusterClient cluster, List<Integer> groupIds, long scrubId) {
     List<Integer> repairedGroupIds = new ArrayList<>();
     runScrubs("groups", groupIds, groupId -> cluster.pollGroupScrub(groupId, scrubId))
         .forEach(
             (groupId, report) -> {
+              groupReports.put(groupId, report);
               addReport("Group " + groupId + ": ", report);
               if (report.getRepairsCount() > 0) {
                 repairedGroupIds.add(groupId);

@@ -1,6 +1,7 @@
 package io.pinlog.core.replica;
 
 import io.pinlog.raft.Configuration;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -42,6 +43,12 @@ public interface Replica<R> {
 
   /** Sets the voter that campaigns first when the leader fails. All voters should agree on it. */
   void setPreferredSuccessor(long nodeId);
+
+  /**
+   * Sets the members, possibly including this one, whose state may have diverged. While another
+   * voter is caught up, they do not count as caught up, lead or export a state.
+   */
+  void setDisputedMembers(Set<Long> nodeIds);
 
   /** Completes once the voter {@code nodeId} leads. The log gets {@code reason}. */
   CompletableFuture<ReplicaStatus> transferLeadership(long nodeId, String reason);

@@ -31,6 +31,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -49,6 +50,7 @@ final class ControlPlane {
   private final WaitingNodes waitingNodes = new WaitingNodes();
   private final ScrubService scrubs;
   private final NodePurger purger;
+  private final LongSupplier clusterClockMs;
   private final Executor executor;
 
   ControlPlane(
@@ -58,7 +60,9 @@ final class ControlPlane {
       StatusReporter statuses,
       ScrubService scrubs,
       NodePurger purger,
+      LongSupplier clusterClockMs,
       Executor executor) {
+    this.clusterClockMs = clusterClockMs;
     this.membership = membership;
     this.control = control;
     this.maps = maps;
@@ -173,7 +177,7 @@ final class ControlPlane {
         statuses.fetchNodeStatuses(StopPermits.listAffectedNodes(map, request));
     return update.toBuilder()
         .setPermitStop(
-            StopPermits.addObservations(map, observed, request, System.currentTimeMillis()))
+            StopPermits.addObservations(map, observed, request, clusterClockMs.getAsLong()))
         .build();
   }
 

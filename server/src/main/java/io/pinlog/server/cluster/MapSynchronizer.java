@@ -31,6 +31,9 @@ final class MapSynchronizer {
   /** Limits the nodes that wait for initialization to 100 polls a second in total. */
   private static final long POLL_MS_PER_WAITING_NODE = 10;
 
+  /** The time that a new process gets to measure its peers' clocks. */
+  private static final long CLOCK_MEASUREMENT_MS = 5_000;
+
   private final Membership membership;
   private final PeerTransport transport;
   private final MapService maps;
@@ -120,8 +123,7 @@ final class MapSynchronizer {
     Optional<ClusterMapUpdate> update =
         entry.isEmpty() || !registered
             ? Optional.of(ClusterMapUpdate.newBuilder().setJoinNode(localNode).build())
-            : StopPermits.planReturn(
-                entry.get(), membership.getProcessId(), membership.getProcessStartMs());
+            : planPermitReturn(entry.get());
     if (update.isPresent()
         && membership.isInitialized()
         && !membership.isExcluded(localNode.getNodeId())
@@ -132,6 +134,22 @@ final class MapSynchronizer {
         nextJoinNanos = drawDeadlineNanos(POLL_INTERVAL_MS);
       }
     }
+  }
+
+  /** A permit without a process ID is compared in the cluster's time, not by one node's clock. */
+  private Optional<ClusterMapUpdate> planPermitReturn(NodeInfo entry) {
+    long startMs = membership.getProcessStartMs();
+    long uptimeMs = TimeUnit.NANOSECONDS.toMillis(System.nanoTime()) - startMs;
+    if (!entry.hasStopPermit()
+        || (entry.getStopPermit().getProcessId() == 0 && uptimeMs < CLOCK_MEASUREMENT_MS)) {
+      return Optional.empty();
+    }
+    Set<Long> memberIds =
+        Set.copyOf(membership.getMap().getNodesList().stream().map(NodeInfo::getNodeId).toList());
+    return StopPermits.planReturn(
+        entry,
+        membership.getProcessId(),
+        startMs + transport.readClusterTime(memberIds).getMonotonicOffsetMs());
   }
 
   /** The jitter keeps nodes that started together from sending together. */

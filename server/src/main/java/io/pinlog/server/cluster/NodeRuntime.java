@@ -212,7 +212,12 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     logRetention = new LogRetention(log, host, monitor, transport::getHeartbeats);
     ScrubService scrubs = closer.register(disk.getScrubService());
     divergence =
-        new DivergenceMonitor(membership.getNodeId(), disk, scrubs, transport::getHeartbeats);
+        new DivergenceMonitor(
+            membership.getNodeId(),
+            disk,
+            scrubs,
+            transport::getHeartbeats,
+            transport::keepConnected);
     threads.runOnLoop(
         () ->
             host.addEventListener(
@@ -223,6 +228,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
                 }));
     scrubs.addTarget(new LogScrubTarget(log.getScrubber()));
     scrubs.addTarget((_, report) -> report.addAllRepairs(directory.repairNodeFiles()));
+    scrubs.addTarget((_, report) -> report.addAllRepairs(membership.repairClusterIdFile()));
     leadership = new LeadershipManager(membership, groups, transport, host, threads, getClockMs());
     resources =
         new ResourceMonitor(
@@ -251,6 +257,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
             scrubs,
             new NodePurger(
                 directory, groups, replicas, stores, log.getPurger(), config.fatalErrorHandler()),
+            () -> getClockMs() + readClusterTime().getMonotonicOffsetMs(),
             threads.getControlExecutor());
     closer.register(threads::stopControlThreads);
     startTasks(replicas, maps, committer, log.isCorruptionDetected());

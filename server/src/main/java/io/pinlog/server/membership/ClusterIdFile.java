@@ -1,5 +1,6 @@
 package io.pinlog.server.membership;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.CREATE;
@@ -14,6 +15,7 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Locale;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,19 +27,31 @@ import org.slf4j.LoggerFactory;
 public final class ClusterIdFile {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterIdFile.class);
 
+  /** An ID and a line end. A longer file may be an unrelated one, and is never replaced. */
+  private static final int MAX_FILE_BYTES = 18;
+
   private final Path path;
   private final Path directory;
   private volatile String clusterId;
 
-  ClusterIdFile(Path file, Path dataDirectory) throws IOException {
+  /** {@code storedId} is the cluster of the data directory, or "". It replaces a corrupt ID. */
+  ClusterIdFile(Path file, Path dataDirectory, String storedId) throws IOException {
     path = file.toAbsolutePath().normalize();
     if (path.startsWith(dataDirectory.toAbsolutePath().normalize())) {
       throw createError("a path outside --data-dir", "one inside");
     }
     directory = requireNonNull(path.getParent());
-    clusterId = Files.exists(path) ? Files.readString(path).strip().toLowerCase(Locale.ROOT) : "";
+    clusterId = readClusterId();
     if (!clusterId.matches("|[0-9a-f]{16}")) {
-      throw createError("a cluster ID of 16 hexadecimal digits", "\"%.64s\"".formatted(clusterId));
+      if (storedId.isEmpty() || Files.size(path) > MAX_FILE_BYTES) {
+        throw createError(
+            "a cluster ID of 16 hexadecimal digits", "\"%.64s\"".formatted(clusterId));
+      }
+      LOG.warn("{} is corrupt; replacing it with the data directory's cluster ID", path);
+      clusterId = "";
+    }
+    if (!storedId.isEmpty() && !admitsCluster(storedId)) {
+      throw createError("the data directory's cluster ID " + storedId, clusterId);
     }
   }
 
@@ -66,11 +80,16 @@ public final class ClusterIdFile {
     return clusterId.isEmpty() || clusterId.equals(otherId);
   }
 
-  /** Throws if the data directory, whose cluster is {@code storedId} or "", is another's. */
-  void checkStoredId(String storedId) {
-    if (!storedId.isEmpty() && !admitsCluster(storedId)) {
-      throw createError("the data directory's cluster ID " + storedId, clusterId);
+  /** Rewrites and describes a member's file if it no longer has {@code storedId}. */
+  synchronized List<String> repairFile(String storedId) throws IOException {
+    String foundId = readClusterId();
+    if (storedId.isEmpty()
+        || foundId.equals(storedId)
+        || (foundId.isEmpty() && !Files.isWritable(directory))) {
+      return List.of();
     }
+    writeClusterId(storedId);
+    return List.of(path + " is corrupt or missing");
   }
 
   /** A member that cannot write the file keeps serving, because it also refuses initialization. */
@@ -80,15 +99,25 @@ public final class ClusterIdFile {
     }
     clusterId = storedId;
     try {
-      Path temporaryFile = Path.of(path + ".tmp");
-      Files.writeString(
-          temporaryFile, storedId + "\n", UTF_8, CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
-      Files.move(temporaryFile, path, ATOMIC_MOVE);
-      try (FileChannel channel = FileChannel.open(directory)) {
-        channel.force(true);
-      }
+      writeClusterId(storedId);
     } catch (IOException e) {
       LOG.warn("Cannot write the cluster ID {} to --cluster-id-file: {}", storedId, e.toString());
+    }
+  }
+
+  private String readClusterId() throws IOException {
+    return Files.exists(path)
+        ? Files.readString(path, ISO_8859_1).strip().toLowerCase(Locale.ROOT)
+        : "";
+  }
+
+  private void writeClusterId(String storedId) throws IOException {
+    Path temporaryFile = Path.of(path + ".tmp");
+    Files.writeString(
+        temporaryFile, storedId + "\n", UTF_8, CREATE, WRITE, TRUNCATE_EXISTING, SYNC);
+    Files.move(temporaryFile, path, ATOMIC_MOVE);
+    try (FileChannel channel = FileChannel.open(directory)) {
+      channel.force(true);
     }
   }
 

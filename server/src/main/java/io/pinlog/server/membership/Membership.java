@@ -101,7 +101,7 @@ public final class Membership {
   private final boolean listedAsSeed;
   private final Multiset<Long> pendingLostIds = ConcurrentHashMultiset.create();
   private final long processId = new SecureRandom().nextLong(1, Long.MAX_VALUE);
-  private final long processStartMs = System.currentTimeMillis();
+  private final long processStartMs = Math.floorDiv(System.nanoTime(), 1_000_000);
   private long saveNanos = System.nanoTime();
   private volatile View view;
   private volatile @Nullable Long saveStartNanos;
@@ -117,8 +117,9 @@ public final class Membership {
     NodeFile file = directory.loadNodeFile();
     // Nothing in the directory has been written, opened or repaired yet.
     checkFeatureLevel(file);
-    this.clusterIdFile = new ClusterIdFile(config.clusterIdFile(), config.dataDirectory());
-    clusterIdFile.checkStoredId(file.getClusterMap().getClusterId());
+    this.clusterIdFile =
+        new ClusterIdFile(
+            config.clusterIdFile(), config.dataDirectory(), file.getClusterMap().getClusterId());
     directory.saveNodeFile(file);
     clusterIdFile.recordClusterId(file.getClusterMap().getClusterId());
     this.view = new View(file);
@@ -153,6 +154,7 @@ public final class Membership {
     return processId;
   }
 
+  /** Returns a time on the monotonic clock. */
   public long getProcessStartMs() {
     return processStartMs;
   }
@@ -231,6 +233,11 @@ public final class Membership {
                     .filter(node -> node.getNodeId() == nodeId && !isBanned(nodeId))
                     .findAny())
         .map(NodeInfo::getAddress);
+  }
+
+  /** Rewrites and describes the cluster ID file if it is corrupt or missing. */
+  public List<String> repairClusterIdFile() throws IOException {
+    return clusterIdFile.repairFile(getMap().getClusterId());
   }
 
   /** Returns why this node must not be one of a new cluster's first nodes, or "". */

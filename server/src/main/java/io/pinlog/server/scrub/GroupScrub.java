@@ -57,6 +57,7 @@ final class GroupScrub {
       long scrubbedBytes = total.getScrubbedBytes() + report.getScrubbedBytes();
       total.clearHash().mergeFrom(report).setScrubbedBytes(scrubbedBytes);
     }
+    total.setSlots(target.stateMachine().getSlots());
     List<String> unverified = total.getUnverifiedReplicasList().stream().distinct().toList();
     return total.clearUnverifiedReplicas().addAllUnverifiedReplicas(unverified).build();
   }

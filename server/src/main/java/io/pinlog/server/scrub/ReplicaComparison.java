@@ -56,6 +56,6 @@ final class ReplicaComparison {
                       .map(hash -> "the majority has " + Hashes.formatHex(hash))
                       .orElse("no majority agrees on one")));
     }
-    return verdict.build();
+    return verdict.setConfirmed(majorityHash.equals(Optional.of(result.getHash()))).build();
   }
 }

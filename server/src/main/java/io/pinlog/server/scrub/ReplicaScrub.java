@@ -55,6 +55,10 @@ final class ReplicaScrub {
     return markerId;
   }
 
+  SlotRange getSlots() {
+    return slots;
+  }
+
   /** Throws {@link PinlogException} if the scrub has failed. */
   ReplicaScrubResult getResult() {
     return result.isDone() ? Futures.await(result) : ReplicaScrubResult.getDefaultInstance();

@@ -23,11 +23,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -46,6 +48,7 @@ public final class ScrubService implements Closeable {
   private final long nodeId;
   private final ScrubHost host;
   private final ScrubProgressFile progress;
+  private final UndecidedReplicas undecided;
   private final RateLimiter limiter =
       RateLimiter.create((double) getPositiveSetting("pinlog.scrub.bytesPerSecond", 16 << 20));
   private final ScrubSchedule schedule =
@@ -63,6 +66,7 @@ public final class ScrubService implements Closeable {
 
   private final Executor serialExecutor = MoreExecutors.newSequentialExecutor(threads);
   private final Map<Integer, ReplicaScrub> replicaScrubs = new HashMap<>();
+  private final Map<Integer, CompletableFuture<ScrubReport>> decidingScrubs = new HashMap<>();
   private final SequencedMap<ScrubRequest, CompletableFuture<ScrubReport>> requestedScrubs =
       new LinkedHashMap<>();
   private CompletableFuture<ScrubReport> lastScrub =
@@ -73,6 +77,7 @@ public final class ScrubService implements Closeable {
     this.host = host;
     progress = new ScrubProgressFile(progressPath);
     progress.getGroupIds().forEach(groupId -> schedule.requestScrub(groupId));
+    undecided = new UndecidedReplicas(Path.of(progressPath + "-undecided"));
   }
 
   public void addTarget(ScrubTarget target) {
@@ -81,6 +86,7 @@ public final class ScrubService implements Closeable {
 
   /** A finding about a state ends when a peer's state replaces it. */
   public void onStateImported(int groupId) {
+    undecided.removeGroup(groupId);
     findings.recordProblem(groupId, "", /* isRebuilt= */ false, /* divergent= */ false);
   }
 
@@ -141,7 +147,11 @@ public final class ScrubService implements Closeable {
         scrub.startRebuild("The replica " + request.getVerdict().getProblem());
       }
       int groupId = request.getGroupId();
-      if (!request.hasProgress() || !request.getVerdict().getProblem().isEmpty()) {
+      if (request.getVerdict().getConfirmed()) {
+        undecided.confirmSlots(groupId, result.getLogIndex(), scrub.getSlots());
+      }
+      if ((!request.hasProgress() && !undecided.getGroupIds().contains(groupId))
+          || !request.getVerdict().getProblem().isEmpty()) {
         findings.recordVerdict(groupId, result, request.getVerdict());
       }
       progress.saveProgress(groupId, request.hasProgress() ? request.getProgress() : null);
@@ -155,11 +165,25 @@ public final class ScrubService implements Closeable {
   }
 
   /** Records a difference between writes. Only a scrub can decide one that has no majority. */
-  void recordDivergence(int groupId, String problem, boolean isRebuilt) {
+  void recordDivergence(int groupId, long logIndex, String problem, boolean isRebuilt) {
     findings.recordProblem(groupId, problem, isRebuilt, /* divergent= */ true);
     if (!isRebuilt) {
-      progress.saveProgress(groupId, null);
-      schedule.requestScrub(groupId);
+      undecided.addGroup(groupId, logIndex);
+    }
+  }
+
+  /** Returns the groups whose local replica awaits a scrub's decision. Does not block. */
+  Set<Integer> getUndecidedGroupIds() {
+    return undecided.getGroupIds();
+  }
+
+  /** Queues a scrub of all slots of a led group, unless the previous such scrub is unfinished. */
+  synchronized void startDecidingScrub(ScrubbedReplica target) {
+    decidingScrubs.values().removeIf(CompletableFuture::isDone);
+    if (!threads.isShutdown()) {
+      decidingScrubs.computeIfAbsent(
+          target.replica().getStatus().groupId(),
+          _ -> startGroupScrub(target, ThreadLocalRandom.current().nextLong(1, Long.MAX_VALUE)));
     }
   }
 

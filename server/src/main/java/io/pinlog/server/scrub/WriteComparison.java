@@ -25,6 +25,8 @@ final class WriteComparison {
   private final int groupId;
   private long comparedIndex;
   private int roundCount;
+  private boolean hasDifference;
+  private @Nullable WriteHash adoptedQuestion;
   private volatile @Nullable WriteHash question;
 
   WriteComparison(int groupId) {
@@ -34,6 +36,28 @@ final class WriteComparison {
   /** Returns the range in question, with this replica's hash. Thread-safe. */
   @Nullable WriteHash findQuestion() {
     return question;
+  }
+
+  /** Returns whether a peer has another hash for the range in question, which is undecided. */
+  boolean hasDifference() {
+    return hasDifference;
+  }
+
+  /**
+   * Asks about a peer's range if the hashes differ there. This replica's own range may begin before
+   * the peer's restart, and only the peer would then doubt its state.
+   */
+  void adoptDifference(WriteHashes hashes, WriteHash peerQuestion) {
+    WriteHash own = answerQuestion(hashes, peerQuestion);
+    if (!hasDifference
+        && own != null
+        && !own.equals(peerQuestion)
+        && !own.equals(adoptedQuestion)) {
+      adoptedQuestion = own;
+      question = own;
+      roundCount = 0;
+      hasDifference = true;
+    }
   }
 
   /**
@@ -53,17 +77,21 @@ final class WriteComparison {
               .filter(answer -> answer.toBuilder().setHash(own.getHash()).build().equals(own))
               .map(WriteHash::getHash)
               .collect(Collectors.groupingBy(Function.identity(), Collectors.counting()));
+      hasDifference |= voterCounts.keySet().stream().anyMatch(hash -> hash != own.getHash());
       if (voterCounts.getOrDefault(own.getHash(), 0L) + (isVoter ? 1 : 0) <= voterCount / 2) {
         if (voterCounts.values().stream().anyMatch(count -> count > voterCount / 2)) {
           verdict = Verdict.MINORITY;
         } else if (++roundCount < MAX_ROUND_COUNT) {
           return verdict;
-        } else if (voterCounts.keySet().stream().anyMatch(hash -> hash != own.getHash())) {
+        } else if (hasDifference) {
           verdict = Verdict.UNDECIDED;
         }
       }
-      comparedIndex = own.getToIndex();
+      if (!own.equals(adoptedQuestion)) {
+        comparedIndex = own.getToIndex();
+      }
     }
+    hasDifference = false;
     roundCount = 0;
     question = createQuestion(hashes);
     return verdict;

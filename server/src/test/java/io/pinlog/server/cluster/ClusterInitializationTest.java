@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.InitializeCluster;
+import io.pinlog.api.v1.ScrubReport;
 import io.pinlog.client.Futures;
 import io.pinlog.core.placement.InitialPlacement;
 import io.pinlog.server.membership.ClusterIdFile;
@@ -153,6 +154,31 @@ final class ClusterInitializationTest {
     member.stop();
     Files.writeString(ClusterIdFile.getDefaultPath(member.dataDirectory), "0123456789abcdef");
     assertThatThrownBy(member::start).hasMessageContaining("found 0123456789abcdef");
+  }
+
+  @Test
+  void corruptClusterIdFileIsRewrittenByAScrubAndAtAStart() throws IOException {
+    cluster.startCluster(3);
+    TestNode member = cluster.nodes.getFirst();
+    Path file = ClusterIdFile.getDefaultPath(member.dataDirectory);
+    byte[] content = Files.readAllBytes(file);
+
+    Files.writeString(file, "0123456789abcdef\n");
+    ScrubReport report =
+        TestCluster.awaitCondition()
+            .until(
+                () -> Futures.await(member.createClient().pollNodeScrub(1)), ScrubReport::getDone);
+    assertThat(report.getRepairsList()).containsExactly(file + " is corrupt or missing");
+    assertThat(file).hasBinaryContent(content);
+
+    member.stop();
+    Files.writeString(file, "An unrelated file, which a mistyped option names");
+    assertThatThrownBy(member::start).hasMessageContaining("expected a cluster ID");
+    byte[] corruptContent = content.clone();
+    corruptContent[0] = (byte) 0xff;
+    Files.write(file, corruptContent);
+    member.start();
+    assertThat(file).hasBinaryContent(content);
   }
 
   @Test

@@ -56,6 +56,35 @@ final class DivergenceTest {
     }
   }
 
+  @Test
+  void thirdVoterDecidesAnEarlierDifference(@TempDir Path directory) throws IOException {
+    try (TestCluster cluster = new TestCluster(directory)) {
+      cluster.startCluster(3);
+      TestNode divergent = cluster.nodes.getFirst();
+      TestNode intact = cluster.nodes.get(1);
+      TestNode third = cluster.nodes.getLast();
+      restartWithOtherRevision(cluster, divergent);
+      cluster.waitUntilHealthy(3);
+      third.stop();
+      cluster.writeKeys();
+      awaitCondition().until(() -> hasProblem(divergent) && hasProblem(intact));
+
+      // No later write differs, and the restart discards the hashes.
+      divergent.stop();
+      cluster.startNodes();
+
+      awaitCondition().until(() -> countDivergences(divergent) > 0);
+      awaitCondition().until(() -> cluster.nodes.stream().noneMatch(DivergenceTest::hasProblem));
+      cluster.waitUntilHealthy(3);
+      cluster.assertKeysArePresent();
+      assertThat(countDivergences(intact) + countDivergences(third)).isZero();
+    }
+  }
+
+  private static boolean hasProblem(TestNode node) {
+    return node.node.getNodeStatus().getScrub().getUnrepairedProblemsCount() > 0;
+  }
+
   /** Every later metadata command of {@code node} stores another revision than on its peers. */
   private static void restartWithOtherRevision(TestCluster cluster, TestNode node)
       throws IOException {

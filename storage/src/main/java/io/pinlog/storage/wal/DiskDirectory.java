@@ -8,6 +8,7 @@ import static java.util.Objects.requireNonNull;
 import io.pinlog.api.DurableFiles;
 import io.pinlog.api.PrivateFiles;
 import io.pinlog.storage.DiskSpace;
+import io.pinlog.storage.PageCache;
 import java.io.IOException;
 import java.io.SyncFailedException;
 import java.nio.channels.FileChannel;
@@ -77,7 +78,12 @@ public final class DiskDirectory implements LogDirectory {
   @Override
   public LogFile openUncachedFile(String name) throws IOException {
     LogFile file = findDirectFile(name, CREATE, READ, WRITE);
-    return file == null ? openFile(name) : file;
+    if (file != null) {
+      return file;
+    }
+    // After a failed fsync, the cache can hold pages as clean that the disk has never stored.
+    PageCache.evictFile(path.resolve(name));
+    return openFile(name);
   }
 
   /**

@@ -18,6 +18,7 @@ import io.pinlog.raft.RaftNode;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -52,6 +53,9 @@ final class Group implements RaftEnvironment {
   long peerIndex;
 
   volatile long preferredSuccessorId;
+
+  /** The members whose state may have diverged. */
+  volatile Set<Long> disputedIds = Set.of();
 
   /** Ends the group's state transfers. */
   Runnable transferAborter = () -> {};
@@ -96,6 +100,17 @@ final class Group implements RaftEnvironment {
       peerIndex = leader.findLowestFollowerIndex(peerIndex);
     }
     return peerIndex;
+  }
+
+  /** Returns whether this replica leads, and has a caught-up voter to prefer to {@code nodeId}. */
+  boolean isExcludedByDispute(long nodeId) {
+    Set<Long> nodeIds = disputedIds;
+    Leader leader = node.getLeader();
+    return leader != null
+        && !nodeIds.isEmpty()
+        && nodeIds.contains(nodeId)
+        && log.getConfiguration().voters().stream()
+            .anyMatch(id -> !nodeIds.contains(id) && leader.isCaughtUp(id));
   }
 
   boolean isClosed() {
@@ -264,6 +279,9 @@ final class Group implements RaftEnvironment {
   public @Nullable String findTransferReason() {
     if (host.leadershipAvoided) {
       return "this node is not eligible to lead";
+    }
+    if (!disputedIds.isEmpty() && disputedIds.contains(host.nodeId)) {
+      return "this replica's state may have diverged";
     }
     if (importing) {
       return "this replica is importing a state";

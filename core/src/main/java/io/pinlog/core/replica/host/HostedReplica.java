@@ -13,6 +13,7 @@ import io.pinlog.raft.RaftLog;
 import io.pinlog.raft.RaftNode;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -73,6 +74,11 @@ final class HostedReplica<R> implements Replica<R> {
   @Override
   public void setPreferredSuccessor(long nodeId) {
     group.preferredSuccessorId = nodeId;
+  }
+
+  @Override
+  public void setDisputedMembers(Set<Long> nodeIds) {
+    group.disputedIds = Set.copyOf(nodeIds);
   }
 
   @Override
@@ -227,7 +233,9 @@ final class HostedReplica<R> implements Replica<R> {
         node.getAwaitedVoters(),
         leader == null
             ? List.of()
-            : log.getConfiguration().getMembers().stream().filter(leader::isCaughtUp).toList(),
+            : log.getConfiguration().getMembers().stream()
+                .filter(id -> leader.isCaughtUp(id) && !group.isExcludedByDispute(id))
+                .toList(),
         leader == null
             ? List.of()
             : log.getConfiguration().getMembers().stream().filter(leader::isLagging).toList());

@@ -125,6 +125,7 @@ final class StateTransfers {
         && !senders.containsKey(peerId)
         && (peerId != refusingPeerId || host.timeMs >= retryMs)
         && group.splitter.isExportAllowed()
+        && !group.isExcludedByDispute(host.nodeId)
         && host.exportCount < host.options.maxStateTransfers()) {
       host.exportCount++;
       senders.put(peerId, new StateSender(group, peerId, ++lastTransferId));
