@@ -2,6 +2,7 @@ package io.pinlog.backup;
 
 import static io.pinlog.client.Futures.await;
 
+import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Imports;
@@ -11,6 +12,7 @@ import io.pinlog.api.Slots;
 import io.pinlog.api.v1.BackupFile;
 import io.pinlog.api.v1.BackupManifest;
 import io.pinlog.api.v1.BackupResponse;
+import io.pinlog.api.v1.ConsumerGroupStatus;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
@@ -26,6 +28,7 @@ import io.pinlog.api.v1.RestoreCommand;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StoredCatalog;
 import io.pinlog.client.ClusterClient;
+import io.pinlog.client.ConsumerGroupClient;
 import io.pinlog.client.Futures;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.ReleaseClient;
@@ -57,6 +60,8 @@ public final class BackupRestorer {
    * 2500.
    */
   private static final long LOG_INDEXES_PER_MILLISECOND = 512;
+
+  private static final int MAX_BATCH_ENTRY_COUNT = 16;
 
   private final PinlogClient client;
   private final ClusterReader reader;
@@ -124,6 +129,15 @@ public final class BackupRestorer {
   void activatePartitions(List<PartitionBackup> partitions, Consumer<String> progress) {
     TokenRevocations.spreadRevocations(client);
     progress.accept("Activating partitions");
+    if (isAtFifthLevel()) {
+      // Once the partition of slot 0 is active, the nodes activate the others without this command.
+      Map<Boolean, List<PartitionBackup>> byIsFirst =
+          partitions.stream()
+              .collect(
+                  Collectors.partitioningBy(partition -> partition.getSlots().getStart() == 0));
+      Parallel.runAll(byIsFirst.getOrDefault(false, List.of()), this::preparePartition);
+      Parallel.runAll(byIsFirst.getOrDefault(true, List.of()), this::activatePartition);
+    }
     Parallel.runAll(partitions, this::activatePartition);
     restoreCallerToken(progress);
   }
@@ -188,26 +202,48 @@ public final class BackupRestorer {
     }
   }
 
-  /** Returns whether it completed a restore of this backup that lacked only its caller's token. */
+  /** Returns whether it completed a restore of this backup that had activated a partition. */
   private boolean resumeAfterActivation(Consumer<String> progress) {
-    if (!hasTokenEntries()) {
+    List<GroupInfo> partitions = await(new ClusterClient(client).listPartitions());
+    List<BackupResponse> catalogs = reader.readCatalogs(partitions);
+    List<GroupInfo> inactive = new ArrayList<>();
+    for (int index = 0; index < partitions.size(); index++) {
+      StoredCatalog catalog = catalogs.get(index).getCatalog();
+      if (!catalog.getBackupId().equals(manifest.getBackupId())) {
+        return false;
+      } else if (catalog.getRestoring()) {
+        inactive.add(partitions.get(index));
+      }
+    }
+    if (inactive.isEmpty()) {
+      return restoreCallerToken(progress);
+    } else if (inactive.size() == partitions.size()) {
       return false;
     }
-    boolean activated =
-        reader.readCatalogs(await(new ClusterClient(client).listPartitions())).stream()
-            .map(BackupResponse::getCatalog)
-            .allMatch(
-                catalog ->
-                    !catalog.getRestoring()
-                        && catalog.getBackupId().equals(manifest.getBackupId()));
-    return activated && restoreCallerToken(progress);
+    activatePartitions(
+        inactive.stream().map(partition -> selectBackup(partition, partitions.size())).toList(),
+        progress);
+    return true;
+  }
+
+  private boolean isAtFifthLevel() {
+    return FeatureLevels.getActiveLevel(await(client.getClusterMap())) >= FeatureLevels.FIFTH_LEVEL;
+  }
+
+  private void preparePartition(PartitionBackup partition) throws IOException {
+    executeCommand(
+        partition, RestoreCommand.newBuilder().setPrepare(createActivation(partition)).build());
   }
 
   private void activatePartition(PartitionBackup partition) throws IOException {
+    executeCommand(
+        partition, RestoreCommand.newBuilder().setActivate(createActivation(partition)).build());
+  }
+
+  private BackupResponse.Builder createActivation(PartitionBackup partition) throws IOException {
     BackupResponse.Builder activation = readActivation(partition).toBuilder();
-    activation.setLogIndexOffset(
+    return activation.setLogIndexOffset(
         chooseLogIndexOffset(activation.getLogIndex(), System.currentTimeMillis()));
-    executeCommand(partition, RestoreCommand.newBuilder().setActivate(activation).build());
   }
 
   /**
@@ -260,8 +296,21 @@ public final class BackupRestorer {
                                   ? "a standby"
                                   : "an unfinished restore of backup " + id)
                       .orElse("releases, deployments or stream types")));
+    } else if (catalogs.isEmpty()) {
+      checkNoGroups();
     }
     return backups;
+  }
+
+  /** A consumer group needs no catalog entry, and the adoption would replace it. */
+  void checkNoGroups() {
+    List<ConsumerGroupStatus> groups = new ConsumerGroupClient(client).listGroups();
+    if (!groups.isEmpty()) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Expected an empty cluster, found the consumer group %s; stop its consumers and delete it, or use a new cluster"
+              .formatted(groups.getFirst().getGroup().getName()));
+    }
   }
 
   /** A partition can take its slots from a larger one. Two partitions' log indexes cannot merge. */
@@ -317,13 +366,13 @@ public final class BackupRestorer {
     TokenRevocations.listCaller(client);
   }
 
-  /** A standby that shares its key file with the primary must refuse the same tokens. */
-  void restoreRevocations() {
-    Parallel.runAll(
-        listMissingTokenEntries().stream()
-            .filter(entry -> entry.getKey().contains(Protocol.REVOCATION_KEY_INFIX))
-            .toList(),
-        entry -> writeMetadataEntry(entry, /* requiresStandby= */ false));
+  /** Writes those of {@code entries} that the cluster lacks, in order. */
+  void writeMissingEntries(List<MetadataEntry> entries) {
+    Set<String> restoredKeys = readMetadataKeys();
+    Lists.partition(
+            entries.stream().filter(entry -> !restoredKeys.contains(entry.getKey())).toList(),
+            MAX_BATCH_ENTRY_COUNT)
+        .forEach(batch -> writeMetadata(batch, /* requiresStandby= */ false));
   }
 
   private boolean hasTokenEntries() {
@@ -383,7 +432,8 @@ public final class BackupRestorer {
             .setKey(Protocol.RESTORE_ORIGIN_KEY_PREFIX + manifest.getClusterId())
             .setValue(manifest.getBackupIdBytes())
             .build());
-    if (hasTokenEntries()) {
+    // The entry also lets a repeated command succeed after the nodes have activated the partitions.
+    if (hasTokenEntries() || isAtFifthLevel()) {
       entries.add(
           MetadataEntry.newBuilder()
               .setKey(Protocol.PENDING_TOKEN_RESTORE_KEY)

@@ -70,6 +70,9 @@ public final class StandbyCluster {
         () -> {
           List<GroupInfo> partitions = await(cluster.listPartitions());
           checkEmpty(partitions, url);
+          if (!Parallel.mapAll(partitions, reader::isRestoring).contains(true)) {
+            restorer.checkNoGroups();
+          }
           RestoreCommand follow = RestoreCommand.newBuilder().setFollow(url).build();
           for (GroupInfo partition : partitions) {
             restorer.executeCommand(
@@ -93,7 +96,9 @@ public final class StandbyCluster {
             report.getProblem().isEmpty()
                 && (report.getLoadedBytes() > 0 || report.getCutTimeMs() > 0));
     // The nodes copy the later ones.
-    repeatOnConcurrentChange(restorer::restoreRevocations, /* repeatsConflict= */ true);
+    List<MetadataEntry> tokenEntries = new StandbyTokens(location).listEntries(cut);
+    repeatOnConcurrentChange(
+        () -> restorer.writeMissingEntries(tokenEntries), /* repeatsConflict= */ true);
   }
 
   /**
@@ -107,6 +112,7 @@ public final class StandbyCluster {
     }
     StandbyLocation location = StandbyLocation.openLocation(role.getValue().toStringUtf8());
     String clusterId = await(cluster.getClusterMap()).getClusterId();
+    location.checkFileOwner();
     Optional<PrimaryFence> fence = location.findFence();
     fence.ifPresent(found -> location.checkFenceOwner(found, clusterId));
     Optional<Promotion> chosen = location.findPromotion();

@@ -10,6 +10,9 @@ import io.pinlog.api.v1.BackupManifest;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RestoreCommand;
+import io.pinlog.backup.BackupLocation;
+import io.pinlog.backup.BackupRestorer;
+import io.pinlog.client.PinlogClient;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.storage.wal.ChecksummedFile;
 import io.pinlog.storage.wal.DiskDirectory;
@@ -91,11 +94,26 @@ class BackupFailureTest extends BackupTestBase {
         runBackupCommand(target, "restore", "--number", "2"),
         "an unfinished restore of backup " + backupId);
 
+    interruptBetweenActivations();
+    assertThat(readHistories(target)).as("the nodes complete the activation").isEqualTo(histories);
     runBackupCommand(target, "restore", "--number", "1").requireSuccess();
     assertThat(readHistories(target)).isEqualTo(histories);
     assertThat(new AccountClient(target.getClient()).getBalance("account/a")).isEqualTo(1);
     assertFailure(
         runBackupCommand(target, "restore", "--number", "1"), "Expected an empty cluster");
+  }
+
+  private void interruptBetweenActivations() throws IOException {
+    PinlogClient client =
+        interceptOnce(
+            target,
+            request -> request.getRestoreCommand().hasActivate() && request.getSlot() > 0,
+            () -> {
+              throw new IOException("Interrupted");
+            });
+    BackupLocation location = new BackupLocation(getBackupDirectory());
+    BackupRestorer restorer = new BackupRestorer(client, location, location.readManifest(1));
+    assertThatThrownBy(() -> restorer.restoreBackup(_ -> {})).hasMessageContaining("Interrupted");
   }
 
   private Path findLargestPiece() throws IOException {
