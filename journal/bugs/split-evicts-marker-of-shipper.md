@@ -6,8 +6,8 @@ Found by a model tester of operations, by reading.
 
 **Cause.** A failed round discarded the uploads of the halves. Each retry started from the parent and added a marker, and a partition keeps 64.
 
-**Fix.** The halves replace their parent before they add a marker.
+**Fix.** The halves replace their parent before they add a marker. The markers of 64 other backups had the same effect on a stopped shipper, so from feature level 5 a full table evicts the oldest marker of the kind, continuous or not, that has more.
 
-**Cost and limits.** None. The markers of 64 other backups still evict that of a stopped shipper.
+**Cost and limits.** Each kind is sure of 32 markers. Below level 5, other backups can still evict a shipper's.
 
-**Test.** `LayerWriterTest.retriesAfterASplitKeepTheMarkerOfTheLatestCut`
+**Test.** `LayerWriterTest.retriesAfterASplitKeepTheMarkerOfTheLatestCut`, `PartitionBackupsTest.markersOfOneKindOfBackupDoNotEvictTheOtherKind`

@@ -165,6 +165,7 @@ final class PartitionUpload {
     BackupMarker.Builder requested =
         BackupMarker.newBuilder()
             .setId(NodeRequests.createId())
+            .setIsContinuous(context.isContinuous())
             .setParentId(progress.getChain().getMarker().getId())
             .setParentWitness(progress.getChain().getWitness());
     BackupMarker marker =

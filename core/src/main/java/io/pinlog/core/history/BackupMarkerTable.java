@@ -5,6 +5,7 @@ import io.pinlog.api.v1.BackupMarker;
 import io.pinlog.api.v1.BackupMarkers;
 import io.pinlog.api.v1.HistoryWitness;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
@@ -39,8 +40,10 @@ public final class BackupMarkerTable {
             .orElse(BackupMarker.getDefaultInstance());
     List<BackupMarker> markers = new ArrayList<>(listMarkers(transaction));
     markers.removeIf(stored -> stored.getId() == parent.getParentId());
-    appendEntry(
-        markers, marker.toBuilder().setParentId(parent.getId()).clearParentWitness().build());
+    markers.add(marker.toBuilder().setParentId(parent.getId()).clearParentWitness().build());
+    if (markers.size() > MAX_ENTRY_COUNT) {
+      evictMarker(markers);
+    }
     saveTable(
         transaction, readTable(transaction).toBuilder().clearMarkers().addAllMarkers(markers));
     return markers.getLast();
@@ -59,16 +62,20 @@ public final class BackupMarkerTable {
     BackupMarkers table = readTable(transaction);
     List<HistoryWitness> witnesses = new ArrayList<>(table.getWitnessesList());
     witnesses.removeIf(stored -> stored.getProcessId() == witness.getProcessId());
-    appendEntry(witnesses, witness);
+    witnesses.add(witness);
+    if (witnesses.size() > MAX_ENTRY_COUNT) {
+      witnesses.removeFirst();
+    }
     saveTable(transaction, table.toBuilder().clearWitnesses().addAllWitnesses(witnesses));
   }
 
-  /** A backup that needs an evicted entry copies the partition in full. */
-  private static <T> void appendEntry(List<T> entries, T entry) {
-    entries.add(entry);
-    if (entries.size() > MAX_ENTRY_COUNT) {
-      entries.removeFirst();
-    }
+  /**
+   * Removes the oldest marker of the kind that has more. Without its marker, a backup copies the
+   * partition in full, and a shipper refuses its location.
+   */
+  private static void evictMarker(List<BackupMarker> markers) {
+    List<Boolean> kinds = markers.stream().map(BackupMarker::getIsContinuous).toList();
+    markers.remove(kinds.indexOf(Collections.frequency(kinds, true) > markers.size() / 2));
   }
 
   private static BackupMarkers readTable(HistoryReader reader) {

@@ -117,6 +117,9 @@ public final class PartitionBackups {
                 .setId(requested.getId())
                 .setParentId(requested.getParentId())
                 .setParentWitness(requested.getParentWitness())
+                .setIsContinuous(
+                    requested.getIsContinuous()
+                        && context.featureLevel >= FeatureLevels.FIFTH_LEVEL)
                 .setAppliedIndex(context.logIndex - context.getCatalog().toLogIndex(0))
                 .setLogIndex(context.logIndex)
                 .build());

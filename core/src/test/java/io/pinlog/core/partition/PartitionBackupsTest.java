@@ -33,7 +33,10 @@ import io.pinlog.core.history.Table;
 import io.pinlog.core.history.keyvalue.InMemoryHistoryStore;
 import io.pinlog.core.replica.CorruptDataException;
 import java.util.Arrays;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class PartitionBackupsTest extends PartitionFixture {
   private static final String BACKUP_ID = "backup";
@@ -57,6 +60,35 @@ class PartitionBackupsTest extends PartitionFixture {
 
     assertThat(addMarker(4, 1).getParentId()).isZero();
     assertThat(addMarker(5, 2).getParentId()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, true, true", "5, false, true", "4, true, false"})
+  void markersOfOneKindOfBackupDoNotEvictTheOtherKind(
+      int level, boolean isContinuous, boolean isKept) {
+    PartitionFixture partition = new PartitionFixture() {};
+    partition.featureLevel = level;
+    Function<BackupMarker.Builder, BackupMarker> addMarker =
+        marker ->
+            partition
+                .applyEntry(
+                    Request.newBuilder()
+                        .setBackupRequest(BackupRequest.newBuilder().setMark(marker))
+                        .build())
+                .getFirst()
+                .getBackupReply()
+                .getMarker();
+    BackupMarker first =
+        addMarker.apply(BackupMarker.newBuilder().setId(1).setIsContinuous(isContinuous));
+    for (long id = 2; id < 100; id++) {
+      var _ = addMarker.apply(BackupMarker.newBuilder().setId(id).setIsContinuous(!isContinuous));
+    }
+
+    assertThat(addMarker.apply(BackupMarker.newBuilder().setId(100).setParentId(1)).getParentId())
+        .isEqualTo(isKept ? 1 : 0);
+    assertThat(addMarker.apply(BackupMarker.newBuilder().setId(101).setParentId(2)).getParentId())
+        .isZero();
+    assertThat(first.getIsContinuous()).isEqualTo(isContinuous && isKept);
   }
 
   @Test
