@@ -1,6 +1,7 @@
 package io.pinlog.worker.deploy.plan;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
@@ -66,6 +67,17 @@ class ClosedResultModelTest {
   @Test
   void rollbackRestoresTheResultOfADivergedStreamThatItsTargetReproduced() {
     runSeed(RESTORED_CHAIN_SEED, FeatureLevels.FIFTH_LEVEL, /* changesFields= */ true);
+  }
+
+  /** A takeover below feature level 5 does not store the withdrawn releases of its time. */
+  @Test
+  void knownIssueRollbackToAFourthLevelTakeoverKeepsTheCurrentResult() {
+    assertThatThrownBy(
+            () ->
+                runSeed(RESTORED_CHAIN_SEED, FeatureLevels.FOURTH_LEVEL, /* changesFields= */ true))
+        .hasMessageFindingMatch("rollback --to \\d+]$")
+        .cause()
+        .hasMessageContaining("could not find the following");
   }
 
   private static void runSeed(int seed, int featureLevel, boolean changesFields) {
