@@ -260,7 +260,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
             () -> getClockMs() + readClusterTime().getMonotonicOffsetMs(),
             threads.getControlExecutor());
     closer.register(threads::stopControlThreads);
-    startTasks(replicas, maps, committer, log.isCorruptionDetected());
+    startTasks(replicas, maps, committer);
   }
 
   static NodeRuntime open(ClusterNodeConfig config) throws IOException {
@@ -471,8 +471,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     return controlPlane.handleControlRequest(request);
   }
 
-  private void startTasks(
-      ReplicaManager replicas, MapService maps, MapCommitter committer, boolean isLogCorrupt) {
+  private void startTasks(ReplicaManager replicas, MapService maps, MapCommitter committer) {
     membership.setChangeListener(() -> threads.runOnLoop(this::onMembershipChange));
     threads.repeatOnLoop(
         TICK_INTERVAL,
@@ -481,7 +480,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     disk.startTasks();
     threads.repeatOnLoop(
         LogRetention.INTERVAL, LogRetention.INTERVAL, logRetention::updateRetention);
-    replicas.openRecoveredReplicas(isLogCorrupt);
+    replicas.openRecoveredReplicas();
     // The peers have backed off, and a follower or learner sends nothing until its leader does.
     membership.getHostedGroups().stream()
         .flatMap(group -> ClusterMaps.listHostIds(group).stream())
@@ -595,7 +594,8 @@ final class NodeRuntime implements ClusterNode, PeerListener {
           syncTimer.wrapDirectory(logDirectory),
           LogOptions.createForRetention(retentionBytes, repairable),
           threads.getLogExecutor(),
-          random);
+          random,
+          () -> ReplicaManager.recordLostEntries(membership, /* intactIds= */ Set.of()));
     } catch (CorruptDataException e) {
       throw new IOException(
           e.getMessage() + ". No other replica exists, so restore the data directory from a backup",

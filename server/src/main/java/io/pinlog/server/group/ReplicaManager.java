@@ -79,16 +79,21 @@ public final class ReplicaManager implements AutoCloseable, SplitHandler {
     this.stagedStates = stagedStates;
   }
 
-  /** Also opens the replicas that are only in the log: a map alone never authorizes a deletion. */
-  public synchronized void openRecoveredReplicas(boolean isLogCorrupt) {
-    Set<Integer> recoveredIds = threads.callOnLoop(this::attachToHost);
-    // Opening a replica creates its log again, so the next start would not see the loss.
+  /** Durably marks as damaged each group that had a state, except those in {@code intactIds}. */
+  public static void recordLostEntries(Membership membership, Set<Integer> intactIds) {
     Set<Integer> damagedIds = new HashSet<>(membership.getDamagedGroupIds());
-    Sets.union(membership.getStartedGroupIds(), membership.getHeldGroupIds()).stream()
-        .filter(groupId -> isLogCorrupt || !recoveredIds.contains(groupId))
-        .forEach(damagedIds::add);
+    damagedIds.addAll(
+        Sets.difference(
+            Sets.union(membership.getStartedGroupIds(), membership.getHeldGroupIds()), intactIds));
     damagedIds.retainAll(membership.getHostedGroups().stream().map(GroupInfo::getGroupId).toList());
     membership.setDamagedGroups(damagedIds);
+  }
+
+  /** Also opens the replicas that are only in the log: a map alone never authorizes a deletion. */
+  public synchronized void openRecoveredReplicas() {
+    Set<Integer> recoveredIds = threads.callOnLoop(this::attachToHost);
+    // Opening a replica creates its log again, so the next start would not see the loss.
+    recordLostEntries(membership, recoveredIds);
     for (int groupId : recoveredIds) {
       ClusterMap map = membership.getMap();
       Optional<GroupInfo> group = ClusterMaps.findGroup(map, groupId);

@@ -348,6 +348,27 @@ final class ClusterMembershipTest {
   }
 
   @Test
+  void startThatEndsAfterTheRepairOfTheLogHasRecordedTheDamage() throws IOException {
+    cluster.startCluster(3);
+    TestNode damaged = cluster.nodes.getFirst();
+    ChecksummedFile nodeFile =
+        new ChecksummedFile(DiskDirectory.open(damaged.dataDirectory), "node", 1);
+    awaitCondition()
+        .until(() -> NodeFile.parseFrom(nodeFile.loadContent()).getHeldGroupIdsCount() == 3);
+    cluster.nodes.forEach(TestNode::stop);
+    Path segment = damaged.dataDirectory.resolve("wal/0000000000000001.wal");
+    byte[] content = Files.readAllBytes(segment);
+    content[500] ^= 1;
+    Files.write(segment, content);
+    // The node lists this directory after it has opened the log, and before it opens a replica.
+    Files.createFile(damaged.dataDirectory.resolve("staging"));
+
+    assertThatThrownBy(damaged::start).hasMessageContaining("staging");
+
+    assertThat(NodeFile.parseFrom(nodeFile.loadContent()).getDamagedGroupIdsCount()).isEqualTo(3);
+  }
+
+  @Test
   void declaredNodeIsRemovedWithoutAnotherRequest() throws IOException {
     cluster.startCluster(3);
     long lostId = cluster.nodes.getLast().node.getNodeId();

@@ -68,6 +68,22 @@ public final class SegmentedLog implements WriteAheadLog, Closeable {
   public static SegmentedLog open(
       LogDirectory directory, LogOptions options, Executor executor, RandomGenerator random)
       throws IOException {
+    return open(directory, options, executor, random, () -> {});
+  }
+
+  /**
+   * Like {@link #open(LogDirectory, LogOptions, Executor, RandomGenerator)}.
+   *
+   * @param repairListener runs before a repair changes a file, after which no start can detect the
+   *     corruption
+   */
+  public static SegmentedLog open(
+      LogDirectory directory,
+      LogOptions options,
+      Executor executor,
+      RandomGenerator random,
+      Runnable repairListener)
+      throws IOException {
     LogRecovery recovery = LogRecovery.readLog(directory);
     try {
       if (recovery.getCorruption() != null) {
@@ -77,6 +93,7 @@ public final class SegmentedLog implements WriteAheadLog, Closeable {
           throw new CorruptDataException(message);
         }
         LOG.warn("{}. Later records are discarded, and restored from peers", message);
+        repairListener.run();
       }
       SegmentPool pool = new SegmentPool(directory, options);
       for (String name : recovery.getRejectedNames().reversed()) {
