@@ -92,13 +92,13 @@ class OperationRulesTest {
       CONDITIONAL REFUSED REFUSED REFUSED REFUSED store_command.search write
       EDIT        SERVED  REFUSED REFUSED REFUSED store_command.consumer_group create delete
       CONDITIONAL SERVED  REFUSED REFUSED REFUSED store_command.consumer_group acquire acknowledge extend release
-      CONDITIONAL REFUSED REFUSED REFUSED REFUSED import_command append_feed load_slice
+      CONDITIONAL REFUSED REFUSED REFUSED REFUSED import_command append_feed load_slice restart_stream
       CONDITIONAL SERVED  REFUSED REFUSED REFUSED import_command acquire open_slice arm abort settle rollback retract
       MONOTONIC   SERVED  REFUSED REFUSED REFUSED import_command complete abandon_generation report_probe delete_fingerprints
       READ        SERVED  REFUSED REFUSED REFUSED import_command check_rollback
       REQUEST_ID  SERVED  REFUSED REFUSED REFUSED - metadata_command
       MONOTONIC   SERVED  REFUSED SERVED  SERVED  - revoke_token
-      CONDITIONAL SERVED  REFUSED SERVED  SERVED  restore_command begin activate follow promote
+      CONDITIONAL SERVED  REFUSED SERVED  SERVED  restore_command begin prepare activate follow promote
       CONDITIONAL REFUSED REFUSED SERVED  SERVED  restore_command load
       REQUEST_ID  SERVED  REFUSED SERVED  REFUSED restore_command write_metadata
       READ        SERVED  REFUSED REFUSED SERVED  store_query read_stream list_streams get_partition_state
@@ -106,7 +106,7 @@ class OperationRulesTest {
       READ        SERVED  REFUSED REFUSED REFUSED store_query list_unused_snapshots read_histories find_requests get_delivery
       READ        SERVED  REFUSED REFUSED REFUSED store_query list_deliveries list_tasks find_reply read_effect_queue
       READ        SERVED  REFUSED REFUSED REFUSED store_query.rows read_rows list_projections list_archived_streams
-      READ        SERVED  REFUSED REFUSED REFUSED store_query.retention get_state inspect_stream list_closed_streams
+      READ        SERVED  REFUSED REFUSED REFUSED store_query.retention get_state inspect_stream list_closed_streams list_last_archived
       READ        SERVED  REFUSED REFUSED REFUSED store_query.search search list_indexes get_work
       READ        SERVED  REFUSED REFUSED REFUSED store_query.consumer_group list probe_wait_ms
       READ        SERVED  REFUSED REFUSED REFUSED store_query.schedule get list
