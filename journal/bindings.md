@@ -57,6 +57,7 @@ Its handler has a new fingerprint, so the history of whole fingerprints cannot p
 | A history of each method and resource | Chosen. A branch that has not touched the fixed method has exactly its replaced code |
 
 The compiler numbers lambdas within a class, so a lambda in another method renames them. They are therefore hashed under their enclosing method's name, and anonymous classes are left out. A converter is mostly one method, and has no such history.
+A change that comes with a new projection version is not recorded: recording it refused the ordinary repair of that version in `BlockedRebuildTest`.
 The history costs up to 64 more successions, about 1.3 kB, for each handler and projector.
 
 The rest has no fix. Let a fix replace method `m0` by `m1`, and let the next JAR have `m2`. One author wrote `m2` from `m0`, and lacks the fix. Another wrote the same `m2` from `m1`, because the fix is no longer needed or is made elsewhere. The cluster gets the same JARs and commands in both cases, so it either admits the first or refuses the second. The second is every ordinary change of a method that has changed before.

@@ -245,7 +245,11 @@ final class CodeHistories {
             getClasses(release, key),
             isKnown || other.isConcurrent());
       }
-      if (!isKnown && !other.isConcurrent()) {
+      // A new projection version is no fix of the previous one, to whose methods it may return.
+      if (!isKnown
+          && !other.isConcurrent()
+          && code.findProjectionVersion(other.release(), key)
+              .equals(code.findProjectionVersion(release, key))) {
         recordMembers(other.release(), release, key);
       }
     }

@@ -120,6 +120,13 @@ final class ReleaseCode {
         .orElse(Map.of());
   }
 
+  /** Is empty unless {@code key} is a projector's. */
+  Optional<Integer> findProjectionVersion(ByteString release, BindingKey key) {
+    return SchemaCheck.findProjector(getManifest(release), key.getName())
+        .filter(_ -> key.getKind() == BindingKind.BINDING_PROJECTOR)
+        .map(projector -> projector.getProjection().getVersion());
+  }
+
   /** Is empty for a converter, whose own fingerprint covers the library code that it calls. */
   ByteString getLibraryFingerprint(ByteString release, BindingKey key) {
     return isConverter(key) ? ByteString.EMPTY : getManifest(release).getLibraryFingerprint();
