@@ -47,12 +47,16 @@ Equal states are more than is needed. The transfer simulation's releases store t
 
 A later release passes if the restored one does, because its takeover compared the two. The restored release's JAR is kept for that, also after its retirement, until the withdrawn release is retired. So are the JARs that served the other versions at the rollback: with the serving ones as the source of a migration, [a later takeover changed the outcome](bugs/stored-state-check-depends-on-later-rollouts.md).
 
+Only a rollback starts a check. Deriving that from the withdrawn releases [revived ended ones](bugs/ended-stored-state-check-returns.md).
+
 The check replays the history before the record, and a step waited 13 s for that after a plain rollback.
 
 | Option | Outcome |
 |---|---|
 | Check before the rollback's handoff | The faulty release would write for that long |
 | Check in the background, and keep the outcome in memory | Lost at a failover, and too late for a rollback right after the migration |
-| Check when the migration runs, and store the outcome in its record | Chosen. The previous release has a recent snapshot of the source then. It refuses nothing |
+| Check when the migration runs, and store the outcome in its record | Built first. It [ran the code that a hotfix had replaced](bugs/migration-runs-replaced-release.md): a wait of 41 s, or a restart of the worker |
+| The same with a timeout | Not built. A call that cannot be interrupted still restarts the worker |
+| Store a snapshot of the source in the migration's record | Chosen. Replaced code runs only after a rollback has restored it. The snapshot exists only if the restored source release served or shadowed at the migration |
 
 A reset has no such record yet: the previous release would have to replay the whole history, as the reset does.

@@ -10,6 +10,6 @@ Found by a model tester of unconfirmed leads.
 
 **Cost.** One more migration call for each stream until finalization.
 
-**What failed, and what remains.** Reverting the takeover, as after a step, was rejected: the job's other streams would then migrate with the code that the operator replaced. A shadow without a working migration has nothing to compare.
+**What failed, and what remains.** Reverting the takeover, as after a step, was rejected: the job's other streams would then migrate with the code that the operator replaced. A shadow without a working migration compared nothing, which [was a bug](shadow-reads-uncompared-migration.md).
 
 **Test.** `ShadowTest.migrationCommitsOnlyIfTheShadowComputesTheSameState`.

@@ -8,6 +8,6 @@ Found by a model tester of replay and rollbacks.
 
 **Fix.** From feature level 5, a rollback records the releases that have written since its target. Another release reads their stored states only if it, or the restored release, computes the same reset or migration. Otherwise the stream has diverged. [The options](../result-invariants.md#stored-states).
 
-**Cost.** Until the withdrawn release is retired, each load of a stream with a stored state reads that record. If the withdrawn release wrote it, and it is not a migration that the restored release checked at that time, the load also replays the history before it, until the stream's next step. A stream also parks if the restored release has no such migration, or if the reset reapplied signals that arrived while it ran.
+**Cost.** Until the withdrawn release is retired, each load of a stream with a stored state reads that record. If the withdrawn release wrote it, and it is not a migration with a snapshot of its source, the load also replays the history before it, until the stream's next step. A stream also parks if the restored release has no such migration.
 
 **Test.** `RolloutResultTest.restoredReleaseDoesNotReadAStateInAnotherUnit`, `restoredReleaseContinuesFromAStateThatItComputesToo`

@@ -10,7 +10,7 @@ Found by a model tester of rollouts, before the release of [that check](rollback
 
 **Cause.** The check took the source of a migration from the serving release (1). A retirement was verified with a writer's entry, and then hid it (2). The check ran only when the state was used (3).
 
-**Fix.** A rollback records the source releases. An entry applies until the releases that could replay in its place are retired too. A migration runs the check on the previous release, and stores a passed one in its record ([the options](../result-invariants.md#stored-states)).
+**Fix.** A rollback records the source releases. An entry applies until the releases that could replay in its place are retired too. A migration runs the check on the previous release, and stores a passed one in its record ([the options](../result-invariants.md#stored-states)). That part was [replaced](migration-runs-replaced-release.md).
 
 **Cost.** More JARs are kept until the retirement. While a version has a previous release, each migration to it runs twice, and loads the source on its previous release. After a reset, or a rollback to an earlier release, a step still waits for the replay.
 

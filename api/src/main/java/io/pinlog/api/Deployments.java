@@ -209,12 +209,12 @@ public final class Deployments {
         || type.getWithdrawnVersionsList().contains(logicVersion);
   }
 
-  /** Returns the writers whose stored states need a check, until their readers are retired. */
+  /** Returns the writers whose stored states still need a check. */
   public static List<WithdrawnWriter> listWithdrawnWriters(VersionAssignment assignment) {
     return assignment.getWithdrawnWritersCount() == 0
         ? List.of()
         : assignment.getWithdrawnWritersList().stream()
-            .filter(writer -> containsReader(assignment.getWithdrawnReleasesList(), writer))
+            .filter(writer -> !writer.getRestoredRelease().isEmpty())
             .toList();
   }
 

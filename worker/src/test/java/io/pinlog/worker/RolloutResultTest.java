@@ -13,6 +13,7 @@ import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.JobRequest;
 import io.pinlog.api.v1.LoadStreamRequest;
 import io.pinlog.api.v1.MigrationJob;
+import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutPhase;
@@ -25,6 +26,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -70,6 +72,9 @@ class RolloutResultTest {
       "if (event != null) throw new IllegalStateException(new InterruptedException());";
 
   private static final String OTHER_CODE = "context.getTime();";
+
+  private static final String FAULTY_MIGRATION =
+      "@Migration(from = 1) static State migrateState(State old) { throw new IllegalStateException(); }";
 
   private static final Map<String, ByteString> RELEASES = new ConcurrentHashMap<>();
 
@@ -220,6 +225,143 @@ class RolloutResultTest {
 
     assertThat(hasReadSource).isFalse();
     assertThat(worker.getBalance(STREAM)).isEqualTo(101);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void checkEndsWhenTheWithdrawnReleaseServesAloneAgain(boolean skipsShadow) {
+    ByteString hotfix = compileRelease(1, 10, PLAIN, "");
+    startStream(Operation.RESET);
+    assertCompleted(rollouts.deployRelease(hotfix));
+    assertCompleted(rollouts.finalizeTakeover());
+    assertCompleted(rollouts.rollBack(0));
+    assertCompleted(
+        rollouts.deployRelease(
+            DeployOptions.newBuilder().setRelease(hotfix).setSkipShadow(skipsShadow)));
+    assertCompleted(rollouts.finalizeTakeover());
+    storeState(Operation.RESET);
+    AtomicBoolean hasScanned = detectHistoryScan();
+
+    // The second takeover lists the hotfix among the withdrawn releases, as a former shadow.
+    assertCompleted(rollouts.deployRelease(compileRelease(1, 10, PLAIN, OTHER_CODE)));
+    assertCompleted(rollouts.deployRelease(compileRelease(1, 10, PLAIN, OTHER_CODE + OTHER_CODE)));
+    worker.sendDeposit(STREAM, 1);
+
+    assertThat(hasScanned).isFalse();
+    assertThat(worker.getBalance(STREAM)).isEqualTo(101);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", FAULTY_MIGRATION})
+  void migrationThatTheShadowCannotRepeatWaitsForFinalization(String migration) {
+    rollouts.deployRelease(compileRelease(1, PLAIN));
+    worker.sendDeposit(STREAM, 100);
+    assertCompleted(rollouts.deployRelease(compileSecondVersion(migration)));
+    assertCompleted(rollouts.deployRelease(compileRelease(2, 10, PLAIN, "")));
+
+    assertThatThrownBy(() -> storeState(Operation.MIGRATION))
+        .hasMessageContaining("pinlog finalize");
+    assertThat(partition.readRecords(STREAM)).hasSize(1);
+
+    assertCompleted(rollouts.finalizeTakeover());
+    storeState(Operation.MIGRATION);
+    assertCompleted(rollouts.rollBack(0));
+    assertFailure(worker.startDeposit(STREAM, "r", 1), ErrorCode.STREAM_PARKED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void migrationRunsNoCodeThatAFinalizedTakeoverHasReplaced(int replacedVersion) {
+    String key = UUID.randomUUID().toString();
+    String trace = "System.setProperty(\"%s\", \"called\");".formatted(key);
+    boolean replacesSource = replacedVersion == 1;
+    rollouts.deployRelease(compileRelease(1, 1, PLAIN, replacesSource ? trace : ""));
+    worker.sendDeposit(STREAM, 100);
+    rollouts.deployRelease(
+        compileSecondVersion(
+            "@Migration(from = 1) static State migrateState(State old) { %s return old; }"
+                .formatted(replacesSource ? "" : trace)));
+    assertCompleted(rollouts.deployRelease(compileBothVersions()));
+    assertCompleted(rollouts.finalizeTakeover());
+    worker.sendDeposit(STREAM, 1);
+    System.clearProperty(key);
+
+    storeState(Operation.MIGRATION);
+
+    assertThat(System.getProperty(key)).isNull();
+    assertThat(assertCompleted(rollouts.rollBack(0)).getParking().getDivergedCount()).isZero();
+    worker.sendDeposit(STREAM, 1);
+    assertThat(worker.getBalance(STREAM)).isEqualTo(102);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void restoredReleaseRepeatsAResetWithConcurrentSignals(boolean undoesSignal) {
+    startStream(Operation.RESET);
+    assertCompleted(rollouts.deployRelease(compileRelease(1, 1, PLAIN, OTHER_CODE)));
+    assertCompleted(rollouts.finalizeTakeover());
+    // A history of this length is read outside of the stream's queue.
+    for (int batch = 0; batch < 10; batch++) {
+      IntStream.range(0, 1000)
+          .mapToObj(_ -> worker.startDeposit(STREAM, UUID.randomUUID().toString(), 0))
+          .toList()
+          .forEach(Futures::await);
+    }
+    worker.sendDeposit(STREAM, 20);
+    worker.interceptNext(
+        RolloutResultTest::isHistoryScan,
+        request ->
+            worker.startDeposit(STREAM, "r", 3).thenCompose(_ -> partition.execute(request)));
+    ResetWorkflowRequest.Builder reset =
+        undoesSignal ? createReset().setUndoSignal("Deposit") : createReset().setToPosition(1);
+    Futures.await(worker.client.resetWorkflow(reset.build()));
+
+    assertThat(assertCompleted(rollouts.rollBack(0)).getParking().getDivergedCount()).isZero();
+    worker.sendDeposit(STREAM, 1);
+    assertThat(worker.getBalance(STREAM)).isEqualTo(111);
+  }
+
+  @Test
+  void outcomesOfTasksDoNotHideThatAStepHasPassedTheCheck() {
+    rollouts.deployRelease(AccountReleases.ORIGINAL);
+    worker.sendDeposit(STREAM, 100);
+    assertCompleted(rollouts.deployRelease(AccountReleases.FIXED));
+    assertCompleted(rollouts.finalizeTakeover());
+    resetStream(0);
+    assertCompleted(rollouts.rollBack(0));
+    long position =
+        worker.sendSignal(STREAM, "Transfer", "{'target':'account/b','count':20}").getPosition();
+    WorkerTestBase.waitUntil(() -> partition.getHead(STREAM).getNextPosition() > position + 20);
+    AtomicBoolean hasScanned = detectHistoryScan();
+
+    // A new generation discards the outcomes that the worker has cached.
+    assertCompleted(rollouts.deployRelease(AccountReleases.SECOND_VERSION));
+    worker.sendDeposit(STREAM, 1);
+
+    assertThat(hasScanned).isFalse();
+  }
+
+  @Test
+  void restoredReleaseReplaysTheSourceOfAMigrationFromItsSnapshot() {
+    String key = UUID.randomUUID().toString();
+    String trace =
+        "if (event.equals(new Deposit(100))) System.setProperty(\"%s\", \"called\");"
+            .formatted(key);
+    ByteString previous = compileRelease(1, 1, PLAIN, trace);
+    rollouts.deployRelease(previous);
+    worker.sendDeposit(STREAM, 100);
+    rollouts.deployRelease(compileRelease(2, PLAIN));
+    assertCompleted(rollouts.deployRelease(compileBothVersions()));
+    assertCompleted(rollouts.finalizeTakeover());
+    worker.sendDeposit(STREAM, 1);
+    storeState(Operation.MIGRATION);
+    System.clearProperty(key);
+
+    assertThat(assertCompleted(rollouts.rollBack(0)).getParking().getDivergedCount()).isZero();
+    worker.sendDeposit(STREAM, 1);
+
+    assertThat(System.getProperty(key)).isNull();
+    assertThat(worker.getBalance(STREAM)).isEqualTo(102);
   }
 
   @Test
@@ -393,6 +535,22 @@ class RolloutResultTest {
         () -> Futures.await(partition.store.loadStream(request)).getSnapshot().getPosition() == 1);
   }
 
+  private AtomicBoolean detectHistoryScan() {
+    AtomicBoolean hasScanned = new AtomicBoolean();
+    worker.interceptNext(
+        RolloutResultTest::isHistoryScan,
+        request -> {
+          hasScanned.set(true);
+          return partition.execute(request);
+        });
+    return hasScanned;
+  }
+
+  private static boolean isHistoryScan(Request request) {
+    return request.getStoreQuery().hasReadStream()
+        && request.getStoreQuery().getReadStream().getFromPosition() == 0;
+  }
+
   private JobProgress runMigrationJob() {
     return rollouts.runJob(
         JobRequest.newBuilder()
@@ -462,6 +620,29 @@ class RolloutResultTest {
   private static void assertRefused(Rollout rollout, String... messageParts) {
     assertThat(rollout.getPhase()).isEqualTo(RolloutPhase.ROLLOUT_FAILED);
     assertThat(rollout.getFailure().getMessage()).contains(messageParts);
+  }
+
+  private static ByteString compileBothVersions() {
+    String logic = SOURCE.substring(SOURCE.indexOf("@Workflow"), SOURCE.lastIndexOf('}'));
+    String first = logic.replaceFirst("@Migration.*", "").replace("$VERSION", "1");
+    String second = logic.replace("AccountLogic", "SecondLogic").replace("$VERSION", "2");
+    return RELEASES.computeIfAbsent(
+        SOURCE
+            .replace(logic, first + second)
+            .replace("$UNIT", "1")
+            .replace("$VIEW", PLAIN)
+            .replace("$STEP", OTHER_CODE),
+        AccountReleases::compileRelease);
+  }
+
+  private static ByteString compileSecondVersion(String migration) {
+    return AccountReleases.compileRelease(
+        SOURCE
+            .replaceFirst("@Migration.*", migration)
+            .replace("$VERSION", "2")
+            .replace("$UNIT", "1")
+            .replace("$VIEW", PLAIN)
+            .replace("$STEP", ""));
   }
 
   private static ByteString compileRelease(int version, String view) {

@@ -30,7 +30,9 @@ public final class RepairJson {
   }
 
   static ObjectNode formatSummary(ResetSummary summary) {
-    ObjectNode json = ApiJson.formatMessage(summary.toBuilder().clearPreviousState().build());
+    ObjectNode json =
+        ApiJson.formatMessage(
+            summary.toBuilder().clearPreviousState().clearFirstConcurrentPosition().build());
     return summary.getPreviousState().isEmpty()
         ? json
         : ApiJson.putData(json, "previousState", summary.getPreviousState());

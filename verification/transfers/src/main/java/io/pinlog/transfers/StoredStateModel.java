@@ -180,6 +180,7 @@ final class StoredStateModel {
   private static boolean isLogicStep(StreamRecord record) {
     return record.getKind() == RecordKind.SIGNAL
         || record.getKind() == RecordKind.TIMER_FIRED
+        || (record.getKind() == RecordKind.EFFECT_FINISHED && record.getDecisionsCount() > 0)
         || record.hasCompletion();
   }
 

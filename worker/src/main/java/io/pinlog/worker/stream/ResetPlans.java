@@ -92,6 +92,11 @@ final class ResetPlans {
     }
   }
 
+  /** Returns the position from which records were appended after the start of the reset. */
+  long getStartPosition() {
+    return startPosition;
+  }
+
   ResetTarget getTarget() {
     if (target == null) {
       target = ResetTarget.findTarget(request, scanRecords(0, startPosition).iterator());

@@ -50,10 +50,6 @@ final class RollbackSnapshots {
   private final StreamListener listener;
   private final Set<ByteString> failedReleases = ConcurrentHashMap.newKeySet();
 
-  private final Set<MigrationKey> failedMigrations = ConcurrentHashMap.newKeySet();
-
-  private record MigrationKey(ByteString sourceRelease, ByteString release) {}
-
   /** A key has an entry, and one thread, until its queue of stream IDs is found empty. */
   private final Map<QueueKey, Set<String>> queues = new HashMap<>();
 
@@ -95,17 +91,6 @@ final class RollbackSnapshots {
     }
     long interval = Long.highestOneBit(MAX_INTERVAL_MICROS * recordCount / micros);
     return nextPosition % Math.max(1, interval) < recordCount;
-  }
-
-  /** Returns false after a failure, so that a bulk migration waits for at most a few timeouts. */
-  boolean canCheckMigration(ByteString sourceRelease, ByteString release) {
-    return !failedReleases.contains(sourceRelease)
-        && !failedReleases.contains(release)
-        && !failedMigrations.contains(new MigrationKey(sourceRelease, release));
-  }
-
-  void stopMigrationChecks(ByteString sourceRelease, ByteString release) {
-    failedMigrations.add(new MigrationKey(sourceRelease, release));
   }
 
   /** Does not block. */

@@ -12,12 +12,15 @@ import io.pinlog.api.v1.MigrationCheck;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.ResetWorkflowRequest;
+import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionRelease;
 import io.pinlog.api.v1.WithdrawnWriter;
 import io.pinlog.client.Futures;
+import io.pinlog.engine.Inputs;
+import io.pinlog.engine.Release;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
@@ -25,9 +28,13 @@ import io.pinlog.engine.reset.ResetPlanner;
 import io.pinlog.engine.reset.ResetTarget;
 import io.pinlog.worker.logic.Baselines;
 import io.pinlog.worker.logic.HistoryReplayer;
+import io.pinlog.worker.logic.HydratedState;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,7 +46,7 @@ import org.jspecify.annotations.Nullable;
  * Blocks.
  */
 final class StoredStates {
-  /** The outcomes of a step's tasks may follow it. */
+  /** The first range that is searched for a step. The outcomes of its tasks may follow it. */
   private static final int TAIL_RECORD_COUNT = 16;
 
   /** {@code writer} is null if the serving releases replay the source of a migration. */
@@ -93,21 +100,17 @@ final class StoredStates {
     return writer == null
         || release.equals(writer.getRelease())
         || release.equals(writer.getWithdrawnRelease())
-        || hasMigrationCheck(start, writer)
         || hasLaterStep(head, writers)
         || computesState(head.getStreamId(), start, writer.getRestoredRelease(), writer)
         || (!release.equals(writer.getRestoredRelease())
             && computesState(head.getStreamId(), start, release, null));
   }
 
-  /** Returns whether the restored releases computed the state before it was stored. */
-  private static boolean hasMigrationCheck(StreamRecord start, WithdrawnWriter writer) {
-    MigrationCheck check = start.getMigrationCheck();
-    return check.getRelease().equals(writer.getRestoredRelease())
-        && check.getSourceRelease().equals(getSourceRelease(writer, check.getSourceVersion()));
-  }
-
-  private static ByteString getSourceRelease(WithdrawnWriter writer, int logicVersion) {
+  private ByteString getSourceRelease(
+      String streamId, int logicVersion, @Nullable WithdrawnWriter writer) {
+    if (writer == null) {
+      return getAssignment(deployment, streamId, logicVersion).getRelease();
+    }
     return writer.getSourceReleasesList().stream()
         .filter(source -> source.getLogicVersion() == logicVersion)
         .map(VersionRelease::getRelease)
@@ -117,17 +120,32 @@ final class StoredStates {
 
   /** A release that has executed a step since the rollback has passed this check. */
   private boolean hasLaterStep(StreamHead head, List<WithdrawnWriter> writers) {
-    long position = Math.max(head.getPinPosition(), head.getNextPosition() - TAIL_RECORD_COUNT);
-    return services
-        .store()
-        .scanRecords(head.getStreamId(), position)
-        .limit(head.getNextPosition() - position)
-        .anyMatch(
-            record ->
-                (record.getKind() == RecordKind.SIGNAL
-                        || record.getKind() == RecordKind.TIMER_FIRED
-                        || record.hasCompletion())
-                    && findWriter(writers, record) == null);
+    long endPosition = head.getNextPosition();
+    for (long count = TAIL_RECORD_COUNT; endPosition > head.getPinPosition(); count *= 2) {
+      long position = Math.max(head.getPinPosition(), endPosition - count);
+      Set<Boolean> withdrawalFlags =
+          services
+              .store()
+              .scanRecords(head.getStreamId(), position)
+              .limit(endPosition - position)
+              .filter(StoredStates::isStep)
+              .map(record -> findWriter(writers, record) != null)
+              .collect(Collectors.toSet());
+      if (!withdrawalFlags.isEmpty()) {
+        return withdrawalFlags.contains(false);
+      }
+      endPosition = position;
+    }
+    return false;
+  }
+
+  /** A result without decisions proves nothing, because a closed workflow stores it unread. */
+  private static boolean isStep(StreamRecord record) {
+    return switch (record.getKind()) {
+      case SIGNAL, TIMER_FIRED -> true;
+      default ->
+          record.hasCompletion() || (Inputs.hasEvent(record) && record.getDecisionsCount() > 0);
+    };
   }
 
   private boolean computesState(
@@ -180,8 +198,12 @@ final class StoredStates {
     }
     ResetWorkflowRequest request =
         operation.setStreamId(streamId).setRequestId(start.getRequestId()).setDryRun(true).build();
+    long startPosition =
+        start.getReset().hasFirstConcurrentPosition()
+            ? start.getReset().getFirstConcurrentPosition()
+            : start.getPosition();
     ResetTarget target =
-        ResetTarget.findTarget(request, scanPrefix(streamId, start.getPosition()).iterator());
+        ResetTarget.findTarget(request, scanPrefix(streamId, startPosition).iterator());
     if (target.position() != start.getReset().getTargetPosition()) {
       return null;
     }
@@ -191,6 +213,7 @@ final class StoredStates {
             target,
             replaySource(createHead(streamId, target), release),
             new ResetInputs(services, streamId, deployment));
+    planner.setFirstConcurrentPosition(startPosition);
     scanPrefix(streamId, start.getPosition()).forEach(planner::addRecord);
     return services
         .watchdog()
@@ -201,28 +224,9 @@ final class StoredStates {
   /** Returns null if no release replays the source, or {@code release} refuses the migration. */
   private @Nullable Payload computeMigration(
       String streamId, StreamRecord start, ByteString release, @Nullable WithdrawnWriter writer) {
-    ResetWorkflowRequest previous =
-        ResetWorkflowRequest.newBuilder().setToPosition(start.getPosition() - 1).build();
-    StreamHead sourceHead =
-        createHead(
-            streamId,
-            ResetTarget.findTarget(previous, scanPrefix(streamId, start.getPosition()).iterator()));
-    VersionAssignment assignment = getAssignment(deployment, sourceHead);
-    ByteString sourceRelease =
-        writer == null
-            ? assignment.getRelease()
-            : getSourceRelease(writer, sourceHead.getPin().getLogicVersion());
-    // The migration may have repaired a diverged stream.
-    List<ByteString> sourceReleases =
-        Stream.concat(
-                Stream.of(sourceRelease),
-                Baselines.listWithdrawn(assignment, () -> scanPrefix(streamId, start.getPosition()))
-                    .stream())
-            .filter(candidate -> !candidate.isEmpty())
-            .toList();
+    WorkflowInstance stored = restoreSource(streamId, start.getMigrationCheck(), writer);
     WorkflowInstance replayed =
-        HistoryReplayer.findFirstReplay(
-            sourceReleases, candidate -> replaySource(sourceHead, candidate));
+        stored != null ? stored : findMigrationSource(streamId, start, writer);
     if (replayed == null) {
       return null;
     }
@@ -243,9 +247,69 @@ final class StoredStates {
     return result instanceof StepResult.Accepted accepted ? accepted.record().getPayload() : null;
   }
 
+  /** Returns null unless the release that decides the source has stored a readable one. */
+  private @Nullable WorkflowInstance restoreSource(
+      String streamId, MigrationCheck check, @Nullable WithdrawnWriter writer) {
+    Snapshot snapshot = check.getSourceSnapshot();
+    if (!check.hasSourceSnapshot()
+        || !snapshot
+            .getRelease()
+            .equals(getSourceRelease(streamId, check.getSourceVersion(), writer))) {
+      return null;
+    }
+    Release release = services.releases().getRelease(snapshot.getRelease());
+    try {
+      return services.watchdog().runLogic(() -> release.restoreSnapshot(snapshot));
+    } catch (PinlogException e) {
+      if (e.isRetryable()) {
+        throw e;
+      }
+      return null;
+    }
+  }
+
+  /** Replays the history before a migration. Returns null if no release can. */
+  private @Nullable WorkflowInstance findMigrationSource(
+      String streamId, StreamRecord start, @Nullable WithdrawnWriter writer) {
+    ResetWorkflowRequest previous =
+        ResetWorkflowRequest.newBuilder().setToPosition(start.getPosition() - 1).build();
+    StreamHead sourceHead =
+        createHead(
+            streamId,
+            ResetTarget.findTarget(previous, scanPrefix(streamId, start.getPosition()).iterator()));
+    VersionAssignment assignment = getAssignment(deployment, sourceHead);
+    ByteString sourceRelease =
+        getSourceRelease(streamId, sourceHead.getPin().getLogicVersion(), writer);
+    // The migration may have repaired a diverged stream.
+    List<ByteString> sourceReleases =
+        Stream.concat(
+                Stream.of(sourceRelease),
+                Baselines.listWithdrawn(assignment, () -> scanPrefix(streamId, start.getPosition()))
+                    .stream())
+            .filter(candidate -> !candidate.isEmpty())
+            .toList();
+    return HistoryReplayer.findFirstReplay(
+        sourceReleases, candidate -> replaySource(sourceHead, candidate));
+  }
+
+  /** The last snapshot of a restored release often precedes the stored state. */
   private WorkflowInstance replaySource(StreamHead head, ByteString release) {
     checkState(head, release);
-    return replayPrefix(head, release);
+    HistoryReplayer replayer = services.replayer();
+    Snapshot snapshot = replayer.loadStream(head.getStreamId(), release).snapshot();
+    HydratedState restored =
+        snapshot == null || snapshot.getPosition() >= head.getNextPosition()
+            ? null
+            : services
+                .watchdog()
+                .runCalls(
+                    runner ->
+                        Optional.ofNullable(
+                            replayer.restoreSnapshot(snapshot, head, release, runner)))
+                .orElse(null);
+    return restored == null
+        ? replayPrefix(head, release)
+        : replayer.resumeRehydration(restored, head).replayToHead().getInstance();
   }
 
   private WorkflowInstance replayPrefix(StreamHead head, ByteString release) {
@@ -266,9 +330,13 @@ final class StoredStates {
   }
 
   private static VersionAssignment getAssignment(Deployment deployment, StreamHead head) {
+    return getAssignment(deployment, head.getStreamId(), head.getPin().getLogicVersion());
+  }
+
+  private static VersionAssignment getAssignment(
+      Deployment deployment, String streamId, int logicVersion) {
     VersionAssignment assignment =
-        Deployments.findReplayAssignment(
-            deployment, StreamIds.getType(head.getStreamId()), head.getPin().getLogicVersion());
+        Deployments.findReplayAssignment(deployment, StreamIds.getType(streamId), logicVersion);
     return assignment == null ? VersionAssignment.getDefaultInstance() : assignment;
   }
 

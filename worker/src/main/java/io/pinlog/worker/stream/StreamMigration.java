@@ -14,6 +14,7 @@ import io.pinlog.api.v1.MigrationCheck;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.Task;
 import io.pinlog.api.v1.TaskPage;
@@ -43,6 +44,7 @@ final class StreamMigration {
   private static final Logger LOG = LoggerFactory.getLogger(StreamMigration.class);
 
   private static final int PAGE_TASK_COUNT = 1000;
+  private static final int MAX_SOURCE_BYTES = 1 << 20;
 
   private final String requestId;
   private final Set<Integer> sourceVersions;
@@ -96,7 +98,7 @@ final class StreamMigration {
     if (dryRun) {
       return true;
     }
-    record = addMigrationCheck(session, source, record, target);
+    record = addSourceSnapshot(session, source, record, target);
     if (session.writer.appendRecords(List.of(record))) {
       ReplacedStates.cacheStates(session, source, record, target);
     } else {
@@ -106,65 +108,39 @@ final class StreamMigration {
   }
 
   /**
-   * Makes the check of {@link StoredStates} for a rollback to the previous releases, while their
-   * snapshots still cover the source. A difference or a failure does not affect the migration.
+   * Stores the source that {@link StoredStates} needs after a rollback to the previous releases. It
+   * uses only the states that the migration has loaded, so it runs no code that was replaced.
    */
-  private StreamRecord addMigrationCheck(
+  private static StreamRecord addSourceSnapshot(
       StreamSession session,
       WorkflowInstance source,
       StreamRecord record,
       VersionAssignment target) {
-    ByteString release = target.getPreviousRelease();
     VersionAssignment assignment = StreamActions.findReplayAssignment(session);
-    if (release.isEmpty()
+    if (target.getPreviousRelease().isEmpty()
         || assignment == null
+        || !assignment.getPreviousRelease().equals(assignment.getShadowRelease())
         || session.getFeatureLevel() < FeatureLevels.FIFTH_LEVEL) {
       return record;
     }
-    ByteString sourceRelease =
-        assignment.getPreviousRelease().isEmpty()
-            ? assignment.getRelease()
-            : assignment.getPreviousRelease();
-    RollbackSnapshots rollbackSnapshots = session.services.rollbackSnapshots();
-    if (!rollbackSnapshots.canCheckMigration(sourceRelease, release)) {
+    ByteString shadow = assignment.getShadowRelease();
+    HydratedState shadowState = shadow.isEmpty() ? null : session.findState(shadow);
+    WorkflowInstance instance = shadowState == null ? source : shadowState.getInstance();
+    Snapshot snapshot;
+    try {
+      snapshot = session.services.watchdog().runLogic(instance::createSnapshot);
+    } catch (PinlogException e) {
+      LOG.debug("Stream {}: cannot store the source of the migration", session.streamId, e);
       return record;
     }
-    try {
-      WorkflowInstance previous =
-          restoreDueTimes(session, session.getState(sourceRelease).getInstance());
-      WorkflowDefinition definition =
-          session
-              .services
-              .releases()
-              .getRelease(release)
-              .getWorkflow(session.streamType, targetVersion);
-      LogicWatchdog watchdog = session.services.watchdog();
-      Payload expected =
-          switch (watchdog.runLogic(
-              () ->
-                  previous.migrateTo(definition, record.getPin(), requestId, record.getTimeMs()))) {
-            case StepResult.Accepted accepted -> accepted.record().getPayload();
-            case StepResult.Refused refused -> throw new PinlogException(refused.failure());
-          };
-      if (expected.equals(record.getPayload())
-          || expected.equals(
-              watchdog.runLogic(
-                  () -> source.replayRecords(List.of(record), _ -> definition).encodeState()))) {
-        return record.toBuilder()
+    return snapshot.getState().size() > MAX_SOURCE_BYTES
+        ? record
+        : record.toBuilder()
             .setMigrationCheck(
                 MigrationCheck.newBuilder()
-                    .setRelease(release)
                     .setSourceVersion(assignment.getLogicVersion())
-                    .setSourceRelease(sourceRelease))
+                    .setSourceSnapshot(snapshot))
             .build();
-      }
-    } catch (PinlogException e) {
-      if (e.getCode() == ErrorCode.LOGIC_FAILED) {
-        rollbackSnapshots.stopMigrationChecks(sourceRelease, release);
-      }
-      LOG.debug("Stream {}: the previous release cannot repeat the migration", session.streamId, e);
-    }
-    return record;
   }
 
   private static WorkflowInstance restoreDueTimes(
@@ -219,20 +195,19 @@ final class StreamMigration {
       } catch (PinlogException e) {
         throw new PinlogException(ShadowComparison.createUnreadableFailure(e.getFailure()));
       }
-      // A shadow without a working migration has no result to preserve.
-      if (watchdog.runLogic(() -> source.migrateTo(shadow, pin, requestId, record.getTimeMs()))
-          instanceof StepResult.Accepted expected) {
-        requireSameState(watchdog, shadow, expected.instance(), restored);
-        requireSameDecisions(shadow, expected, record);
-      } else if (!record.getDecisionsList().stream()
-          .allMatch(timer -> !timer.hasPayload() || shadow.canReadPayload(timer.getPayload()))) {
-        throw new PinlogException(
-            ErrorCode.UNKNOWN_VERSION,
-            "Stream %s: expected timers whose events shadow release %s can read, found %s; run `pinlog finalize` first"
-                .formatted(
-                    session.streamId,
-                    shadow.getRelease(),
-                    Mismatches.formatDecisions(record.getDecisionsList(), 0)));
+      // A return to the shadow checks no stored state, so a comparison must precede the record.
+      switch (watchdog.runLogic(
+          () -> source.migrateTo(shadow, pin, requestId, record.getTimeMs()))) {
+        case StepResult.Accepted expected -> {
+          requireSameState(watchdog, shadow, expected.instance(), restored);
+          requireSameDecisions(shadow, expected, record);
+        }
+        case StepResult.Refused refused ->
+            throw new PinlogException(
+                ErrorCode.CONFLICT,
+                "Stream %s: expected shadow release %s to compute the migrated state too, found that it refuses; run `pinlog finalize` first. %s"
+                    .formatted(
+                        session.streamId, shadow.getRelease(), refused.failure().getMessage()));
       }
     }
     return record;

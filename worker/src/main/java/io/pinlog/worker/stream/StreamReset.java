@@ -197,6 +197,10 @@ final class StreamReset {
     if (session.getFeatureLevel() < FeatureLevels.FOURTH_LEVEL) {
       record.getResetBuilder().clearTasks().clearOmittedTaskCount();
     }
+    if (session.getFeatureLevel() >= FeatureLevels.FIFTH_LEVEL
+        && plans.getStartPosition() < record.getPosition()) {
+      record.getResetBuilder().setFirstConcurrentPosition(plans.getStartPosition());
+    }
     List<Task> deliveries =
         discardedTasks.stream()
             .filter(

@@ -385,6 +385,7 @@ final class DeploymentEditor {
 
   private void applyChange(
       VersionChangeKind kind, VersionKey key, VersionAssignment.Builder assignment) {
+    Withdrawals.endChecks(assignment);
     assignments.put(key, assignment.build());
     changes.add(
         VersionChange.newBuilder()

@@ -15,6 +15,7 @@ import io.pinlog.api.v1.VersionChangeKind;
 import io.pinlog.api.v1.VersionRelease;
 import io.pinlog.api.v1.WithdrawnWriter;
 import io.pinlog.worker.deploy.plan.DeploymentEditor.VersionKey;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -164,5 +165,24 @@ public final class Withdrawals {
     }
     entries.remove(restored.getRelease());
     restored.clearWithdrawnWriters().addAllWithdrawnWriters(entries.values());
+    endChecks(restored);
+  }
+
+  /**
+   * Ends the check of each writer whose readers are no longer withdrawn, and releases its JARs. A
+   * reader that is listed among the withdrawn releases again, as a former shadow, does not undo
+   * that. The entry remains so that a later rollback of its reader finds the writer.
+   */
+  static void endChecks(VersionAssignment.Builder assignment) {
+    ByteString soleRelease =
+        assignment.getShadowRelease().isEmpty() ? assignment.getRelease() : ByteString.EMPTY;
+    Set<ByteString> withdrawn = new HashSet<>(assignment.getWithdrawnReleasesList());
+    withdrawn.remove(soleRelease);
+    for (WithdrawnWriter.Builder writer : assignment.getWithdrawnWritersBuilderList()) {
+      if (writer.getWithdrawnRelease().equals(soleRelease)
+          || !Deployments.containsReader(withdrawn, writer.build())) {
+        writer.clearRestoredRelease().clearSourceReleases();
+      }
+    }
   }
 }

@@ -1,8 +1,11 @@
 package io.pinlog.worker.deploy.plan;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import com.google.common.base.Splitter;
 import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
 import io.pinlog.api.Failures;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ApplicationState;
@@ -24,7 +27,9 @@ import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.ShadowMismatch;
 import io.pinlog.api.v1.StreamFailure;
 import io.pinlog.api.v1.StreamTypeDeployment;
+import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.api.v1.VersionCount;
+import io.pinlog.api.v1.WithdrawnWriter;
 import io.pinlog.engine.check.SchemaCheck;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -263,10 +268,36 @@ final class ApplicationModel implements SchemaCheck.Environment {
   }
 
   private void applyTransition(Transition transition) {
+    assertNoWriterReturns(transition);
     state = transition.state();
     finishedRollouts.addAll(transition.finishedRollouts());
     if (transition.generation() != null) {
       generations.add(transition.generation());
     }
+  }
+
+  /** Only a rollback starts a check of stored states, so no deleted JAR is ever needed again. */
+  private void assertNoWriterReturns(Transition transition) {
+    GenerationRecord generation = transition.generation();
+    if (generation == null || !generation.getRequest().hasRollback()) {
+      assertThat(listWriters(transition.state())).isSubsetOf(listWriters(state));
+    }
+  }
+
+  private static List<String> listWriters(ApplicationState state) {
+    List<String> writers = new ArrayList<>();
+    for (StreamTypeDeployment type : state.getDeployment().getStreamTypesList()) {
+      for (VersionAssignment assignment : Deployments.listAssignments(type)) {
+        for (WithdrawnWriter writer : Deployments.listWithdrawnWriters(assignment)) {
+          writers.add(
+              "%s version %d: %s"
+                  .formatted(
+                      type.getStreamType(),
+                      assignment.getLogicVersion(),
+                      writer.getRelease().toStringUtf8()));
+        }
+      }
+    }
+    return writers;
   }
 }
