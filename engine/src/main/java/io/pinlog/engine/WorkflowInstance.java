@@ -3,8 +3,6 @@ package io.pinlog.engine;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.TaskKind;
-import io.pinlog.api.v1.Decision;
-import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.PendingTask;
@@ -13,10 +11,8 @@ import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
-import io.pinlog.api.v1.TaskAttempts;
 import io.pinlog.engine.json.JsonException;
 import io.pinlog.engine.loading.UserCode;
-import io.pinlog.engine.task.Links;
 import io.pinlog.engine.task.TaskSet;
 import java.util.HashMap;
 import java.util.List;
@@ -96,7 +92,7 @@ public final class WorkflowInstance {
     return UserCode.callLogic(() -> RefusalEvents.resolveInput(input, getDefinition()));
   }
 
-  TaskSet getTasks() {
+  public TaskSet getTasks() {
     return progress.tasks();
   }
 
@@ -119,7 +115,9 @@ public final class WorkflowInstance {
       return new StepResult.Refused(
           UserCode.addLocation(getStreamId(), getNextPosition(), e).getFailure().toBuilder()
               // The input has passed validation, so only the release can exceed a limit.
-              .setFromServingRelease(e.getCode() != ErrorCode.LIMIT_EXCEEDED)
+              // A lack of time or memory may be the fault of the machine.
+              .setFromServingRelease(
+                  e.getCode() != ErrorCode.LIMIT_EXCEEDED && !UserCode.isResourceFailure(e))
               .build());
     }
   }
@@ -206,19 +204,6 @@ public final class WorkflowInstance {
    */
   public boolean hasEarlierSignal(Task task) {
     return progress.tasks().hasEarlierSignal(task.getTaskId());
-  }
-
-  /**
-   * Returns whether the pending {@code task} terminates a started child, and the first signal to
-   * that child is stuck. {@code attemptsReader} returns the stored attempts of a task ID.
-   */
-  public boolean canOvertakeSignals(Task task, Function<String, TaskAttempts> attemptsReader) {
-    Decision decision = task.getDecision();
-    TaskSet tasks = progress.tasks();
-    return decision.getKind() == DecisionKind.TERMINATE_CHILD
-        && tasks.findTask(Links.getStartId(Links.getLinkId(decision.getPayload()))) == null
-        && Links.isSignalStuck(
-            attemptsReader.apply(tasks.getFirstSignal(decision.getName()).getTaskId()));
   }
 
   /** Returns whether another timer must fire before the pending timer {@code task}. */

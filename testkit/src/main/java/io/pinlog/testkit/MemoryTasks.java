@@ -354,23 +354,22 @@ final class MemoryTasks {
     public boolean prepareTask() {
       WorkflowInstance instance = streams.getInstance(task.getStreamId());
       return instance.isTaskRunnable(task)
-          && (!hasEarlierSignal()
-              || refusals.containsKey(getDeliveryId(task))
-              || instance.canOvertakeSignals(task, this::getSignalAttempts));
-    }
-
-    private TaskAttempts getSignalAttempts(String taskId) {
-      return pendingSignals.stream()
-          .filter(signal -> signal.getStreamId().equals(task.getStreamId()))
-          .filter(signal -> signal.getTaskId().equals(taskId))
-          .findFirst()
-          .map(MemoryTasks.this::getAttempts)
-          .orElse(TaskAttempts.getDefaultInstance());
+          && (!instance.hasEarlierSignal(task) || refusals.containsKey(getDeliveryId(task)));
     }
 
     @Override
-    public boolean hasEarlierSignal() {
-      return streams.getInstance(task.getStreamId()).hasEarlierSignal(task);
+    public List<String> listTerminatedLinks() {
+      List<StreamRecord> history = streams.getHistory(task.getStreamId());
+      return streams
+          .getInstance(task.getStreamId())
+          .getTasks()
+          .listLaterTerminations(task.getTaskId())
+          .stream()
+          .map(
+              termination ->
+                  Links.getTerminatedLinkId(
+                      termination, history.get((int) termination.getPosition())))
+          .toList();
     }
 
     @Override
@@ -494,20 +493,24 @@ final class MemoryTasks {
           // A cluster would park the parent.
           throw e;
         }
-        if (Deliveries.isFinalRefusal(e.getFailure())) {
-          refusals.put(signal.getDeliveryId(), e.getFailure());
+        Failure failure = Links.resolveFailure(signal, e.getFailure(), getFirstRecord(signal));
+        if (Deliveries.isFinalRefusal(failure)) {
+          refusals.put(signal.getDeliveryId(), failure);
         }
-        return Optional.of(e.getFailure());
+        return Optional.of(failure);
       }
       streams.commitStep(step);
       return Optional.empty();
     }
 
-    private StreamRecord createInput(SignalRequest signal) {
+    private StreamRecord getFirstRecord(SignalRequest signal) {
       List<StreamRecord> history = streams.getHistory(signal.getStreamId());
+      return history.isEmpty() ? StreamRecord.getDefaultInstance() : history.get(0);
+    }
+
+    private StreamRecord createInput(SignalRequest signal) {
       if (Links.closesChild(signal)) {
-        Links.checkParent(
-            signal, history.isEmpty() ? StreamRecord.getDefaultInstance() : history.get(0));
+        Links.checkParent(signal, getFirstRecord(signal));
       }
       SignalRequest.Builder delivery = signal.toBuilder();
       if (signal.getDecisionKind() == DecisionKind.START_CHILD) {

@@ -3,7 +3,6 @@ package io.pinlog.engine.task;
 import static io.pinlog.engine.json.JsonValueCodec.createPayload;
 
 import com.google.protobuf.ByteString;
-import io.pinlog.api.Failures;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.TaskKind;
@@ -14,11 +13,11 @@ import io.pinlog.api.v1.DeliveryId;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.PendingTask;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
-import io.pinlog.api.v1.TaskAttempts;
 import io.pinlog.engine.json.JsonValueCodec;
 import io.pinlog.sdk.ChildOutcome;
 import io.pinlog.sdk.JsonValue;
@@ -38,9 +37,6 @@ import java.util.function.IntUnaryOperator;
 public final class Links {
   /** A larger query result is omitted from an outcome. */
   private static final int MAX_STATE_BYTES = 1 << 20;
-
-  /** These take about 6 s, within which an ordinary rollout reaches the receiver's partition. */
-  private static final int ROLLOUT_ATTEMPT_COUNT = 7;
 
   private static final int MAX_ANCESTOR_COUNT = 1_000;
 
@@ -130,19 +126,41 @@ public final class Links {
     return ParentClosePolicy.valueOf(readText(link.getPayload(), "policy"));
   }
 
-  /** Returns the ID of the task that starts the child whose link has {@code linkId}. */
-  public static String getStartId(String linkId) {
-    return Tasks.SIGNAL_ID_PREFIX
-        + linkId.substring(TaskKind.CHILD.getIdPrefix().length(), linkId.lastIndexOf(':') + 1)
-        + (Tasks.parseDecisionIndex(linkId) + 1);
+  /** Returns the link that {@code termination} closes, given the {@code record} that decided it. */
+  public static String getTerminatedLinkId(PendingTask termination, StreamRecord record) {
+    return getLinkId(
+        record.getDecisions(Tasks.parseDecisionIndex(termination.getTaskId())).getPayload());
   }
 
-  /** Returns whether a signal with {@code attempts} needs a repair, rather than another attempt. */
-  public static boolean isSignalStuck(TaskAttempts attempts) {
-    ErrorCode code = attempts.getLastFailure().getCode();
-    return !Failures.isRetryable(code)
-        && attempts.getFailedCount()
-            >= (code == ErrorCode.UNKNOWN_VERSION ? ROLLOUT_ATTEMPT_COUNT : 1);
+  /** Returns whether the logic of the serving release has thrown, with enough time and memory. */
+  static boolean isLogicException(Failure failure) {
+    return failure.getCode() == ErrorCode.LOGIC_FAILED && failure.getFromServingRelease();
+  }
+
+  /**
+   * Returns the final refusal of {@code delivery} if its {@code failure} is an exception of the
+   * logic, and it delays the termination of the child with {@code firstRecord}. Otherwise returns
+   * {@code failure}: a fault or a rollout can cause any other, so the termination must wait.
+   */
+  public static Failure resolveFailure(
+      SignalRequest delivery, Failure failure, StreamRecord firstRecord) {
+    if (!isLogicException(failure)
+        || delivery.getTerminatedLinksList().stream()
+            .noneMatch(linkId -> isStartedByLink(delivery, linkId, firstRecord))) {
+      return failure;
+    }
+    return failure.toBuilder()
+        .setCode(ErrorCode.REJECTED)
+        .setReason("FAILED_BEFORE_TERMINATION")
+        .setMessage("The child's termination does not wait for a fix of: " + failure.getMessage())
+        .build();
+  }
+
+  private static boolean isStartedByLink(
+      SignalRequest delivery, String linkId, StreamRecord firstRecord) {
+    return startsChild(firstRecord)
+        && firstRecord.getDecisions(0).getName().equals(delivery.getDeliveryId().getSenderId())
+        && getLinkId(firstRecord.getDecisions(0).getPayload()).equals(linkId);
   }
 
   public static boolean startsChild(StreamRecord record) {
@@ -258,10 +276,7 @@ public final class Links {
    */
   public static void checkParent(SignalRequest delivery, StreamRecord firstRecord) {
     String parentId = delivery.getDeliveryId().getSenderId();
-    if (!startsChild(firstRecord)
-        || !firstRecord.getDecisions(0).getName().equals(parentId)
-        || !getLinkId(firstRecord.getDecisions(0).getPayload())
-            .equals(getLinkId(delivery.getPayload()))) {
+    if (!isStartedByLink(delivery, getLinkId(delivery.getPayload()), firstRecord)) {
       throw new PinlogException(
           Failure.newBuilder()
               .setCode(ErrorCode.REJECTED)

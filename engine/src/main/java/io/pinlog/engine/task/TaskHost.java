@@ -10,6 +10,7 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
 import io.pinlog.api.v1.TaskAttempts;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.LongFunction;
@@ -46,8 +47,8 @@ public interface TaskHost {
    */
   boolean prepareTask();
 
-  /** Returns whether the task is a termination that overtakes a failing signal. */
-  boolean hasEarlierSignal();
+  /** Returns the IDs of the links whose terminations wait behind the task, which is a signal. */
+  List<String> listTerminatedLinks();
 
   /** Returns whether the workflow has accepted a cancellation request since it decided the task. */
   boolean isCancellationRequested();

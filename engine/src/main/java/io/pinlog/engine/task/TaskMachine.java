@@ -254,7 +254,7 @@ public final class TaskMachine {
     if (task.hasTrace()) {
       signal.setParentTrace(task.getTrace());
     }
-    Failure failure = host.sendSignal(signal.build()).orElse(null);
+    Failure failure = sendSignal(signal).orElse(null);
     if (failure != null && Deliveries.isOperatorRefusal(failure) && !host.confirmRefusal()) {
       return failAttempt(
           Failures.createFailure(
@@ -269,16 +269,19 @@ public final class TaskMachine {
               SIGNAL_BACKOFF.computeDelayMs(attempt - 1),
               Math.max(host.getHandoffAgeMs(), SIGNAL_BACKOFF.initialMs())));
     }
-    if (failure == null && host.hasEarlierSignal()) {
-      // The closed child refuses the earlier signals. A receiver's deletion relies on their order.
-      return failAttempt(
-          Failures.createFailure(
-              ErrorCode.UNAVAILABLE,
-              "The child is terminated; this delivery ends after the earlier ones"),
-          SIGNAL_BACKOFF.computeDelayMs(attempt - 1));
-    }
     host.appendOutcome(timeMs -> TaskRecords.createSignalSent(task, failure, timeMs));
     return new AttemptResult.Finished();
+  }
+
+  /**
+   * Listing the terminated links costs reads, so only the repetition after an exception has them.
+   */
+  private Optional<Failure> sendSignal(SignalRequest.Builder signal) throws InterruptedException {
+    Optional<Failure> failure = host.sendSignal(signal.build());
+    if (failure.filter(Links::isLogicException).isPresent()) {
+      signal.addAllTerminatedLinks(host.listTerminatedLinks());
+    }
+    return signal.getTerminatedLinksCount() == 0 ? failure : host.sendSignal(signal.build());
   }
 
   private AttemptResult failAttempt(Failure failure, long backoffMs) throws InterruptedException {

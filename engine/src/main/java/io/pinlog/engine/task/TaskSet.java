@@ -130,9 +130,13 @@ public final class TaskSet {
     return previous != null && previous.getName().equals(signal.getName());
   }
 
-  /** Returns the first pending signal to {@code receiverId}, which must have one. */
-  public PendingTask getFirstSignal(String receiverId) {
-    return requireNonNull(signals.ceiling(PendingTask.newBuilder().setName(receiverId).build()));
+  /** Returns the terminations that wait behind the pending signal {@code taskId}. */
+  public List<PendingTask> listLaterTerminations(String taskId) {
+    PendingTask signal = requireNonNull(findTask(taskId));
+    return signals.tailSet(signal, /* inclusive= */ false).stream()
+        .takeWhile(later -> later.getName().equals(signal.getName()))
+        .filter(later -> later.getKind() == DecisionKind.TERMINATE_CHILD)
+        .toList();
   }
 
   public boolean hasEarlierTimer(String taskId) {

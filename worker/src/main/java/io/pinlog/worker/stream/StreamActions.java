@@ -5,6 +5,7 @@ import io.pinlog.api.Deployments;
 import io.pinlog.api.Digests;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Retries;
+import io.pinlog.api.TaskKind;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.DecisionKind;
@@ -27,6 +28,7 @@ import io.pinlog.engine.StateChanges;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.engine.task.TaskHost;
 import io.pinlog.engine.task.TaskRecords;
+import io.pinlog.engine.task.TaskSet;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.InputConversion;
@@ -220,13 +222,7 @@ final class StreamActions {
       return Optional.empty();
     }
     WorkflowInstance instance = execution.getInstance();
-    boolean hasEarlierSignal = instance.hasEarlierSignal(task);
-    if (hasEarlierSignal
-        && !instance.canOvertakeSignals(
-            task,
-            taskId ->
-                Futures.await(session.services.store().getTask(session.streamId, taskId))
-                    .getAttempts())) {
+    if (instance.hasEarlierSignal(task)) {
       return Optional.empty();
     }
     return Optional.of(
@@ -234,7 +230,7 @@ final class StreamActions {
             session.getDeployment(),
             getTaskAssignment(session),
             task.getPosition() < instance.getCancellationPosition(),
-            hasEarlierSignal,
+            TaskKind.getKind(task) == TaskKind.SIGNAL ? instance.getTasks() : TaskSet.EMPTY,
             task.getDecision().getKind() == DecisionKind.START_CHILD && instance.mayHaveParent()));
   }
 
@@ -255,7 +251,7 @@ final class StreamActions {
         session.getDeployment(),
         getTaskAssignment(session),
         isCancellationRequested,
-        /* hasEarlierSignal= */ false,
+        TaskSet.EMPTY,
         /* mayHaveParent= */ false);
   }
 

@@ -44,6 +44,8 @@ public final class DeliveryReceiver {
             _ ->
                 executeSignal(partition, signal)
                     .exceptionallyCompose(
+                        error -> resolveFailure(signal, PinlogException.from(error)))
+                    .exceptionallyCompose(
                         error -> decideOutcome(partition, signal, PinlogException.from(error))));
   }
 
@@ -79,6 +81,26 @@ public final class DeliveryReceiver {
    * The child's start precedes this delivery, so the first record is final, or never the child's.
    */
   private CompletableFuture<?> checkParent(SignalRequest signal) {
+    return readFirstRecord(signal)
+        .thenAccept(firstRecord -> Links.checkParent(signal, firstRecord));
+  }
+
+  /** Fails with {@code error}, or with the refusal that lets a termination proceed. */
+  private CompletableFuture<SignalResponse> resolveFailure(
+      SignalRequest signal, PinlogException error) {
+    if (signal.getTerminatedLinksCount() == 0 || error.isRetryable()) {
+      throw error;
+    }
+    return readFirstRecord(signal)
+        .thenApply(
+            firstRecord -> {
+              throw new PinlogException(
+                  Links.resolveFailure(signal, error.getFailure(), firstRecord));
+            });
+  }
+
+  /** Returns an empty record if the receiver does not exist. */
+  private CompletableFuture<StreamRecord> readFirstRecord(SignalRequest signal) {
     return store
         .readRecord(signal.getStreamId(), 0)
         .exceptionally(
@@ -87,8 +109,7 @@ public final class DeliveryReceiver {
                 throw PinlogException.from(error);
               }
               return StreamRecord.getDefaultInstance();
-            })
-        .thenAccept(firstRecord -> Links.checkParent(signal, firstRecord));
+            });
   }
 
   /** Another attempt, or an operator, may have decided the delivery before this attempt failed. */

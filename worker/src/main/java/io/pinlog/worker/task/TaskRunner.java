@@ -41,6 +41,7 @@ import io.pinlog.worker.stream.EffectInputFactory;
 import io.pinlog.worker.stream.StreamService;
 import io.pinlog.worker.stream.TaskContext;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -215,8 +216,15 @@ final class TaskRunner {
     }
 
     @Override
-    public boolean hasEarlierSignal() {
-      return requireNonNull(context).hasEarlierSignal();
+    public List<String> listTerminatedLinks() {
+      return requireNonNull(context).pendingTasks().listLaterTerminations(task.getTaskId()).stream()
+          .map(
+              termination ->
+                  Links.getTerminatedLinkId(
+                      termination,
+                      Futures.await(
+                          store.readRecord(task.getStreamId(), termination.getPosition()))))
+          .toList();
     }
 
     @Override
