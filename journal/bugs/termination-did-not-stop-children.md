@@ -6,10 +6,10 @@ Found by a model tester of field reports.
 
 **Cause.** A termination is a delivery, and waited for its route. A level of termination takes two commits and a scan, and a level of starts takes one commit. Even a termination that catches up comes after the child's first step, which has decided the next start.
 
-**Fix.** A termination is sent early if the child's start has ended, and the route's first signal has stored a failure that no retry ends. The closed child refuses the overtaken signals, and the sender records the termination after them. From feature level 5, a child's link to its parent stores its depth among `TERMINATE` children, and a start beyond 1,000 is refused.
+**Fix.** The child [refuses the signal](termination-overtook-repairable-signal.md) on which its logic throws. From feature level 5, a child's link to its parent stores its depth among `TERMINATE` children, and a start beyond 1,000 is refused.
 
-**Rejected.** Refusing the failing signals first would lose them even if the termination is then refused. Looking for a closed ancestor before each start costs a read for each level, in other partitions. A limit for all policies would refuse a workflow that hands over to a successor for years.
+**Rejected.** Looking for a closed ancestor before each start costs a read for each level, in other partitions. A limit for all policies would refuse a workflow that hands over to a successor for years.
 
 **Cost and limits.** A child that starts children reads up to two of its records for each such step. The limit does not bound a recursion in which each child starts several.
 
-**Tests.** `ChildTest.terminationOvertakesAFailingSignalButNotTheStart` and `onlyAChainOfTerminatedChildrenHasALimit`.
+**Tests.** `ChildTest.terminationEndsAFailingSignalButNotTheStart` and `onlyAChainOfTerminatedChildrenHasALimit`.

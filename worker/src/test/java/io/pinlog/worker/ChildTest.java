@@ -136,7 +136,7 @@ class ChildTest extends FamilyTestBase {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void terminationOvertakesAFailingSignalButNotTheStart(boolean failsAtStart) {
+  void terminationEndsAFailingSignalButNotTheStart(boolean failsAtStart) {
     deployActions(
         "case \"send\" -> context.sendSignal(words[1], new Run(List.of(words[2])));"
             + " case \"throw\" -> throw new IllegalStateException();");
