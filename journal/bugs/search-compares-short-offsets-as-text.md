@@ -13,7 +13,9 @@ Times with the offset `+09` or `+0900`, as PostgreSQL and `%z` write them, gave 
 ## Fix
 
 At feature level 5, a short offset is expanded, and a long string keeps 1,025 bytes, one more than any literal, so every comparison is exact. The level is part of each version's fingerprint, which makes an index compute its rows again.
-A client does not know the level. So a literal with a short offset is ambiguous if the field has text, as it has at level 4.
+A client does not know the level, so it sends the ranges of both encodings.
+
+A model tester found two faults in the first fix. It refused such a literal at level 4, where 0.4.0 answers. And an idle partition never applied an entry of level 5, so its rows stayed; the indexer now names the level.
 
 ## Cost
 

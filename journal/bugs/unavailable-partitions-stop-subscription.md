@@ -13,7 +13,8 @@ Their reads kept all 64 slots for pending reads.
 ## Fix
 
 A read without an answer stops counting after 200 ms, or after twice the last answer's latency, so that a slow link does not multiply the reads.
+A model tester then showed that a pause of 2 s buffered a page of every partition. A page beyond the 64th is now discarded, and read again.
 
 ## Test
 
-`SubscriptionTest#unavailablePartitionsDoNotUseUpTheLimitOfPendingReads`. The script's twelve records then took 0.2 to 1.6 s.
+`SubscriptionTest#unansweredReadsNeitherStopOthersNorFillTheBuffer`. The script's twelve records then took 0.2 to 1.6 s.

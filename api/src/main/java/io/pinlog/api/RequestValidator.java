@@ -202,7 +202,10 @@ public final class RequestValidator {
           PartitionSearch search = query.getSearch().getSearch();
           StreamIds.validateName("stream type", search.getRequest().getStreamType());
           checker.checkRange(
-              "a number of fields", search.getRangesCount(), 1, SearchExpressions.MAX_FIELD_COUNT);
+              "a number of fields",
+              Math.max(search.getRangesCount(), search.getFifthLevelRangesCount()),
+              1,
+              SearchExpressions.MAX_FIELD_COUNT);
         }
       }
       case CONSUMER_GROUP -> ConsumerGroups.validateQuery(query.getConsumerGroup());

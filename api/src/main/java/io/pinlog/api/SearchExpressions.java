@@ -35,17 +35,24 @@ public final class SearchExpressions {
   private static final Pattern KEYWORD = Pattern.compile("(?i)(?:true|false|null)\\b");
 
   private final String text;
+  private final int featureLevel;
   private int offset;
 
-  private SearchExpressions(String text) {
+  private SearchExpressions(String text, int featureLevel) {
+    this.featureLevel = featureLevel;
     this.text = text;
   }
 
   /** Returns one range for each field of {@code expression}, or throws {@code INVALID_ARGUMENT}. */
   public static List<FieldRange> parseExpression(String expression) {
+    return parseExpression(expression, FeatureLevels.FIFTH_LEVEL);
+  }
+
+  /** Returns the ranges for the values of an index at {@code featureLevel}. */
+  public static List<FieldRange> parseExpression(String expression, int featureLevel) {
     new FieldChecker("Search", "request")
         .checkLimit("characters in where", expression.length(), MAX_EXPRESSION_LENGTH);
-    SearchExpressions parser = new SearchExpressions(expression);
+    SearchExpressions parser = new SearchExpressions(expression, featureLevel);
     Map<String, FieldRange> ranges = new LinkedHashMap<>();
     do {
       FieldRange range = parser.parseCondition();
@@ -91,17 +98,13 @@ public final class SearchExpressions {
   }
 
   private FieldRange createStringRange(String field, String operator, String token) {
-    String text = removeQuotes(token);
-    ByteString value = SearchValues.encodeString(text, FeatureLevels.FIFTH_LEVEL);
+    String literal = removeQuotes(token);
+    ByteString value = SearchValues.encodeString(literal, featureLevel);
     if (value.equals(SearchValues.MISSING)
-        || text.getBytes(UTF_8).length > SearchValues.MAX_VALUE_BYTES) {
+        || literal.getBytes(UTF_8).length > SearchValues.MAX_VALUE_BYTES) {
       throw createValueError(offset - token.length());
     }
-    FieldRange range = SearchValues.createRange(field, operator, value);
-    // A row from below feature level 5 has the same string as text, which this range would miss.
-    return value.equals(SearchValues.encodeString(text, FeatureLevels.FOURTH_LEVEL))
-        ? range
-        : range.toBuilder().addIncomparableTags(StringKind.TEXT.tag).build();
+    return SearchValues.createRange(field, operator, value);
   }
 
   private ByteString parseValue(String operator) {

@@ -113,12 +113,13 @@ class SearchExpressionsTest {
             "2030-01-31 18:00:00+09", "2030-01-31T03:30-0530", "2030-01-31T18:00+09[Asia/Tokyo]")) {
       checkOperators(encodeString(value), "'2030-01-31T09:00Z'", 0);
       checkOperators(encodeString(value), "'2030-01-31T10:30:00+01'", -1);
-      assertThatThrownBy(
-              () ->
-                  matchesValue(
-                      "f = '" + value + "'",
-                      SearchValues.encodeString(value, FeatureLevels.FOURTH_LEVEL)))
-          .hasMessageContaining("ambiguous");
+      FieldRange earlier =
+          SearchExpressions.parseExpression("f = '" + value + "'", FeatureLevels.FOURTH_LEVEL)
+              .get(0);
+      assertThat(
+              SearchValues.containsValue(
+                  earlier, SearchValues.encodeString(value, FeatureLevels.FOURTH_LEVEL)))
+          .isTrue();
     }
     assertThat(matchesString("f = '2030-01-31T99:00+09'", "2030-01-31T99:00+09:00")).isFalse();
   }
@@ -141,11 +142,8 @@ class SearchExpressionsTest {
   }
 
   private static boolean matchesString(String expression, String string) {
-    return matchesValue(expression, encodeString(string));
-  }
-
-  private static boolean matchesValue(String expression, ByteString value) {
     FieldRange range = SearchExpressions.parseExpression(expression).get(0);
+    ByteString value = encodeString(string);
     SearchValues.requireComparable(range, values -> SearchValues.containsValue(values, value));
     return SearchValues.containsValue(range, value);
   }

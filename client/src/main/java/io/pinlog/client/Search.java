@@ -5,12 +5,14 @@ import static io.pinlog.client.Futures.await;
 import com.google.common.primitives.Longs;
 import com.google.protobuf.ByteString;
 import com.google.protobuf.InvalidProtocolBufferException;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.SearchExpressions;
 import io.pinlog.api.SearchValues;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FieldRange;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.PartitionMatches;
 import io.pinlog.api.v1.PartitionSearch;
@@ -80,10 +82,14 @@ final class Search {
     this.request = request;
     int requestedCount = request.getMaxStreamCount();
     limit = requestedCount <= 0 ? DEFAULT_PAGE_COUNT : Math.min(requestedCount, MAX_PAGE_COUNT);
+    List<FieldRange> ranges = SearchExpressions.parseExpression(request.getWhere());
+    List<FieldRange> earlierRanges =
+        SearchExpressions.parseExpression(request.getWhere(), FeatureLevels.FOURTH_LEVEL);
     template =
         PartitionSearch.newBuilder()
             .setRequest(request.toBuilder().clearWhere().clearCursor().setMaxStreamCount(limit))
-            .addAllRanges(SearchExpressions.parseExpression(request.getWhere()))
+            .addAllRanges(earlierRanges)
+            .addAllFifthLevelRanges(ranges.equals(earlierRanges) ? List.of() : ranges)
             .build();
   }
 

@@ -28,7 +28,9 @@ import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the records of the whole cluster exactly once, each stream's in order. The cluster keeps no
@@ -55,7 +57,9 @@ public final class Subscription {
   /** Every record in {@code slots} with a log index up to {@code logIndex} has been polled. */
   public record Watermark(SlotRange slots, long logIndex) {}
 
-  private record Page(Partition partition, CompletableFuture<ReadChangesResponse> response) {}
+  /** {@code response} is null if it was discarded. */
+  private record Page(
+      Partition partition, @Nullable CompletableFuture<ReadChangesResponse> response) {}
 
   private static final class Partition {
     SubscriptionCursor cursor;
@@ -79,6 +83,7 @@ public final class Subscription {
       new PriorityQueue<>((left, right) -> Long.signum(left.nextReadNanos - right.nextReadNanos));
   private final BlockingQueue<Page> completedPages = new LinkedBlockingQueue<>();
   private final Set<Partition> pendingPartitions = new HashSet<>();
+  private final Semaphore bufferPermits = new Semaphore(MAX_PENDING_COUNT);
   private volatile long lastLatencyNanos;
 
   private boolean upcast;
@@ -282,7 +287,9 @@ public final class Subscription {
               lastLatencyNanos = System.nanoTime() - partition.readStartNanos;
             }
             partition.isAnswered = true;
-            completedPages.add(new Page(partition, response));
+            // Overdue reads can all be answered at once, such as after a pause.
+            boolean isKept = bufferPermits.tryAcquire();
+            completedPages.add(new Page(partition, isKept ? response : null));
           });
     }
     return Long.MAX_VALUE;
@@ -299,6 +306,14 @@ public final class Subscription {
   private List<StreamChange> consumePage(Page page) {
     Partition partition = page.partition();
     pendingPartitions.remove(partition);
+    CompletableFuture<ReadChangesResponse> answer = page.response();
+    if (answer == null) {
+      partition.caughtUp = false;
+      partition.nextReadNanos = System.nanoTime();
+      idlePartitions.add(partition);
+      return List.of();
+    }
+    bufferPermits.release();
     partition.idleDelayNanos =
         Math.min(
             MAX_IDLE_DELAY.toNanos(),
@@ -306,7 +321,7 @@ public final class Subscription {
     partition.caughtUp = false;
     partition.hasBacklog = false;
     try {
-      ReadChangesResponse response = SerializedRecords.parseChanges(Futures.await(page.response()));
+      ReadChangesResponse response = SerializedRecords.parseChanges(Futures.await(answer));
       partition.hasBacklog = !response.getCaughtUp();
       if (!canAdvanceCursor(partition, response.getCursor())) {
         partition.hasBacklog = true;

@@ -14,10 +14,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Random;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -46,23 +44,24 @@ class SubscriptionTest {
 
   @Test
   @Timeout(120)
-  void unavailablePartitionsDoNotUseUpTheLimitOfPendingReads() throws InterruptedException {
+  void unansweredReadsNeitherStopOthersNorFillTheBuffer() throws InterruptedException {
     int partitionCount = 256;
-    Set<Integer> readSlots = new HashSet<>();
     Subscription stalled =
         Subscription.open(
-            request -> {
-              if (request.hasCluster()) {
-                return createMap(partitionCount);
-              }
-              readSlots.add(
-                  request.getStoreQuery().getReadChanges().getCursor().getSlots().getStart());
-              return new CompletableFuture<>();
-            },
+            request -> request.hasCluster() ? createMap(partitionCount) : executeRequest(request),
             List.of());
-    while (readSlots.size() < partitionCount) {
+    while (pendingReads.size() < partitionCount) {
       assertThat(stalled.pollChanges(Duration.ofMillis(100))).isEmpty();
     }
+
+    List.copyOf(pendingReads).forEach(this::answerRead);
+    int deliveredCount = 0;
+    for (int pollCount = 0; pollCount < partitionCount; pollCount++) {
+      deliveredCount += stalled.pollChanges(Duration.ZERO).size();
+    }
+
+    assertThat(deliveredCount).isEqualTo(64);
+    assertThat(stalled.getWatermarks()).filteredOn(mark -> mark.logIndex() > 0).hasSize(64);
   }
 
   /** Withholds the responses of the partitions below {@code firstPartition}. */
@@ -125,8 +124,12 @@ class SubscriptionTest {
     if (random.nextInt(5) == 0) {
       read.response()
           .completeExceptionally(new PinlogException(ErrorCode.UNAVAILABLE, "injected failure"));
-      return;
+    } else {
+      answerRead(read);
     }
+  }
+
+  private void answerRead(PendingRead read) {
     long index = Math.min(read.cursor().getLowIndex() + 1, RECORD_COUNT);
     Response.Builder response = Response.newBuilder();
     ReadChangesResponse.Builder page =

@@ -4,6 +4,7 @@ import static io.pinlog.core.partition.Refusals.createRefusal;
 
 import com.google.common.collect.Comparators;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.SearchValues;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FieldRange;
@@ -85,18 +86,30 @@ final class SearchScan {
     SearchResult.Builder result = SearchResult.newBuilder();
     return (switch (query.getOperationCase()) {
           case SEARCH ->
-              result.setMatches(new SearchScan(view, query.getSearch()).run(catalog, featureLevel));
+              result.setMatches(
+                  new SearchScan(view, selectRanges(query.getSearch(), featureLevel))
+                      .run(catalog, featureLevel));
           case LIST_INDEXES ->
               result.setIndexes(SearchIndexes.listStatuses(view, query.getListIndexes()));
           case GET_WORK ->
               result.setWork(
                   IndexBatches.getWork(
-                      view, catalog, featureLevel, query.getGetWork(), query.getTimeMs()));
+                      view,
+                      catalog,
+                      Math.max(featureLevel, query.getFeatureLevel()),
+                      query.getGetWork(),
+                      query.getTimeMs()));
           case OPERATION_NOT_SET ->
               throw createRefusal(
                   ErrorCode.INVALID_ARGUMENT, "Expected a search query, found none");
         })
         .build();
+  }
+
+  private static PartitionSearch selectRanges(PartitionSearch search, int featureLevel) {
+    return featureLevel < FeatureLevels.FIFTH_LEVEL || search.getFifthLevelRangesCount() == 0
+        ? search
+        : search.toBuilder().clearRanges().addAllRanges(search.getFifthLevelRangesList()).build();
   }
 
   private static StoredIndex selectIndex(HistoryView view, PartitionSearch search) {

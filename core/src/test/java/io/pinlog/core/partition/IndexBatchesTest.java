@@ -27,8 +27,8 @@ class IndexBatchesTest extends PartitionFixture {
         SearchCommand.newBuilder().setWrite(getWork(indexId).getBatch().toBuilder().clearRows()));
     assertThat(getWork(indexId).hasBatch()).isFalse();
 
+    // No entry of that level has been applied yet.
     featureLevel = FeatureLevels.FIFTH_LEVEL;
-    applyCommand(SearchCommand.newBuilder().setCreate(index));
 
     IndexBatch batch = getWork(indexId).getBatch();
     assertThat(batch.getRowsList()).map(IndexRow::getStreamId).containsExactly(CLAIM);
@@ -40,7 +40,9 @@ class IndexBatchesTest extends PartitionFixture {
   }
 
   private IndexWork getWork(long indexId) {
-    var query = StoreQuery.newBuilder().setSearch(SearchQuery.newBuilder().setGetWork(indexId));
+    var query =
+        StoreQuery.newBuilder()
+            .setSearch(SearchQuery.newBuilder().setGetWork(indexId).setFeatureLevel(featureLevel));
     return getResult(executeQuery(query)).getSearch().getWork();
   }
 }

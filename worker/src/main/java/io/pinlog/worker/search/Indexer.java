@@ -139,6 +139,7 @@ final class Indexer {
             .setSearch(
                 SearchQuery.newBuilder()
                     .setGetWork(indexId)
+                    .setFeatureLevel(group.getFeatureLevel())
                     .setTimeMs(context.getEnvironment().getTimeMs()));
     return execute(Request.newBuilder().setStoreQuery(query)).getSearch().getWork();
   }
