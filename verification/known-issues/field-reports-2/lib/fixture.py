@@ -98,6 +98,7 @@ class Cluster:
         self.directory = directory
         self.ports = [base_port + index for index in range(node_count)]
         self.processes = {}
+        self.node_arguments = []
         self.addresses = ",".join("127.0.0.1:%d" % (port + advertise_offset) for port in self.ports)
         self.environment = dict(
             os.environ,
@@ -128,6 +129,7 @@ class Cluster:
                     self.addresses.split(",")[index],
                     "--worker-heap",
                     "384m",
+                    *self.node_arguments,
                 ],
                 env=self.environment,
                 stdout=log_file,
