@@ -10,6 +10,6 @@ Found by a model tester of tasks, in the first fix of [a termination that waited
 
 **Rejected.** Overtaking only after a fresh failure still loses the healthy signals behind it, and those to a parked child. No rule can end the other waits: a cancelled child applies nothing, so each overtaken signal is refused, and a rollback or a slow machine can cause a parking, an unknown event or a timeout.
 
-**Cost and limits.** The termination waits for the signal's backoff, 30 s at most. It waits for an operator behind an endless loop, a step that exceeds a limit, an event that no release knows, or any signal to a parked child. A refusal stays if an operator then resets the parent or fails the termination.
+**Cost and limits.** The termination waits for the signal's backoff, 30 s at most. It waits for an operator behind an endless loop, a step that lacks memory, an event that no release knows, or any signal to a parked child. A refusal stays if an operator then resets the parent or fails the termination.
 
 **Tests.** `TerminationOrderTest` has eight causes, three sequences of signals and three repairs. `TesterTerminationTest` covers the test kit.

@@ -141,6 +141,25 @@ class TerminationOrderTest extends FamilyTestBase {
   }
 
   @Test
+  void terminationEndsASignalWhoseStepExceedsAFixedLimit() {
+    startFamily("TERMINATE");
+    deployChild(
+        assignVersion(
+            1,
+            compileChild("context.emitEvent(new Answer(\"x\".repeat(5 << 20))); return state;")));
+    restartWorker();
+    runActions(STREAM, "send pay");
+    waitForFailures(2);
+    assertThat(listTasks(STREAM).getLast().getAttempts().getLastFailure().getCode())
+        .isEqualTo(ErrorCode.LIMIT_EXCEEDED);
+
+    runActions(STREAM, "complete");
+
+    waitForTermination();
+    assertThat(listRefusalReasons()).containsExactly(REFUSAL_REASON);
+  }
+
+  @Test
   void exceptionStaysPendingBeforeACancellationRequest() {
     startFamily("REQUEST_CANCEL");
     injectFault(Cause.EXCEPTION);

@@ -134,7 +134,12 @@ public final class Links {
 
   /** Returns whether the logic of the serving release has thrown, with enough time and memory. */
   static boolean isLogicException(Failure failure) {
-    return failure.getCode() == ErrorCode.LOGIC_FAILED && failure.getFromServingRelease();
+    return switch (failure.getCode()) {
+      case LOGIC_FAILED -> failure.getFromServingRelease();
+      // Only a step that exceeds a fixed limit sets the field to false, so that it stays pending.
+      case LIMIT_EXCEEDED -> failure.hasFromServingRelease() && !failure.getFromServingRelease();
+      default -> false;
+    };
   }
 
   /**
