@@ -8,6 +8,6 @@
 
 **Fix.** `Retries` is the only loop. It surrounds each request with its body and parsing, and backs off with jitter from 50 ms to 1 s, for 5 s and at least three attempts. An archive passes it an attempt that draws a new key.
 
-**Cost and limits.** A store that is down is reported after 5 s, instead of at once. A directory gets one attempt, also for an archive, whose job repeats the batch.
+**Cost and limits.** A store that is down is reported after 5 s, instead of at once. A directory gets one attempt, also for an archive, whose job repeats the batch. So does [a node's request that the command can relay](relay-waits-for-s3-retries.md).
 
 **Test.** `S3StoreTest#repeatsEachRequestAfterATransientFault` runs each operation against each fault.

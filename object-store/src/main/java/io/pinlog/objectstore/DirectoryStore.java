@@ -90,7 +90,7 @@ record DirectoryStore(Path root) implements ObjectStore {
   }
 
   @Override
-  public Optional<byte[]> findObject(String name) throws IOException {
+  public Optional<byte[]> findObjectOnce(String name) throws IOException {
     try {
       return Optional.of(Files.readAllBytes(root.resolve(name)));
     } catch (NoSuchFileException e) {

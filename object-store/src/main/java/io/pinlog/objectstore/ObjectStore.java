@@ -21,7 +21,10 @@ public interface ObjectStore {
         });
   }
 
-  /** One attempt of {@link #putObject}, for a caller that gives each attempt its own content. */
+  /**
+   * One attempt of {@link #putObject}, for a caller that has a fallback, or gives each attempt its
+   * own content.
+   */
   void putObjectOnce(String name, byte[] content) throws IOException;
 
   /**
@@ -33,7 +36,12 @@ public interface ObjectStore {
   /** Makes an existing object durable, which an interrupted {@link #putObject} may not have. */
   void syncObject(String name) throws IOException;
 
-  Optional<byte[]> findObject(String name) throws IOException;
+  default Optional<byte[]> findObject(String name) throws IOException {
+    return Retries.retryRequest(() -> findObjectOnce(name));
+  }
+
+  /** One attempt of {@link #findObject}, for a caller that has a fallback. */
+  Optional<byte[]> findObjectOnce(String name) throws IOException;
 
   /** Returns the names in one directory that start with {@code namePrefix}. */
   List<String> listObjects(String namePrefix) throws IOException;

@@ -103,8 +103,8 @@ final class S3Store implements ObjectStore {
   }
 
   @Override
-  public Optional<byte[]> findObject(String name) throws IOException {
-    Response response = retryRequest(() -> sendRequest(client.path(bucket, keyPrefix + name)));
+  public Optional<byte[]> findObjectOnce(String name) throws IOException {
+    Response response = sendRequest(client.path(bucket, keyPrefix + name));
     return response.statusCode() == HttpURLConnection.HTTP_NOT_FOUND
         ? Optional.empty()
         : Optional.of(checkStatus(response).content());

@@ -24,6 +24,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +33,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
-/** Writes the pieces of a layer to a backup's location. Thread-safe; blocks. */
+/**
+ * Writes the pieces of a layer to a backup's location. Each request to the store gets one attempt,
+ * because the command relays the piece after a failure. Thread-safe; blocks.
+ */
 final class LayerUploader {
   private static final int MAX_PIECE_BYTES = 8 << 20;
 
@@ -92,7 +96,7 @@ final class LayerUploader {
     if (reader == null || !reader.hasNextPiece()) {
       return response.setIsBoundaryLost(reader == null).build();
     }
-    ObjectStore store = openStore(upload, response);
+    ObjectStore store = openStore(upload, System.getenv(), response);
     int targetBytes = store == null ? Math.min(pieceBytes, MAX_RELAYED_PIECE_BYTES) : pieceBytes;
     long deadlineNanos = System.nanoTime() + REQUEST_DURATION.toNanos();
     long startIndexSum = sumLogIndexes();
@@ -152,14 +156,19 @@ final class LayerUploader {
       return hashed;
     }
     long startCpuNanos = THREADS.getCurrentThreadCpuTime();
-    String failure = "";
-    try {
-      store.putObject(BackupPieces.formatName(hashed.piece()), content);
-    } catch (IOException e) {
-      failure = ObjectStores.describeError(e);
-    }
+    String failure = writePiece(store, hashed.piece(), content);
     long cpuNanos = hashed.cpuNanos() + THREADS.getCurrentThreadCpuTime() - startCpuNanos;
     return new Upload(encoding, hashed.piece(), failure, cpuNanos);
+  }
+
+  /** Returns the relay reason, which is empty if {@code content} is durable. */
+  static String writePiece(ObjectStore store, BackupPiece piece, byte[] content) {
+    try {
+      store.putObjectOnce(BackupPieces.formatName(piece), content);
+      return "";
+    } catch (IOException e) {
+      return ObjectStores.describeError(e);
+    }
   }
 
   private static Upload hashPiece(Encoding encoding, int groupId) {
@@ -205,12 +214,12 @@ final class LayerUploader {
   }
 
   /** Returns null, and sets the relay reason, unless the command could read this node's objects. */
-  private static @Nullable ObjectStore openStore(
-      UploadRequest upload, UploadResponse.Builder response) {
+  static @Nullable ObjectStore openStore(
+      UploadRequest upload, Map<String, String> variables, UploadResponse.Builder response) {
     try {
-      ObjectStore store = ObjectStores.openStore(upload.getUrl(), System.getenv());
+      ObjectStore store = ObjectStores.openStore(upload.getUrl(), variables);
       if (!BackupPieces.isProbeName(upload.getProbeName())
-          || store.findObject(upload.getProbeName()).isEmpty()) {
+          || store.findObjectOnce(upload.getProbeName()).isEmpty()) {
         throw new IOException("it does not see the command's files in " + upload.getUrl());
       }
       Optional<Path> probe =

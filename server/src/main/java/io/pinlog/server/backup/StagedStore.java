@@ -23,6 +23,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -39,7 +40,7 @@ final class StagedStore {
 
   /** The content is null, and the command must relay it, if a piece is unreadable or damaged. */
   @SuppressWarnings("ArrayRecordComponent")
-  private record Download(byte @Nullable [] content, String relayReason) {}
+  record Download(byte @Nullable [] content, String relayReason) {}
 
   private static final class Session {
     final String backupId;
@@ -206,17 +207,22 @@ final class StagedStore {
   private CompletableFuture<Download> startDownload(StageRequest request, int index) {
     ByteString relayed = index == 0 ? request.getRelayedContent() : ByteString.EMPTY;
     return CompletableFuture.supplyAsync(
-        () -> readPiece(request.getUrl(), request.getPieces(index).getPiece(), relayed), readers);
+        () ->
+            readPiece(
+                request.getUrl(), System.getenv(), request.getPieces(index).getPiece(), relayed),
+        readers);
   }
 
-  private static Download readPiece(String url, BackupPiece piece, ByteString relayed) {
+  /** Makes one attempt, because the command relays the piece after a failure. */
+  static Download readPiece(
+      String url, Map<String, String> variables, BackupPiece piece, ByteString relayed) {
     String name = BackupPieces.formatName(piece);
     String relayReason;
     try {
       byte[] content =
           relayed.isEmpty()
-              ? ObjectStores.openStore(url, System.getenv())
-                  .findObject(name)
+              ? ObjectStores.openStore(url, variables)
+                  .findObjectOnce(name)
                   .orElseThrow(() -> new IOException("it does not see the files in " + url))
               : relayed.toByteArray();
       if (Hashes.computeSha256(content).equals(piece.getSha256())) {
