@@ -211,7 +211,7 @@ public final class BackupLocation {
     }
   }
 
-  /** Like {@link #readManifest}, with the revocations of tokens that later backups have. */
+  /** Like {@link #readManifest}, with the tokens and revocations that later backups have. */
   public BackupManifest readManifestForRestore(int number, Consumer<String> progress)
       throws IOException {
     return TokenRevocations.addLaterRevocations(this, readManifest(number), progress);

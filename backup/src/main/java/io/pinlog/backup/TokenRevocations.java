@@ -53,7 +53,10 @@ final class TokenRevocations {
     }
   }
 
-  /** Returns {@code manifest} with the revocations that the location's latest backup has. */
+  /**
+   * Returns {@code manifest} with the revocations that the location's latest backup has, and with
+   * its tokens, which may have replaced the revoked ones.
+   */
   static BackupManifest addLaterRevocations(
       BackupLocation location, BackupManifest manifest, Consumer<String> progress)
       throws IOException {
@@ -80,7 +83,12 @@ final class TokenRevocations {
       Map<String, MetadataEntry> entries = new TreeMap<>();
       manifest.getTokenEntriesList().forEach(entry -> entries.put(entry.getKey(), entry));
       for (MetadataEntry entry : latest.getTokenEntriesList()) {
-        if (entry.getKey().contains(Protocol.REVOCATION_KEY_INFIX)
+        // A shipper of release 0.4.0 does not omit these entries.
+        if (StandbyTokens.isStandbyKey(entry.getKey())) {
+          continue;
+        }
+        if (!entries.containsKey(entry.getKey())
+            || entry.getKey().contains(Protocol.REVOCATION_KEY_INFIX)
             || !TokenRecord.parseFrom(entry.getValue()).getRevokedBy().isEmpty()) {
           entries.put(entry.getKey(), entry);
         }

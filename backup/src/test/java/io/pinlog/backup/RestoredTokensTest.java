@@ -2,6 +2,7 @@ package io.pinlog.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.BackupManifest;
 import io.pinlog.api.v1.MetadataCommand;
@@ -25,7 +26,7 @@ class RestoredTokensTest {
   @TempDir Path directory;
 
   @Test
-  void earlierBackupGetsTheRevocationsOfTheLatest() throws IOException {
+  void earlierBackupGetsTheTokensAndRevocationsOfTheLatest() throws IOException {
     BackupLocation location = new BackupLocation(directory);
     BackupManifest first = createManifest(1, createRecord("old", "")).build();
     location.writeManifest(first);
@@ -37,8 +38,29 @@ class RestoredTokensTest {
     BackupManifest merged = location.readManifestForRestore(1, _ -> {});
 
     assertThat(merged.getTokenEntriesList())
-        .containsExactly(createRecord("old", "admin"), REVOCATION);
+        .containsExactly(createRecord("new", ""), createRecord("old", "admin"), REVOCATION);
     assertThat(merged.getRevokedTokenNamesList()).containsExactly("old");
+  }
+
+  /** A shipper of release 0.4.0 does not omit them. */
+  @Test
+  void earlierBackupGetsNoStandbyEntriesOfTheLatest() throws IOException {
+    BackupLocation location = new BackupLocation(directory);
+    MetadataEntry kept = createRecord("kept", "");
+    location.writeManifest(createManifest(1, kept).build());
+    location.writeManifest(
+        createManifest(
+                2,
+                kept,
+                kept.toBuilder().setKey(Protocol.PRIMARY_TOKEN_KEY_PREFIX + kept.getKey()).build(),
+                MetadataEntry.newBuilder()
+                    .setKey(Protocol.LISTED_TOKENS_ONLY_KEY)
+                    .setValue(ByteString.copyFromUtf8("7f3a"))
+                    .build())
+            .build());
+
+    assertThat(location.readManifestForRestore(1, _ -> {}).getTokenEntriesList())
+        .containsExactly(kept);
   }
 
   @ParameterizedTest
