@@ -158,6 +158,88 @@ class ImportedStreamTest extends WorkerTestBase {
   }
 
   @Test
+  void refusedCancellationsLeaveTheBucketReversible() {
+    activateBucket();
+
+    assertFailure(worker.client.requestCancellation(FIRST, "request", "test"), ErrorCode.REJECTED);
+    assertFailure(worker.client.cancelWorkflow(FIRST, "request", "test"), ErrorCode.CONFLICT);
+
+    assertThat(partition.readRecords(FIRST)).hasSize(1);
+    sendCommand(ImportCommand.newBuilder().setRollback(FenceAttempt.newBuilder().setAttempt(1)));
+  }
+
+  @Test
+  void cancellationRunsNoLogicAndItsUndoCompletesTheImport() {
+    activateBucket();
+    Futures.await(worker.client.cancelWorkflow(FIRST, "cancellation", "test"));
+    sendCommand(ImportCommand.newBuilder().setComplete(Empty.getDefaultInstance()));
+    waitUntil(() -> partition.getHead(SECOND).getNextPosition() == 2);
+    var undo = ResetWorkflowRequest.newBuilder().setStreamId(FIRST).setRequestId("undo");
+
+    Futures.await(worker.client.resetWorkflow(undo.setUndoClose(true).setDryRun(true).build()));
+    assertThat(partition.readRecords(FIRST)).hasSize(2);
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThat(
+              Futures.await(worker.client.resetWorkflow(undo.setDryRun(false).build()))
+                  .getDuplicate())
+          .isEqualTo(attempt > 0);
+      assertThat(partition.readRecords(FIRST))
+          .extracting(StreamRecord::getKind)
+          .containsExactly(
+              RecordKind.IMPORTED,
+              RecordKind.CANCELLED,
+              RecordKind.RESET,
+              RecordKind.IMPORT_COMPLETED);
+    }
+    restartWorker();
+    worker.sendDeposit(FIRST, 1);
+    assertThat(worker.getBalance(FIRST)).isEqualTo(1051);
+  }
+
+  @Test
+  void resetDiscardsNeitherAnImportedRecordNorTheCompletion() {
+    appendChange("1");
+    activateBucket();
+    var reset = ResetWorkflowRequest.newBuilder().setToPosition(0);
+
+    assertFailure(
+        worker.client.resetWorkflow(reset.setStreamId(SECOND).setRequestId("open").build()),
+        ErrorCode.CONFLICT);
+    worker.sendDeposit(SECOND, 1);
+    for (String streamId : List.of(FIRST, SECOND)) {
+      Futures.await(worker.client.cancelWorkflow(streamId, "cancellation", "test"));
+      assertFailure(
+          worker.client.resetWorkflow(reset.setStreamId(streamId).setRequestId("closed").build()),
+          ErrorCode.CONFLICT);
+    }
+  }
+
+  @Test
+  void cancellationOfAStreamWhoseMappingFailsCanBeUndoneAfterAFix() {
+    appendChange("1", "null");
+    activateBucket();
+    Futures.await(worker.client.cancelWorkflow(FIRST, "cancellation", "test"));
+    long generation = checkMapping(1).getGeneration();
+    partition.deployVersions(
+        assignVersion(
+            1,
+            AccountReleases.compileRelease(
+                AccountReleases.SOURCE.replace(
+                    "change.after().getField(\"balance\").asLong()", "7"))));
+    waitUntil(() -> checkMapping(1).getGeneration() > generation);
+
+    Futures.await(
+        worker.client.resetWorkflow(
+            ResetWorkflowRequest.newBuilder()
+                .setStreamId(FIRST)
+                .setRequestId("undo")
+                .setUndoClose(true)
+                .build()));
+
+    assertThat(worker.getBalance(FIRST)).isEqualTo(1007);
+  }
+
+  @Test
   void cancellationInALiveBucketCanBeUndone() {
     activateBucket();
     Futures.await(worker.client.cancelWorkflow(FIRST, "cancellation", "test"));

@@ -82,14 +82,8 @@ public final class ResetPlanner {
       ResetTarget target,
       WorkflowInstance instance,
       InputExecutor executor) {
-    if (instance.getStatus() != StreamStatus.STREAM_OPEN || instance.needsImportCompleted()) {
-      throw new PinlogException(
-          ErrorCode.CONFLICT,
-          "Stream %s: expected a running workflow at position %d, found %s"
-              .formatted(
-                  request.getStreamId(),
-                  target.position(),
-                  instance.needsImportCompleted() ? "an incomplete import" : instance.getStatus()));
+    if (instance.getStatus() != StreamStatus.STREAM_OPEN) {
+      throw createTargetException(request, target, instance.getStatus().name());
     }
     this.request = request;
     this.target = target;
@@ -102,6 +96,22 @@ public final class ResetPlanner {
             .setCancellationPosition(instance.getCancellationPosition())
             .setOperation(WorkflowRequests.describeReset(request))
             .setReason(request.getReason());
+  }
+
+  private static PinlogException createTargetException(
+      ResetWorkflowRequest request, ResetTarget target, String actualState) {
+    return new PinlogException(
+        ErrorCode.CONFLICT,
+        "Stream %s: expected a running workflow at position %d, found %s"
+            .formatted(request.getStreamId(), target.position(), actualState));
+  }
+
+  /**
+   * Returns whether an {@code IMPORT_COMPLETED} step must follow the record. Only the undo of a
+   * cancellation may return to an incomplete import, and it discards no record of that import.
+   */
+  public boolean needsImportCompleted() {
+    return instance.needsImportCompleted();
   }
 
   /**
@@ -124,6 +134,11 @@ public final class ResetPlanner {
       restoredTasks.addTargetTasks(storedTasks.listTasks());
     } else if (record.getPosition() > target.position()) {
       checkKnownKinds(record);
+      if (needsImportCompleted()
+          && record.getKind() != RecordKind.CANCELLED
+          && record.getKind() != RecordKind.RESET) {
+        throw createTargetException(request, target, "an incomplete import");
+      }
       if (record.hasPin() || record.getKind() == RecordKind.CANCELLED) {
         requireNotConcurrent(record, "cannot repeat");
       }
@@ -164,6 +179,9 @@ public final class ResetPlanner {
    * The record of a dry run omits the tasks that lack an action.
    */
   public StreamRecord createRecord(@Nullable WorkflowInstance previous, long timeMs) {
+    if (needsImportCompleted() && storedStatus != StreamStatus.STREAM_CANCELLED) {
+      throw createTargetException(request, target, "an incomplete import");
+    }
     restoredTasks.unlinkLostStarts();
     restoredTasks.checkSignalOrder();
     StreamRecord.Builder record =

@@ -19,10 +19,12 @@ import io.pinlog.api.v1.RequestOutcome;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.StoredRequest;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
 import io.pinlog.client.Futures;
 import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.engine.task.Links;
 import io.pinlog.worker.link.StoreLink;
 import io.pinlog.worker.logic.LogicRunner.CallKey;
 import io.pinlog.worker.logic.LogicRunner.CallKind;
@@ -220,16 +222,24 @@ final class StepBatch {
     StepExecution execution = executed.execution();
     if (execution.getRecordCount() > 0
         && executed.refusals().stream()
-            .anyMatch(refusal -> canDependOnCompletion(refusal.failure(), execution.getInstance()))
+            .anyMatch(refusal -> canDependOnCompletion(refusal, execution.getInstance()))
         && !execution.commitRecords()) {
       throw session.createOutdatedException();
     }
   }
 
-  private boolean canDependOnCompletion(Failure refusal, WorkflowInstance completed) {
-    if (refusal.getCode() != ErrorCode.REJECTED) {
-      return Outcomes.isStoredRefusal(refusal.getCode())
-          && refusal.getCode() != ErrorCode.INVALID_ARGUMENT;
+  private boolean canDependOnCompletion(Refusal refusal, WorkflowInstance completed) {
+    ErrorCode code = refusal.failure().getCode();
+    if (code != ErrorCode.REJECTED) {
+      return Outcomes.isStoredRefusal(code) && code != ErrorCode.INVALID_ARGUMENT;
+    }
+    // An open workflow rejects these inputs before its logic reads the state.
+    StreamRecord input = refusal.step().inputFactory().apply(session.getTimeMs());
+    if (completed.getStatus() == StreamStatus.STREAM_OPEN
+        && (Links.startsChild(input)
+            || (input.getKind() == RecordKind.CANCEL_REQUESTED
+                && refusal.failure().getReason().equals("NO_CANCELLATION_HANDLER")))) {
+      return false;
     }
     // Logic cannot read its tasks, so a step that only adds some changes no rejection.
     WorkflowInstance stored = StreamActions.replayInstance(session);

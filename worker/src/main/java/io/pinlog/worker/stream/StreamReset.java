@@ -73,7 +73,14 @@ final class StreamReset {
                     .setRequestId(request.getRequestId())
                     .build()));
     if (found.hasRecord()) {
-      return Optional.of(createOriginalResponse(found.getRecord()));
+      ResetWorkflowResponse original = createOriginalResponse(found.getRecord());
+      // The first attempt may have failed between its two appends.
+      if (!request.getDryRun()
+          && found.getRecord().getPosition() + 1 == session.getHead().getNextPosition()
+          && needsImportCompleted()) {
+        StreamActions.resumeStream(session);
+      }
+      return Optional.of(original);
     }
     session.checkHead(found.getOwnership(), found.getNextPosition());
     StreamActions.requireNoQuarantine(session);
@@ -101,8 +108,26 @@ final class StreamReset {
       if (previous != null) {
         ReplacedStates.cacheStates(session, previous, record, assignment);
       }
+      // The sweep finds only streams whose last record is an imported one.
+      if (plan.needsImportCompleted()) {
+        StreamActions.resumeStream(session);
+      }
     }
     return Optional.of(ResetWorkflowResponse.newBuilder().setRecord(record).build());
+  }
+
+  private boolean needsImportCompleted() {
+    try {
+      return session.isOpen()
+          && !session.getHead().hasParking()
+          && StreamActions.replayInstance(session).needsImportCompleted();
+    } catch (PinlogException e) {
+      if (e.isRetryable()) {
+        throw e;
+      }
+      // The retry of a stored reset succeeds even if no release replays the stream.
+      return false;
+    }
   }
 
   private ResetWorkflowResponse createOriginalResponse(StreamRecord stored) {

@@ -2,7 +2,6 @@ package io.pinlog.worker.stream;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
-import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.Tasks;
@@ -152,39 +151,15 @@ public final class StreamService {
     return submitAction(
         partition,
         request.getStreamId(),
-        session -> {
-          completeImport(session);
-          return StreamActions.cancelWorkflow(
-              partition,
-              session,
-              timeMs ->
-                  Inputs.addOrigin(
-                      Inputs.createCancellation(
-                          request.getRequestId(), request.getReason(), timeMs),
-                      request));
-        });
-  }
-
-  /**
-   * A reset cannot return to an incomplete import, so it could not undo that one's cancellation.
-   */
-  private static void completeImport(StreamSession session) {
-    session.confirmHead();
-    if (!session.hasRecords() || !session.isOpen() || session.getHead().hasParking()) {
-      return;
-    }
-    try {
-      if (!StreamActions.replayInstance(session).needsImportCompleted()) {
-        return;
-      }
-    } catch (PinlogException e) {
-      // A stream that cannot be replayed can still be cancelled.
-      if (HistoryReplayer.isReplayFailure(e)) {
-        return;
-      }
-      throw e;
-    }
-    StreamActions.resumeStream(session);
+        session ->
+            StreamActions.cancelWorkflow(
+                partition,
+                session,
+                timeMs ->
+                    Inputs.addOrigin(
+                        Inputs.createCancellation(
+                            request.getRequestId(), request.getReason(), timeMs),
+                        request)));
   }
 
   /** Applies the {@code TERMINATE_CHILD} of a parent. */
