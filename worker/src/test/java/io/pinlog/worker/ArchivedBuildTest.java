@@ -32,7 +32,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -180,6 +182,39 @@ class ArchivedBuildTest extends WorkerTestBase {
     startBuild(2, second);
 
     assertRows(Map.of("events", "2", "deletions", "1"));
+  }
+
+  @Test
+  void pageIsBoundedByTheStatesThatItReplays() {
+    ByteString release =
+        AccountReleases.compileRelease(
+            SOURCE
+                .formatted(1)
+                .replace(
+                    "State(long balance) {}",
+                    "State(long balance, String padding) {"
+                        + " State(long balance) { this(balance, \"x\".repeat((int) balance)); } }")
+                .replace(
+                    "state, RecordInfo record, Rows<Long> rows) {}",
+                    "state, RecordInfo record, Rows<Long> rows) {"
+                        + " rows.mergeRow(\"states\", state.isPresent() ? 1L : 0L); }"));
+    partition.deployVersions(assignVersion(1, release));
+    restartWorker();
+    List<String> streamIds = List.of("account/a", "account/b", "account/c");
+    streamIds.forEach(streamId -> worker.sendDeposit(streamId, 17_000_000));
+    streamIds.forEach(streamId -> await(worker.client.cancelWorkflow(streamId, "cancel", "test")));
+    Set<Integer> requestedCounts = ConcurrentHashMap.newKeySet();
+    beforeRequest =
+        request -> {
+          if (request.getStoreQuery().hasReadChanges()) {
+            requestedCounts.add(request.getStoreQuery().getReadChanges().getMaxRecordCount());
+          }
+        };
+
+    startBuild(1, release);
+
+    assertRows(Map.of("events", "3", "states", "3"));
+    assertThat(requestedCounts).as("half of the first page of 6 records").contains(3);
   }
 
   private void assertRows(Map<String, String> expectedRows) {

@@ -11,6 +11,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ProjectionBuild;
 import io.pinlog.api.v1.ProjectionBuildOrBuilder;
 import io.pinlog.api.v1.StreamChange;
+import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.engine.ProjectionDefinition;
 import io.pinlog.engine.ProjectionStep;
 import io.pinlog.engine.ProjectorSelection;
@@ -28,6 +29,21 @@ import java.util.Optional;
 
 /** Finds the projectors that apply records to the builds of one projection. Thread-safe; blocks. */
 final class BuildCode {
+  /** A page is limited by its stored bytes, which exclude the states that its records omit. */
+  private static final int MAX_REPLAYED_BYTES = 32 << 20;
+
+  /** The states that were replayed for a page are too large, and a smaller page can be read. */
+  static final class ReplayLimitException extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    /** The record count to request instead. */
+    final int recordCount;
+
+    ReplayLimitException(int recordCount) {
+      this.recordCount = recordCount;
+    }
+  }
+
   private final WorkerContext context;
   private final BuildTargets targets;
   private final Deployment deployment;
@@ -73,8 +89,12 @@ final class BuildCode {
   /**
    * Converts each record of the last page, and selects the projector that applies it to {@code
    * build}. Confined to the thread that reads the pages.
+   *
+   * @param halfCount see {@link BuildFeed.Page#computeHalfCount}; 0 disables the limit
+   * @throws ReplayLimitException instead of converting a record after {@link #MAX_REPLAYED_BYTES}
    */
-  List<ProjectionStep> createSteps(ProjectionBuildOrBuilder build, List<StreamChange> changes) {
+  List<ProjectionStep> createSteps(
+      ProjectionBuildOrBuilder build, List<StreamChange> changes, int halfCount) {
     if (changes.isEmpty()) {
       return List.of();
     }
@@ -98,14 +118,24 @@ final class BuildCode {
                 projectorsByEvent.computeIfAbsent(
                     new SchemaKey(event), schema -> findProjector(build, schema).orElse(main)));
     List<ProjectionStep> steps = new ArrayList<>(changes.size());
+    long replayedBytes = 0;
     for (StreamChange change : changes) {
+      if (replayedBytes > MAX_REPLAYED_BYTES && halfCount > 0) {
+        throw new ReplayLimitException(Math.min(steps.size(), halfCount));
+      }
       try {
-        steps.add(converter.createProjectionStep(change, projectors));
+        ProjectionStep step = converter.createProjectionStep(change, projectors);
+        replayedBytes += countStateBytes(step.record()) - countStateBytes(change.getRecord());
+        steps.add(step);
       } catch (PinlogException e) {
         throw RecordConverter.addLocation(change, e);
       }
     }
     return steps;
+  }
+
+  private static int countStateBytes(StreamRecord record) {
+    return record.getPreviousState().size() + record.getReset().getPreviousState().size();
   }
 
   private Optional<Release> findArchivedRelease(String streamId, long position) {

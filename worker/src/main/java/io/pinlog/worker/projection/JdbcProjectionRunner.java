@@ -509,10 +509,12 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     next.setLastActiveGeneration(ownership.deployment().getGeneration());
     next.setHistory(AppliedHistories.addChanges(stored, page.changes(), next.getCursor()));
     List<SqlStatement> statements;
+    int halfCount = page.computeHalfCount(pageRecordCount);
     try {
-      statements = projector.createStatements(code.createSteps(next, page.changes()));
+      statements = projector.createStatements(code.createSteps(next, page.changes(), halfCount));
+    } catch (BuildCode.ReplayLimitException e) {
+      return applyPage(role, stored, e.recordCount);
     } catch (PinlogException e) {
-      int halfCount = page.computeHalfCount(pageRecordCount);
       if (e.getCode() != ErrorCode.LIMIT_EXCEEDED || page.changes().size() <= 1) {
         throw e;
       } else if (halfCount > 0) {
@@ -520,7 +522,7 @@ final class JdbcProjectionRunner extends ProjectionRunner {
       }
       // The last record of an archived history, and its deletion.
       statements =
-          code.createSteps(next, page.changes()).stream()
+          code.createSteps(next, page.changes(), /* halfCount= */ 0).stream()
               .flatMap(step -> projector.createStatements(List.of(step)).stream())
               .toList();
     }

@@ -214,12 +214,11 @@ record MissedStateChanges(
               .toList();
       // Release 0.3.0 delivered resets.
       return hasSkippedRecord(build, passed)
-          || usesRows.test(
-              code.createSteps(
-                  build,
-                  passed.stream()
-                      .filter(missed -> missed.getRecord().getKind() != RecordKind.RESET)
-                      .toList()));
+          || passed.stream()
+              .filter(missed -> missed.getRecord().getKind() != RecordKind.RESET)
+              // Each record may need a replayed state, so only one is converted at a time.
+              .map(missed -> code.createSteps(build, List.of(missed), /* halfCount= */ 0))
+              .anyMatch(usesRows);
     } catch (PinlogException e) {
       if (e.getCode() != ErrorCode.LOGIC_FAILED) {
         throw e;

@@ -299,10 +299,18 @@ final class RowProjectionRunner extends ProjectionRunner {
     }
     RowSet rowSet = RowFragments.getRowSet(build);
     int halfCount = page.computeHalfCount(pageRecordCount);
+    List<ProjectionStep> steps;
+    try {
+      steps = code.createSteps(build, page.changes(), halfCount);
+    } catch (BuildCode.ReplayLimitException e) {
+      pageRecordCounts.put(buildId, e.recordCount);
+      loop.wakeUp();
+      return;
+    }
     RowBatch batch =
         new RowBatch(
             context,
-            code.createSteps(build, page.changes()),
+            steps,
             /* isDivisible= */ halfCount > 0,
             tables.createReader(rowSet, requireNonNull(storedCheckpoint)),
             knownRows);
