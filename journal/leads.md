@@ -10,6 +10,10 @@ The scripts and harnesses that older entries cite under `verification/known-issu
 | Import | With several hosts in `source.url`, a frozen standby that is listed first may delay the first reopening of a fence by 10 s |
 | Import | Exchanged enum labels, or a column's `GRANT` before `VACUUM FULL`, may give a false gap |
 | Import | The marker SQL's key checks have not run on MariaDB |
+| Import | After a promotion and a resynchronization, `import rollback` failed with "bucket 0: the import is completed", also for buckets that were cut over since. The `IMPORT_GAP` message advises that command |
+| Import | After a promotion, the buckets that the primary had cut over after the last cut were once writable in neither system, and the status said "0 buckets fenced" |
+| Retention | A deletion that waited for a stopped standby once timed out with "Node did not respond" instead of its cause |
+| Resets | `workflow reset --type` of 100 states of 17 MB once timed out after one workflow, on loaded cores |
 | Projections | A JDBC page ends at 8 MiB of statements, but one record's statements, or the pages of many partitions at once, may exhaust the heap of the process that runs the application's effects |
 | Resets | Nothing is known to bound the memory of concurrent background resets |
 | Workers | Three concurrent readers of a state of over 100 MB once delayed a signal to that stream by 60 s |
