@@ -22,11 +22,16 @@ The scripts and harnesses that older entries cite under `verification/known-issu
 | JVM cache | The cache holds machine code for method adapters. One made with AVX-512 loaded on a processor without it, and a command ran; a node was not tried |
 | Workers | On one core, handler processes run at niceness 5 and the store at 6, so eight of them that start together may starve the store. A restarted node once had 65% of its core outside its store and worker, and steps took 29 s |
 | Replicas | A running node records a corrupt log only at its next control interval. A crash before that may lose the mark, if the next start skips that segment |
+| Restores | If a command dies after its first activation, the nodes complete the restore but not the revocation of the caller's own token, which works until the command is repeated. No status reports `restore/pending-tokens` |
+| Standby | A restored primary's standby copies tokens to `token/primary/` from the latest cut. After a promotion that chose an earlier cut, such a token may work without being listed |
+| Standby | Deletions that get 503 block the shipper's only thread for 5 s, a tenth of the time. That can take half of a promotion's default `--wait` |
+| Standby | A node whose packets to the bucket are dropped waits 3 s in each upload request before it asks for a relay. The final cut may then miss a promotion's default `--wait`. Remembering the failed probe would avoid that |
 
 ## Refuted
 
 | Lead | Evidence |
 |---|---|
+| A consumer group that is created between two partitions' `begin` blocks a restore, and cannot be deleted | By reading: `putGroup` and the restore both start at slot 0, which refuses the later one before anything else changes |
 | `projection wait` succeeds for a stream type that the projection does not read | `ProjectionTest#waitReturnsOnlyAfterTheRecordIsApplied`. A JDBC status without a stream type is stale, and confirms nothing |
 | `retention remove` resets the notice period | `RetentionTest#removedPolicyKeepsItsNoticePeriod` |
 | An aborted takeover stores the stream ID of its cursor | `JobPoller` sums no cursor. Its failure did [keep IDs](bugs/purge-misses-unnamed-streams.md) |
