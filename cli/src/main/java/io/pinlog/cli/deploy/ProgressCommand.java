@@ -18,11 +18,16 @@ abstract class ProgressCommand extends ClientCommand {
     switch (rollout.getPhase()) {
       case ROLLOUT_PREPARING -> {
         JobProgress progress = rollout.getPreparation();
-        // Only a patch is reported before it has a plan.
+        // Only a patch, or a deploy right after an upgrade, is reported before it has a plan.
         if (rollout.getGeneration() == 0) {
           printThrottled(
-              "Checking the patch: %,d of %,d releases"
-                  .formatted(progress.getScannedCount(), progress.getEstimatedScanCount()));
+              "%s: %,d of %,d releases"
+                  .formatted(
+                      rollout.getRequest().hasPatch()
+                          ? "Checking the patch"
+                          : "Analyzing earlier deploys",
+                      progress.getScannedCount(),
+                      progress.getEstimatedScanCount()));
         } else {
           printJobProgress("Preparing", progress);
         }

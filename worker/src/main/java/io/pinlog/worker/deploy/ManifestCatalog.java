@@ -211,6 +211,19 @@ final class ManifestCatalog {
     }
   }
 
+  /** Caches all that a plan needs to recall the deploy of {@code release}, unless it skips that. */
+  void prepareRecall(ByteString release) {
+    try {
+      getManifest(release);
+      analyzeRelease(release);
+      getLibraryHashes(release);
+    } catch (PinlogException e) {
+      if (e.isRetryable()) {
+        throw e;
+      }
+    }
+  }
+
   /** Returns why release 0.4.0 cannot load the patched release, if it can load the original. */
   private Optional<String> scanReplacement(PatchOptions.Replacement replacement) {
     PatchScan cached = scannedReplacements.getIfPresent(replacement);

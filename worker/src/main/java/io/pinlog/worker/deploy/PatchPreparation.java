@@ -7,9 +7,9 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongSupplier;
 
 /**
- * The work that a patch needs for each release before its plan, which can take minutes in all. Each
- * poll does a part of it, so no poll times out, and a patch whose client has left never starts.
- * Thread-safe; blocks.
+ * The work that a patch, or the recall of earlier deploys, needs for each release before its plan,
+ * which can take minutes in all. Each poll does a part of it, so no poll times out, and a rollout
+ * whose client has left never starts. Thread-safe; blocks.
  */
 final class PatchPreparation {
   static final Duration POLL_DURATION = Duration.ofSeconds(1);

@@ -73,7 +73,7 @@ final class RolloutCoordinator implements AutoCloseable {
   Rollout pollRollout(RolloutRequest request) {
     StreamIds.validateName("application", request.getApplication());
     StreamIds.validateName("rollout request ID", request.getRequestId());
-    Optional<Rollout> preparation = starter.preparePatch(request);
+    Optional<Rollout> preparation = starter.prepareRollout(request);
     if (preparation.isPresent()) {
       return preparation.get();
     }

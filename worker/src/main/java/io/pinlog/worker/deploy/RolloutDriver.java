@@ -105,6 +105,10 @@ final class RolloutDriver implements AutoCloseable {
     }
     Optional<RolloutRequest> upgrade = starter.findUpgradeRequest(state);
     if (upgrade.isPresent()) {
+      // A rollback may start meanwhile, and needs this loop for its jobs.
+      if (starter.prepareRollout(upgrade.get()).isPresent()) {
+        return Duration.ZERO;
+      }
       Rollout rollout = starter.findOrStartRollout(upgrade.get());
       if (!rollout.hasFailure()) {
         return Duration.ZERO;

@@ -28,6 +28,7 @@ import io.pinlog.client.VersionCounts;
 import io.pinlog.engine.check.Bindings;
 import io.pinlog.worker.deploy.builds.BuildPlanner;
 import io.pinlog.worker.deploy.plan.DeployPlanner;
+import io.pinlog.worker.deploy.plan.DeployRecall;
 import io.pinlog.worker.deploy.plan.EngineSelection;
 import io.pinlog.worker.deploy.plan.Plan;
 import io.pinlog.worker.deploy.plan.PlanChecker;
@@ -76,18 +77,30 @@ final class RolloutStarter {
             .build();
   }
 
-  /** Prepares a part of a patch that has not started. Returns its progress, unless it can start. */
-  Optional<Rollout> preparePatch(RolloutRequest request) {
-    if (!request.hasPatch()) {
+  /**
+   * Prepares a part of a rollout that has not started. Returns its progress, unless it can start.
+   */
+  Optional<Rollout> prepareRollout(RolloutRequest request) {
+    if (!request.hasPatch() && !request.hasDeploy() && !request.hasUpgrade()) {
       return Optional.empty();
     }
     ApplicationState state = repository.readState(request.getApplication()).state();
-    if ((!request.getDryRun() && findRollout(state, request).isPresent())
+    boolean needsRecall = DeployRecall.isRequired(state, request);
+    if ((!needsRecall && !request.hasPatch())
+        || (!request.getDryRun() && findRollout(state, request).isPresent())
         || state.getDeployment().getGeneration() == 0
         || readFeatureLevel(state) < FeatureLevels.FOURTH_LEVEL) {
       return Optional.empty();
     }
-    PatchPreparation preparation = getPreparation(state, request);
+    Optional<Rollout> progress =
+        needsRecall ? runPreparation(getRecallPreparation(state), request) : Optional.empty();
+    return progress.isEmpty() && request.hasPatch()
+        ? runPreparation(getPreparation(state, request), request)
+        : progress;
+  }
+
+  private static Optional<Rollout> runPreparation(
+      PatchPreparation preparation, RolloutRequest request) {
     int completedCount;
     try {
       completedCount = preparation.runSteps();
@@ -107,6 +120,20 @@ final class RolloutStarter {
     return completedCount < preparation.getStepCount()
         ? Optional.of(progress.build())
         : Optional.empty();
+  }
+
+  /** All requests of an application share it. */
+  private PatchPreparation getRecallPreparation(ApplicationState state) {
+    String application = state.getDeployment().getApplication();
+    return preparations.get(
+        RolloutRequest.newBuilder().setApplication(application).build(),
+        _ ->
+            new PatchPreparation(
+                DeployRecall.listReleases(state, repository.listGenerations(application)).stream()
+                    .distinct()
+                    .<Runnable>map(release -> () -> catalog.prepareRecall(release))
+                    .toList(),
+                environment::getNanoTime));
   }
 
   private PatchPreparation getPreparation(ApplicationState state, RolloutRequest request) {
@@ -277,6 +304,7 @@ final class RolloutStarter {
         request.hasRollback()
                 || request.hasShadowMismatch()
                 || request.hasRetirement()
+                || DeployRecall.isRequired(state, request)
                 || !state.getDeployment().hasBindingTable()
             ? repository.listGenerations(request.getApplication())
             : List.of();

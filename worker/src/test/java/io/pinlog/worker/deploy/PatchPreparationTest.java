@@ -7,6 +7,7 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.RequestBatch;
@@ -18,6 +19,7 @@ import io.pinlog.core.history.keyvalue.InMemoryHistoryStore;
 import io.pinlog.core.metadata.MetadataStateMachine;
 import io.pinlog.engine.Release;
 import io.pinlog.testkit.ReleaseCompiler;
+import io.pinlog.worker.deploy.plan.Transition;
 import io.pinlog.worker.environment.SystemEnvironment;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import java.io.IOException;
@@ -74,12 +76,13 @@ class PatchPreparationTest {
   private final ThreadLocal<Set<ByteString>> usedReleases = ThreadLocal.withInitial(HashSet::new);
 
   @TempDir private Path directory;
+  private WorkerEnvironment environment;
   private RolloutCoordinator coordinator;
 
   @BeforeEach
   void deployReleases() throws IOException {
     WorkerEnvironment system = new SystemEnvironment();
-    WorkerEnvironment environment =
+    environment =
         Reflection.newProxy(
             WorkerEnvironment.class,
             (_, method, arguments) ->
@@ -156,6 +159,49 @@ class PatchPreparationTest {
         .contains("--bind library/bank.jar=");
   }
 
+  @Test
+  void rollbackAfterAnUpgradeAnalyzesNoEarlierDeployAndEachPollOfADeployOne() throws IOException {
+    // They have the last logic version, so that only the last of them stays in the deployment.
+    List<ByteString> earlierReleases = new ArrayList<>();
+    for (int index = 0; index < 5; index++) {
+      earlierReleases.add(buildHandlerRelease(index));
+      assertThat(deployRelease(earlierReleases.getLast()).hasFailure()).isFalse();
+    }
+    earlierReleases.subList(3, 5).clear();
+    coordinator.close();
+    ApplicationRepository.StoredState stored = repository.readState("claim");
+    ApplicationState.Builder state = stored.state().toBuilder().clearCodeHistories();
+    state.getDeploymentBuilder().clearBindingTable();
+    repository.writeTransition(stored, new Transition(state.build(), List.of(), null));
+    RolloutStarter starter =
+        new RolloutStarter(
+            environment,
+            this::executeRequest,
+            repository,
+            new ManifestCatalog(repository, this::getRelease));
+    RolloutRequest.Builder request =
+        RolloutRequest.newBuilder().setApplication("claim").setRequestId("after-upgrade");
+
+    usedReleases.get().clear();
+    request.getRollbackBuilder();
+    assertThat(starter.prepareRollout(request.build())).isEmpty();
+    assertThat(starter.planStart(state.build(), request.build()).finishedRollouts())
+        .noneMatch(Rollout::hasFailure);
+    assertThat(usedReleases.get()).doesNotContainAnyElementsOf(earlierReleases);
+
+    request.getDeployBuilder().setRelease(buildHandlerRelease(5));
+    boolean isPreparing;
+    do {
+      usedReleases.get().clear();
+      isPreparing = starter.prepareRollout(request.build()).isPresent();
+      assertThat(usedReleases.get()).hasSize(1);
+    } while (isPreparing);
+    usedReleases.get().clear();
+    assertThat(starter.planStart(state.build(), request.build()).finishedRollouts())
+        .noneMatch(Rollout::hasFailure);
+    assertThat(usedReleases.get()).doesNotContainAnyElementsOf(earlierReleases);
+  }
+
   private RolloutRequest.Builder createPatch(String feeExpression) throws IOException {
     RolloutRequest.Builder patch =
         RolloutRequest.newBuilder().setApplication("claim").setRequestId("patch");
@@ -184,7 +230,17 @@ class PatchPreparationTest {
     return rollout;
   }
 
+  private ByteString buildHandlerRelease(int failureCents) throws IOException {
+    return buildRelease(
+        SOURCE.replace("Paid(0)", "Paid(%d)".formatted(failureCents + 1)), RELEASE_COUNT, "10");
+  }
+
   private ByteString buildRelease(int version, String feeExpression) throws IOException {
+    return buildRelease(SOURCE, version, feeExpression);
+  }
+
+  private ByteString buildRelease(String source, int version, String feeExpression)
+      throws IOException {
     Path library = directory.resolve("bank.jar");
     Files.write(
         library,
@@ -194,7 +250,7 @@ class PatchPreparationTest {
     Release release =
         Release.load(
             ReleaseCompiler.compileRelease(
-                List.of(library), SOURCE.replace("VERSION", String.valueOf(version))));
+                List.of(library), source.replace("VERSION", String.valueOf(version))));
     releases.put(release.getId(), release);
     return release.getId();
   }

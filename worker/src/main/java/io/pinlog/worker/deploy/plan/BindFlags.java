@@ -65,6 +65,13 @@ final class BindFlags {
     return flags.isEmpty();
   }
 
+  /** Returns whether a flag other than {@code all} names {@code key}, which is no handler's. */
+  boolean containsKey(BindingKey key) {
+    Cell cell = new Cell(key, BindingKeys.ALL_VERSIONS);
+    return flags.stream()
+        .anyMatch(flag -> !flag.path().equals(ALL_CONFLICTS) && flag.matches(cell));
+  }
+
   static String formatFlag(String target, String value) {
     return "--bind " + target + "=" + value;
   }

@@ -54,7 +54,7 @@ final class BindingPlanner {
     conversion = new TableConversion(state, generations, code);
     current = conversion.convertCurrentDeployment();
     histories = new CodeHistories(state.getCodeHistoriesList(), code);
-    if (!state.getDeployment().hasBindingTable() && current.getGeneration() > 0) {
+    if (DeployRecall.isRequired(state, request)) {
       conversion.recallDeploys(histories);
     }
     retainedReleases = Deployments.getRetainedReleases(state);
@@ -72,7 +72,7 @@ final class BindingPlanner {
   }
 
   List<CodeHistory> listHistories() {
-    return histories.listHistories();
+    return DeployRecall.recordUnrecalledGeneration(state, request, histories.listHistories());
   }
 
   List<String> listWarnings() {
@@ -89,6 +89,8 @@ final class BindingPlanner {
       new LibraryCheck(draft).checkLibraries(flags);
       DeployBinder binder = new DeployBinder(draft);
       bound = binder.bindRelease(flags);
+      UnboundConverters.checkOmittedConverters(
+          current, request.getDeploy().getRelease(), flags, code);
       warnings.addAll(binder.listWarnings());
     } else if (request.hasRollback()) {
       bound = planRollback(planned, request.getRollback());

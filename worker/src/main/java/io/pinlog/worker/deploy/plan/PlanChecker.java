@@ -97,8 +97,8 @@ public final class PlanChecker {
   /**
    * Completes {@code plan}, or throws a {@link PinlogException} that lists what is sure to fail.
    *
-   * @param generations every generation from 1, if {@code request} restores one of them, or the
-   *     deployment has no binding table
+   * @param generations every generation from 1, if {@code request} restores one of them or {@link
+   *     DeployRecall recalls} them, or the deployment has no binding table
    * @param analyzer computes the manifest of a release again, with the fingerprints of this build
    */
   public static CheckedPlan checkPlan(
@@ -147,6 +147,8 @@ public final class PlanChecker {
     notes.addAll(BindingNotes.describeProjections(current, next));
     if (request.hasDeploy()) {
       notes.addAll(BindingNotes.describeCode(current, next, code));
+    } else if (request.hasRollback() || request.hasShadowMismatch()) {
+      notes.addAll(UnboundConverters.describeUnbindings(current, next));
     }
     bindings.listWarnings().stream().distinct().forEach(notes::add);
     notes.addAll(warnings);

@@ -140,7 +140,8 @@ final class RollbackBinder {
     if (earlier != null && !staysInUse) {
       restoreCell(cell, earlier, park);
     } else if (earlier == null
-        && UnboundConverters.joinsDistinctEvents(planned, cell.key(), entry.release(), code)) {
+        && UnboundConverters.joinsDistinctEvents(planned, cell.key(), entry.release(), code)
+        && !UnboundConverters.isNeededByWithdrawnVersion(planned, cell.key(), code)) {
       table.setEntry(cell, null);
     } else if (cell.isPending() || (!park && isIgnoredByTarget(cell))) {
       table.setEntry(cell, null);

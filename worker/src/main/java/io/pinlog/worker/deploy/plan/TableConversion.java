@@ -75,15 +75,7 @@ final class TableConversion {
    */
   void recallDeploys(CodeHistories histories) {
     List<ByteString> releases =
-        listDeploys(state.getDeployment().getGeneration())
-            .map(
-                deploy ->
-                    deploy.getRequest().hasDeploy()
-                        ? deploy.getRequest().getDeploy().getRelease()
-                        : deploy.getDeployment().getCurrentRelease())
-            .filter(retainedReleases::contains)
-            .filter(this::hasManifest)
-            .toList();
+        DeployRecall.listReleases(state, generations).stream().filter(this::hasManifest).toList();
     Map<BindingKey, ByteString> lastReleases = new HashMap<>();
     for (ByteString release : releases.reversed()) {
       for (BindingKey key : code.listKeys(release)) {
@@ -112,13 +104,16 @@ final class TableConversion {
   }
 
   /** Returns the deploys and patches that are in effect in {@code generation}, latest first. */
-  private Stream<GenerationRecord> listDeploys(long generation) {
+  static Stream<GenerationRecord> listDeploys(List<GenerationRecord> generations, long generation) {
     // The generation after each parent is a deploy or a patch.
     return Stream.iterate(
-            getGeneration(generation).getParentGeneration(),
+            generations.get(Math.toIntExact(generation - 1)).getParentGeneration(),
             parent -> parent >= 0,
-            parent -> parent == 0 ? -1 : getGeneration(parent).getParentGeneration())
-        .map(parent -> getGeneration(parent + 1));
+            parent ->
+                parent == 0
+                    ? -1
+                    : generations.get(Math.toIntExact(parent - 1)).getParentGeneration())
+        .map(parent -> generations.get(Math.toIntExact(parent)));
   }
 
   private Deployment restoreAssignments(Deployment recorded) {
@@ -245,7 +240,7 @@ final class TableConversion {
       return;
     }
     List<ByteString> ramps =
-        listDeploys(deployment.getGeneration())
+        listDeploys(generations, deployment.getGeneration())
             .map(deploy -> deploy.getRequest().getDeploy())
             .filter(DeployPlanner::isRamp)
             .map(DeployOptions::getRelease)
