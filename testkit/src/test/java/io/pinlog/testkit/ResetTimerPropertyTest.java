@@ -1,5 +1,6 @@
 package io.pinlog.testkit;
 
+import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.pinlog.api.v1.DecisionKind;
@@ -16,7 +17,9 @@ import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.BiPredicate;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -128,7 +131,19 @@ class ResetTimerPropertyTest {
     tester.advanceTime(Duration.ofMillis(8));
 
     List<Step> steps = getSteps(tester, STREAM);
-    assertThat(steps).noneMatch(step -> step.origin() == undoneInput);
+    assertThat(steps)
+        .noneMatch(step -> step.origin() == undoneInput)
+        .containsSubsequence(
+            storedSteps.stream().filter(step -> step.origin() != undoneInput).toList());
+    Set<String> namedTimers = tasks.stream().map(ResetTask::getName).collect(toSet());
+    boolean hasOvertaking =
+        checkTimerQueue(
+            program,
+            steps,
+            tester.getTime().toEpochMilli(),
+            (firing, overtaken) ->
+                storedSteps.contains(firing)
+                    && namedTimers.contains("timer:t" + overtaken.input()));
     // A timer that is not due yet runs as it would have without the undone signal.
     boolean isLate =
         tasks.stream().anyMatch(task -> !task.getCanRun() || !task.getCanSkip())
@@ -138,10 +153,7 @@ class ResetTimerPropertyTest {
     if (!tasks.isEmpty() && isLate) {
       return Outcome.NAMED_TIMER_IS_LATE;
     }
-    assertThat(steps)
-        .containsSubsequence(
-            storedSteps.stream().filter(step -> step.origin() != undoneInput).toList());
-    checkTimerQueue(program, steps, tester.getTime().toEpochMilli());
+    assertThat(hasOvertaking).isFalse();
     assertThat(steps).isEqualTo(getSteps(tester, ORACLE_STREAM));
     assertThat(tester.getStatus(STREAM)).isEqualTo(tester.getStatus(ORACLE_STREAM));
     return Outcome.EQUAL_TO_ORACLE;
@@ -189,15 +201,27 @@ class ResetTimerPropertyTest {
     }
   }
 
-  /** Each firing must be that of the queue's first timer, and no due timer may remain. */
-  private static void checkTimerQueue(List<List<Action>> program, List<Step> steps, long endMs) {
+  /**
+   * Each firing must be that of a due timer, and no due timer may remain. Returns whether a firing
+   * has preceded an earlier timer of the queue, which {@code mayOvertake} must allow.
+   */
+  private static boolean checkTimerQueue(
+      List<List<Action>> program,
+      List<Step> steps,
+      long endMs,
+      BiPredicate<Step, Step> mayOvertake) {
     List<Step> queue = new ArrayList<>();
+    boolean hasOvertaking = false;
     for (Step step : steps) {
       if (step.input() < TIMER_COUNT) {
-        Step first = queue.remove(0);
+        int index = queue.stream().map(Step::input).toList().indexOf(step.input());
+        assertThat(index).as("index of the timer of %s in %s", step, queue).isNotNegative();
+        assertThat(queue.subList(0, index)).allMatch(timer -> mayOvertake.test(step, timer));
+        hasOvertaking |= index > 0;
+        Step timer = queue.remove(index);
         assertThat(step)
             .isEqualTo(
-                new Step(first.input(), Math.max(first.timeMs(), step.timeMs()), first.origin()));
+                new Step(timer.input(), Math.max(timer.timeMs(), step.timeMs()), timer.origin()));
       }
       for (Action action : program.get(step.input())) {
         queue.removeIf(
@@ -209,6 +233,7 @@ class ResetTimerPropertyTest {
       queue.sort(Comparator.comparingLong(Step::timeMs));
     }
     assertThat(queue).allMatch(timer -> timer.timeMs() > endMs);
+    return hasOvertaking;
   }
 
   private static boolean isClosed(WorkflowTester tester, String streamId) {
