@@ -219,13 +219,6 @@ A second model that wrote none of these changes read each diff.
 | `HandlerProcessTest` | The same assertions, after one successful call has started the process |
 | `ReplayThrottleTest` | The same exact assertion, of a deliberately shorter interval |
 
-Not reviewed yet:
-
-- `ResetTimerPropertyTest`, which is weaker: it skips its oracle when a named timer fires late. `ResetExhaustiveTest` replaces `ResetPeriodicTimerTest`.
-- The simulator and the audit accept a refusal of any state since the request's first attempt. The tests of the attempt fences are deleted.
-- The transfer model counts `EVENT_DROPPED` more broadly.
-- The supplier tests that `BindingModelTest` and the text scenarios replace, and the projection tests that `LifecycleTest` replaces.
-
 Reviewed by a non-author, as deliberately the opposite on that one input, and as strict on the others: `LeadershipPolicyTest.overloadedNodeShedsNothingToPeersWithoutSpareCpuTime` required a node with a delay of 3 s to keep its partitions although its peers had none, which was [the bug](leadership-standby.md#a-slow-node-among-busy-peers).
 Its replacement requires no move at 1.4 s, or while the peers have a delay too. The load simulation's limits are unchanged.
 
@@ -250,8 +243,6 @@ The same model, which wrote none of these changes, also reviewed these:
 | `EntryCacheTest`, `ReplicaReplayTest` | The same assertions, and one more case each |
 | `JvmCacheTest` | As strict for the compilers, which it tests. It omits the collector's threads, which are now pinned on purpose |
 | `SlowMachineTest`, with a fourth node | Deliberately narrower: one of three nodes is no longer marked for its delay, and a new case asserts that |
-| `TransferSimulationTest` | **Looser, and not reviewed.** Seed 46 began to fail after the last changes to the replay throttle, leadership and standbys; the throttle's timing probably changed the run. It leaves a migrated stream parked. The cause was not found in time, so that seed is an expected failure with a known issue |
-| `LargeStateIssueTest` | **Looser, and not reviewed.** One of its two cases passed in each of two runs, after failing as expected an hour earlier; the reason is unknown. A run without the bug now counts as skipped, and another symptom still fails |
 
 ## Tests that feature level 5 changed
 
@@ -289,4 +280,59 @@ A model reviewer that wrote none of them read these, and ran nothing.
 | `GroupConsumerTest` calls the overload that still reports an outage | As strict |
 | `RehydrationTest`, `PartitionStandbyTest` | Stricter |
 | `JvmCacheTest` | Stricter at the start. It had lost its check of all threads after the load, which is restored |
-| The transfer model's `StoredStateModel` | **Weaker than the first review asked for.** Writers of unfinalized takeovers may park too, that permission is inherited from the source segment, the parking's code is not checked, and a parking is never required after a migration. Still to do |
+| The transfer model's `StoredStateModel` | **Weaker than the first review asked for.** Writers of unfinalized takeovers may park too, that permission is inherited from the source segment, the parking's code is not checked, and a parking is never required after a migration. In 60 seeds, 460 migrated accounts had to continue, and none could park. Still to do |
+
+## The last review for 0.5.0
+
+A model reviewer that wrote none of these changes read their diffs. It ran only the tests that it replaced, and nobody has reviewed those replacements.
+
+### Replaced
+
+| Test | Was | Now |
+|---|---|---|
+| `ResetTimerPropertyTest` | With a late named timer, about 30% of the seeds checked only that the undone steps were gone | Every seed keeps its other stored steps and follows the timer queue. Only a stored firing may overtake, and only a named timer |
+
+Still looser:
+
+- `ResetTimerPropertyTest` still skips the comparison with the oracle workflow if the reset reports a late timer. The condition of 0.3.0, that the stored history has each of the oracle's inputs at its time, fails at 13 of 1,000 seeds: 33, 170, 251, 489, 566, 584, 655, 685, 766, 824, 866, 916 and 969. In each, the stored firing belongs to a timer of the undone signal, with the same name and time. A reset deliberately [no longer pairs those](causes/inferred-task-identity.md).
+
+### Changes of 0.4.0
+
+| Change | Verdict |
+|---|---|
+| The simulator and the audit accept a refusal of any state since the first attempt | Deliberately looser, because a retry gets the stored refusal. The audit widens only final refusals. The simulator also widens the others. Both now require one outcome for each request ID |
+| The tests of the attempt fences | Deleted with their code. `RequestOutcomesTest` and `FinalOutcomeTest` cover the replacement |
+| `EVENT_DROPPED` | Looser only as a coverage counter: it also counts sales of earlier generations. The comparison of rows is unchanged |
+| `BindingModelTest` and the text scenarios replace the supplier tests | Another contract, compared by the tests' names only. Handlers, converters, projectors, ramps, reversals and retirements still have cases |
+| `LifecycleTest` replaces projection tests | Compared by names only. Stricter for interleavings and splits. No successor of `everyWriteOfAFormerOwnerIsRetryable` was found |
+| The audit serializes rebuilds with rollouts | Narrower: the start of a rebuild never races a rollout, which the product refuses. Builds still overlap rollouts, and every `CONFLICT` fails |
+| A fleet creates its streams without HTTP | **Looser.** It avoids a real limit: HTTP callers with a timeout of 1 s got no answer from a saturated cluster |
+| A fleet repeats its first deploy; its shards wait 10 minutes | **Looser.** Any failure of that deploy is repeated, and the formation has no useful time limit. The measured phases keep their checks |
+| A fleet has fewer applications, and 520 releases | **Looser.** Its results do not apply to the larger load |
+| The mutant of the read barrier | Accepted. No seed detected it, and `HeadChecksTest` asserts that the read is not speculative |
+| The mutants of suppliers, converters, projections and reset pairing | Removed or renamed in the commits that replaced their code |
+| Four mutants of tokens and recovery, and "first refusal holds" | Their code remains, but no seed detected them. [Scripted tests](self-healing.md) and the [test of all orders](request-outcomes.md#checks) cover them |
+| `@KnownIssue` tests replace the Python cases | Stricter for those that were converted, since all run with the suite. **Looser** for the rest: most known issues have no expected failure |
+| `LargeStateIssueTest` is intermittent | **Looser:** a fix would go unnoticed. It hides no regression, since the symptom already counted as success and any other still fails. Why it sometimes passes is unknown |
+
+### Changes of 0.5.0
+
+Tests with only additions or changed signatures are omitted.
+
+| Test | Verdict |
+|---|---|
+| `SearchExpressionsTest` | The same comparisons, now at level 5. At level 4 only short offsets and long strings are checked |
+| `ApplicationModel`, `TestRollouts` | Stricter: they apply the steps of level 5, and only a rollback may start a check. Level 4 lost the planner tests other than `ClosedResultModelTest` |
+| `ClosedResultModelTest` | Stricter: both levels, a clock that jumps, and seed 28,372 must pass at level 5 |
+| `StoredStateModel.isLogicStep` | Accepted: an effect's result with decisions has run the logic |
+| `BackupFaultTest` | Deliberately narrower: its bounds on bytes now apply to an increment without verification. The default increment no longer meets that split and kill |
+| `BackupRestorerTest` | As strict. A promoted unfinished import is deliberately watched, and compared as a whole |
+| `BackupFailureTest`, `StoredDataTest`, `PostgresDurabilityTest`, `ConsumerGroupTest`, `DataClassCheckTest`, `FollowedStoreTest` | Stricter: more faults, cases or assertions |
+| `ListingExecutorTest`, `RequestAdmissionTest`, `SubscriptionTest`, `IndexBatchesTest`, `CpuSamplerTest` | Stricter: the same assertions with a harder input, or more of them |
+| `ImportedStreamTest` | As strict: the old record count was the bug. It also checks the rejecting state |
+| `JdbcRestartTest`, `ProjectionExactnessTest` | As strict: a wait on incomplete tables deliberately fails. The first asserts that, and the second keeps its totals |
+| `RolloutTest`, `LogEntryTest`, `OperationRulesTest` | As strict: exact comparisons, with the new fields and operations |
+| `CollectionSemanticsTest` | As strict: the exact bytes of engine version 2, which is unreleased |
+| `Ledgers` | As strict for replays. It adds `ignoresStateChanges` to a frozen source, which the changelog lists as an upgrade step |
+| `ChildTest`, `RemoteEffectTestBase`, `FailedRowsTest`, `DeletionConsentTest`, `GroupConsumerTest` | No assertion was removed |
+| Two mutants of resets, and one of schedules | Each removes the same safeguard. They were not run |
