@@ -155,6 +155,8 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [`retention set` recreated the marker of an unmounted archive](bugs/archive-marker-recreated.md)
 - [A workflow was deleted although its archive could not replay it](bugs/archive-that-does-not-replay.md)
 - [A power failure lost an archive's JAR](bugs/archived-release-not-synced.md)
+- [Archiving starved cuts and backups](bugs/archiving-starves-cuts.md)
+- [A backup that ran across `finalize-upgrade` had the old feature level](bugs/backup-across-finalization-has-old-level.md)
 - [A backup by the command of 0.1.0 lost workflows and tombstones](bugs/backup-by-old-command.md)
 - [A newer backup failed halfway in an older cluster](bugs/backup-newer-than-cluster.md)
 - [A backup omitted the refusal of a concurrent `cancel-task`](bugs/backup-omits-cancelled-signal-refusal.md)
@@ -162,6 +164,8 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [`backup create` locked other users out of a shared directory](bugs/backup-restricts-shared-directory.md)
 - [A failed backup truncated the JAR of an earlier one](bugs/backup-truncates-earlier-jar.md)
 - [A slow backup had neither a stream nor its tombstone](bugs/backup-without-stream-and-tombstone.md)
+- [A brief S3 fault ended a backup, a promotion or the shipper](bugs/brief-s3-fault-ends-command.md)
+- [Three builds never ended](bugs/builds-that-never-end.md)
 - [`cancel-task` refused its own retry, and an unserved version](bugs/cancel-task-false-refusals.md)
 - [`cancel-task` refused a retry that overlapped its first attempt](bugs/cancel-task-refuses-overlapping-retry.md)
 - [The request ID of an effect's cancellation was applied again](bugs/cancel-task-request-id-applies-twice.md)
@@ -173,9 +177,11 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A chain skipped a fixed step that needed a downcaster](bugs/chain-skips-fix-before-downcaster.md)
 - [`/v1/changes` refused its own cursor](bugs/changes-cursor-exceeds-request-line.md)
 - [`/v1/changes` starved later partitions, and hid errors](bugs/changes-starves-partitions-and-hides-errors.md)
+- [One bad image could stop every pod of the Helm chart](bugs/chart-stops-all-pods.md)
 - [The audit and the transfer model excused any `CONFLICT`](bugs/checks-excuse-conflicts.md)
 - [A node at its client limit refused other nodes](bugs/client-limit-refused-nodes.md)
 - [One invalid certificate failed every request of the Python and TypeScript clients](bugs/clients-stay-on-node-with-invalid-certificate.md)
+- [A clock correction changed the result of a closed workflow](bugs/clock-correction-changes-closed-result.md)
 - [One node's clock deleted workflows early and delayed timers](bugs/clock-of-one-node.md)
 - [One wrong clock and a rolling restart stop the steps of two nodes](bugs/clock-tie-after-rolling-restart.md)
 - [One wrong clock stopped steps during an upgrade](bugs/clock-tie-stops-steps.md)
@@ -189,9 +195,13 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A client gave up before it had tried every seed](bugs/connect-timeout-skips-seeds.md)
 - [Idle connections stopped every node](bugs/connections-exhaust-descriptors.md)
 - [Imports and JDBC projections needed system views that 0.2.0 did not](bugs/connectors-need-system-views.md)
+- [The console called a cluster safe that had no worker to spare](bugs/console-calls-unsafe-cluster-safe.md)
 - [The console showed wrong states and remedies](bugs/console-wrong-states-and-remedies.md)
 - [`run_consumer` acknowledged every batch of an `async def` handler](bugs/consumer-loop-acknowledges-unfinished-handler.md)
+- [A rollback timed out after an upgrade with many deploys](bugs/conversion-of-many-deploys-blocks-rollback.md)
 - [A copy of a local cluster ran on the original directory](bugs/copied-local-cluster.md)
+- [A corrupt recent piece stopped the shipper](bugs/corrupt-piece-stops-shipper.md)
+- [A crash after the repair of a corrupt log lost the mark of its damage](bugs/crash-after-log-repair-loses-damage-mark.md)
 - [The first of two lost nodes was declared, but not removed](bugs/declared-node-is-not-removed.md)
 - [A delayed attempt still executed after the refusal of its retry](bugs/delayed-attempt-outlives-refusal.md)
 - [A delayed attempt undid a later edit](bugs/delayed-attempt-undid-later-edit.md)
@@ -202,12 +212,16 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [Streams were deleted before a projection had applied them](bugs/deletion-overtakes-projection.md)
 - [A deletion overtakes a subscriber](bugs/deletion-overtakes-subscriber.md)
 - [Deletions scanned every pending signal of the cluster](bugs/deletion-scans-all-pending-signals.md)
+- [A deletion trusted a checkpoint that a failover of the database could lose](bugs/deletion-trusts-unreplicated-checkpoint.md)
 - [A pending build blocked deletions of a type that no build read](bugs/deletion-waits-for-unrelated-build.md)
 - [A deletion waited for an unrelated partition](bugs/deletion-waits-for-unrelated-partition.md)
+- [A deploy before the finalization prevented the return to 0.4.0](bugs/deploy-before-finalization-prevents-return.md)
 - [A deploy that passed a ramp dropped the ramp's fix of an upcaster](bugs/deploy-drops-ramped-converter-fix.md)
+- [A deploy reported no missing or duplicate class](bugs/deploy-reports-no-missing-class.md)
 - [A deploy brought back a faulty effect handler](bugs/deploy-reverts-handler-fix.md)
 - [Deterministic logic stored histories that did not replay](bugs/deterministic-logic-does-not-replay.md)
 - [`DISK_FULL` misreported the outcome](bugs/disk-full-misreported-outcome.md)
+- [A divergent follower of a grown cluster was never rebuilt](bugs/divergent-follower-is-not-rebuilt.md)
 - [A divergent replica serves until the daily scrub](bugs/divergent-replica-serves.md)
 - [The documented lag query hid a stopped partition](bugs/documented-lag-query-hid-partition.md)
 - [The check of dropped fields missed defaults and stopped a correct projection](bugs/dropped-field-check-by-name.md)
@@ -216,17 +230,22 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [Polls leased effects that no poller got](bugs/dropped-response-loses-leases.md)
 - [The Python and TypeScript effect loops lost finished work](bugs/effect-loops-lose-finished-work.md)
 - [An effect ran on the handler of another stream type](bugs/effect-runs-on-handler-of-other-type.md)
+- [An empty `EnumSet` or `EnumMap` of a state could not be copied](bugs/empty-enum-collection-cannot-be-copied.md)
 - [An empty filter selected every workflow](bugs/empty-filter-selects-every-workflow.md)
+- [A second takeover revived the check of an old rollback](bugs/ended-stored-state-check-returns.md)
 - [Commands exited with 0 after a failed write of their output](bugs/exit-0-after-failed-output.md)
+- [A failed fsync did not stop a standby's node](bugs/failed-fsync-does-not-stop-standby.md)
 - [One failed handoff made a worker repeat those of all applications](bugs/failed-handoff-repeats-all-handoffs.md)
 - [A start that ended early spent the restart tokens](bugs/failed-start-spends-restart-tokens.md)
 - [A failover at 70% of the peak load waits for over 2 s](bugs/failover-at-70-percent.md)
 - [A failover into a rebuild omitted a deleted stream without an error](bugs/failover-into-rebuild-omitted-deleted-stream.md)
 - [A failover waited for the releases of older logic versions](bugs/failover-loads-older-releases.md)
+- [A MySQL failover stored a transaction twice if its first changes cancelled out](bugs/failover-repeats-transaction-with-cancelling-prefix.md)
 - [A fallback projector skipped the events that only another one read](bugs/fallback-projector-reads-part-of-a-record.md)
 - [A fault run hung before its checks](bugs/fault-run-waits-for-reused-pid.md)
 - [Exports, keys and deletions did not survive a power failure](bugs/files-never-synced.md)
 - [The first write after the finalization waited for the conversion of all handoffs](bugs/finalization-converts-all-handoffs.md)
+- [`finalize-upgrade` did not end on a fenced primary](bugs/finalization-waits-on-fenced-primary.md)
 - [A fix in a method of a handler's request was ignored](bugs/fingerprint-omits-decoded-classes.md)
 - [A finished effect was reported as failed, or ran again](bugs/finished-effect-fails-or-runs-again.md)
 - [A signal that was applied at feature level 1 was also refunded](bugs/first-level-signal-refused-after-deletion.md)
@@ -239,8 +258,10 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A full disk stalls a pending build, and the deletions that wait for it](bugs/full-disk-stalls-new-version.md)
 - [A full disk stored a rebuild that it could not finish](bugs/full-disk-stored-rebuild.md)
 - [A restart of all nodes skips the replay check](bugs/full-restart-skips-replay-check.md)
+- [A consumer group never delivered a slow page](bugs/group-never-delivers-slow-page.md)
 - [A group stayed down in three fault runs](bugs/group-stays-down-in-fault-runs.md)
 - [A group whose members had all lost their data started empty](bugs/group-without-logs-starts-empty.md)
+- [Two gRPC subscribers with a backlog ended each other's calls](bugs/grpc-subscriptions-end-on-backlog.md)
 - [A hotfix missed a ramp whose library was only rebuilt](bugs/hotfix-missed-ramp-with-rebuilt-library.md)
 - [A hotfix misses an unchanged handler of a ramp](bugs/hotfix-misses-unchanged-ramped-handler.md)
 - [`DELETE` with `{"dryRun": true}` deleted](bugs/http-delete-ignores-body.md)
@@ -248,7 +269,9 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [An idle partition deleted and purged at level 2 after the finalization](bugs/idle-partition-erased-at-second-level.md)
 - [Idle JDBC projections delayed a rebuild past its timeout](bugs/idle-projections-delay-a-rebuild.md)
 - [`import abort --abandon` failed if the importer saved its verification](bugs/import-abandon-races-verification.md)
+- [An abandonment after a resynchronization did not reach the partitions](bugs/import-abandonment-after-resync.md)
 - [A resynchronization after `ADD COLUMN` reported a false gap](bugs/import-altered-columns.md)
+- [A refusal and a cancellation skipped `ImportCompleted`](bugs/import-answer-rests-on-unstored-completion.md)
 - [A bare marker leaves the legacy writers stopped](bugs/import-bare-marker-is-skipped.md)
 - [Cancelling a workflow ended an import's quarantine](bugs/import-cancel-ends-quarantine.md)
 - [A case-insensitive key split an entity over two streams](bugs/import-case-insensitive-key.md)
@@ -265,6 +288,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A failover undid a successful `import rollback`](bugs/import-failover-undoes-rollback.md)
 - [Harmless events were reported as gaps](bugs/import-false-gaps.md)
 - [Four ways in which both systems took an entity's writes](bugs/import-fence-lost-unnoticed.md)
+- [Without an importer, a fence that a failover had closed stayed closed](bugs/import-fence-stays-closed-without-importer.md)
 - [`abort --abandon` removed another cluster's fence](bugs/import-foreign-fence.md)
 - [An import from PostgreSQL omits generated columns](bugs/import-generated-columns.md)
 - [A missing update of a small double was verified, and one of a `real` stopped nothing](bugs/import-inexact-float-checksums.md)
@@ -272,6 +296,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A quarantined first row parked nothing](bugs/import-late-insert.md)
 - [Three more ways to cut over at an old marker](bugs/import-late-marker.md)
 - [A linked change log hid an aborted import](bugs/import-linked-log-accepts-void-marker.md)
+- [A login that sets a role could not take its slot over](bugs/import-login-with-role.md)
 - [No command repeated a lost cleanup if every fence was closed](bugs/import-lost-cleanup.md)
 - [A cutover went live at a marker that arrived after the last abort](bugs/import-marker-after-last-abort.md)
 - [Distinct case-sensitive keys refused a marker](bugs/import-marker-case-sensitive-keys.md)
@@ -297,8 +322,10 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [One row of NULLs disabled a table's checksums](bugs/import-null-row.md)
 - [Overlapping transactions stalled a cutover](bugs/import-overlapping-transactions.md)
 - [A parked stream of a rolled-back import stopped the sweep](bugs/import-parked-stream-stops-sweep.md)
+- [A partial cutover succeeded before its buckets were live](bugs/import-partial-cutover-counts-other-buckets.md)
 - [A paused importer blocked `import resync`](bugs/import-paused-reader-blocks-resync.md)
 - [A resynchronization retracted every past version of a row](bugs/import-phantom-retraction.md)
+- [A promotion ended the checks of an unfinished import](bugs/import-promotion-ends-fence-checks.md)
 - [A quarantine outlived the resynchronization that repaired it](bugs/import-quarantine-after-resync.md)
 - [A quarantined stream that did not replay could not be closed](bugs/import-quarantine-without-replay.md)
 - [An import could be pinned to a retired version](bugs/import-races-retirement.md)
@@ -306,11 +333,13 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A resynchronization after a renamed enum value reported a false gap](bugs/import-renamed-enum-value.md)
 - [An unfinished attempt could reopen another cluster's fence](bugs/import-reopens-foreign-fence.md)
 - [`import start` left the fences of a restored dump open](bugs/import-restored-dump-keeps-fences-open.md)
+- [One restored line repeated the rows of every stream](bugs/import-restored-line-repeats-other-streams.md)
 - [Writes to a restored source were lost, and the import was verified](bugs/import-restored-source.md)
 - [An older importer resumed a newer import](bugs/import-resumed-by-older-importer.md)
 - [A resynchronization during the cleanup skipped the comparison](bugs/import-resync-during-cleanup.md)
 - [A rollback during a comparison gave a false gap](bugs/import-rollback-gives-false-gap.md)
 - [A rolled-back bucket refused signals from a cached state](bugs/import-rollback-keeps-cached-state.md)
+- [A change log's rollback raced with its completion, and kept `verified`](bugs/import-rollback-races-completion.md)
 - [A write that was routed by NOT_CUT_OVER was applied twice](bugs/import-routed-write-applied-twice.md)
 - [The import simulation was not deterministic](bugs/import-simulation-random-ids.md)
 - [A cutover went live at the marker of an earlier one](bugs/import-stale-marker.md)
@@ -326,14 +355,18 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A rollback voided a later marker, and a resynchronization revived a void one](bugs/import-void-markers.md)
 - [An importer that reached a standby stopped, and reopened no fence](bugs/importer-stops-before-promotion.md)
 - [The in-flight limit counted finished requests](bugs/in-flight-limit-counts-finished-requests.md)
+- [Incomplete rows were reported too early, or not at all](bugs/incomplete-tables-are-misreported.md)
 - [An increment continued a history with another deletion](bugs/increment-of-another-deletion.md)
 - [An incremental backup merged two histories](bugs/increment-of-another-history.md)
 - [An increment continued an empty partition of another history](bugs/increment-of-empty-partition.md)
+- [An increment succeeded on a silently corrupt chain](bugs/increment-trusts-corrupt-chain.md)
 - [`cluster init` started a second cluster on a wiped seed without replicas](bugs/init-on-seed-without-replicas.md)
 - [`cluster init` on a wiped seed started a second cluster](bugs/init-starts-second-cluster.md)
 - [`@Internal` on an interface was ignored](bugs/internal-interface-is-ignored.md)
+- [An interrupted expiry left its keys out of the archive](bugs/interrupted-expiry-loses-archive-keys.md)
 - [An interrupted reset left signals finally refused](bugs/interrupted-reset-refuses-signals.md)
 - [An interrupted restore left its own revoked token valid](bugs/interrupted-restore-revived-token.md)
+- [An interrupted restore served some partitions](bugs/interrupted-restore-serves-some-partitions.md)
 - [The Java client reports a superseded attempt to its caller](bugs/java-client-reports-superseded-attempt.md)
 - [`DriverManager` found no driver after the second deploy](bugs/jdbc-driver-missing-after-second-deploy.md)
 - [A JDBC projection never applied a backlog of many statements](bugs/jdbc-page-exceeds-message.md)
@@ -343,19 +376,23 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A schema that was renamed and put back lost records](bugs/jdbc-renamed-schema-loses-records.md)
 - [A JDBC projection does not start again for a user that can read a stale catalog](bugs/jdbc-user-with-stale-catalog.md)
 - [A JDBC projection could miss a return to disk snapshots](bugs/jdbc-window-misses-return-to-snapshots.md)
+- [A JDBC projection hung in a write, or deadlocked with a healthy database](bugs/jdbc-write-never-times-out.md)
 - [A node with a JVM cache exited at every start](bugs/jvm-cache-initializes-native-class.md)
 - [An effect ran again although its result should have been kept](bugs/kept-effect-result-is-discarded.md)
 - [A kept effect result outlives the fix of its request's `toString`](bugs/kept-result-outlives-request-fix.md)
+- [Slow downloads got small batches, listings and searches refused](bugs/large-downloads-refuse-small-requests.md)
 - [A new owner lacked a kept effect result above 30 KiB](bugs/large-effect-result-is-not-stored.md)
 - [Large reads delayed another application's large signal](bugs/large-reads-fill-the-queue.md)
 - [Queries of a recursive view took gigabytes of native memory](bugs/large-stacks-exhaust-memory.md)
 - [One large state refused a rollback and every takeover](bugs/large-state-blocks-rollback.md)
 - [A large state could not be reset](bugs/large-state-cannot-be-reset.md)
 - [One application delays another on few cores](bugs/large-states-pause-other-applications.md)
+- [A larger standby could not be promoted during an import](bugs/larger-standby-refused-during-import.md)
 - [A paused `import start` left a replication slot](bugs/late-slot-after-completed-import.md)
 - [An upload was stored after its stream's deletion](bugs/late-upload-survives-deletion.md)
 - [A leader without a worker kept its partitions](bugs/leader-without-worker-keeps-partitions.md)
 - [A library's class prevented the return to 0.1.0](bugs/library-data-type-prevented-return.md)
+- [Listings kept a leader from leasing effects](bugs/listings-starve-effect-leases.md)
 - [A node's locale changed replicated state](bugs/locale-diverges-metadata.md)
 - [The log grew without limit while one group had no quorum](bugs/log-grows-without-quorum.md)
 - [An oversized output refused a valid signal](bugs/logic-failure-refuses-delivery.md)
@@ -371,6 +408,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A migration that dropped a set of enum constants or a variant passed](bugs/migration-drops-enum-set-or-variant.md)
 - [A migration that read a field and discarded it passed](bugs/migration-drops-field-it-reads.md)
 - [A migration dropped a field for which no probe was valid](bugs/migration-drops-field-without-probe.md)
+- [A migration dropped the refusal of a pending signal](bugs/migration-drops-refusal-of-pending-signal.md)
 - [A migration that dropped a date or an enum passed](bugs/migration-drops-typed-field.md)
 - [A migration stored a faulty takeover's renamed field](bugs/migration-keeps-renamed-takeover-field.md)
 - [A migration stored a faulty takeover's `Optional` or variant](bugs/migration-keeps-takeover-optional.md)
@@ -383,21 +421,27 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A migration that reset an empty value passed](bugs/migration-resets-empty-value.md)
 - [A migration that listed errors reset a null field](bugs/migration-resets-null-with-error-list.md)
 - [A migration reset a null field that it only validated](bugs/migration-resets-validated-null.md)
+- [A migration ran the code that a finalized hotfix had replaced](bugs/migration-runs-replaced-release.md)
 - [A migration under a shadow was not compared](bugs/migration-skips-shadow.md)
 - [A migration stored a field that a takeover had renamed and emptied](bugs/migration-stores-emptied-field.md)
 - [A running migration continued to a version that a rollback had withdrawn](bugs/migration-to-withdrawn-version.md)
 - [`backup create s3:/bucket` wrote to a local directory](bugs/mistyped-url-becomes-directory.md)
+- [A drain stalled while one link was cut](bugs/move-waits-for-unreachable-learner.md)
 - [A moved secure local cluster used the original's keys](bugs/moved-secure-cluster.md)
 - [`GET` and `DELETE` refused the body `null`](bugs/null-body-is-refused.md)
 - [A null disabled the check of dropped fields](bugs/null-disables-dropped-field-check.md)
 - [A coordinator on 0.3.0 ignored `--bind` and `--keep`](bugs/old-coordinator-ignores-options.md)
+- [A node of 0.3.0 ignores a reset's `run` and `skip` in gRPC](bugs/old-node-ignores-reset-actions-in-grpc.md)
 - [A node of 0.1.0 skipped the checks of migrations and takeovers](bugs/old-node-skips-checks.md)
 - [A shipper of 0.4.0 left the metadata group unfenced at level 5](bugs/old-shipper-survives-finalization.md)
 - [An older supplier replaced a stream's fixed handler](bugs/older-supplier-replaces-fixed-handler.md)
 - [One refusal made a backlog commit one signal per append](bugs/one-append-per-signal.md)
+- [A one-core node counted part of its CPU time twice](bugs/one-core-node-counts-cpu-time-twice.md)
 - [Exact rows were reported as possibly incomplete](bugs/outage-marks-exact-rows-incomplete.md)
 - [Overlapping transactions kept a lost fence open](bugs/overlapping-transactions-keep-lost-fence-open.md)
 - [An oversized state did not revert a takeover](bugs/oversized-state-keeps-takeover.md)
+- [Consecutive resets of large states stalled a projection](bugs/page-of-replayed-states.md)
+- [`rollback --park` suspended the projector of a version that kept running](bugs/park-suspends-code-of-running-version.md)
 - [After `rollback --park`, an event of a later projector was skipped](bugs/parked-rollback-skips-event-of-later-projector.md)
 - [After `rollback --park`, a projection skipped records](bugs/parked-rollback-skips-events.md)
 - [The effect result that parked a stream was discarded](bugs/parking-discards-effect-result.md)
@@ -428,6 +472,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A change of type mixed two builds, and a move to PostgreSQL went live empty](bugs/projection-type-or-storage-change.md)
 - [`projection wait` succeeded for an unapplied record during a change of type](bugs/projection-wait-uses-previous-type.md)
 - [A projector got a default in place of a field that a downcaster dropped](bugs/projector-gets-default-of-dropped-field.md)
+- [A promotion as root left a fence that no node could read](bugs/promotion-by-root.md)
 - [A purge hung on a flipped bit or a nearly full disk](bugs/purge-hung.md)
 - [A purge hung on a full disk after the removal of a projection](bugs/purge-hung-on-full-disk.md)
 - [A purge kept the refusals of feature level 1](bugs/purge-kept-first-level-refusal.md)
@@ -441,6 +486,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [The Python and TypeScript clients hid `NOT_CUT_OVER` for 60 s](bugs/python-client-retries-not-cut-over.md)
 - [After `fork()`, the Python client returned another process's response](bugs/python-client-shares-sockets-after-fork.md)
 - [The Python client tried each closed idle connection with a backoff](bugs/python-client-tries-closed-idle-connections.md)
+- [One deeply nested payload ended every Python consumer of its group](bugs/python-consumer-stops-at-nested-payload.md)
 - [A withdrawn projector could not retire beside a running ramp](bugs/ramp-blocks-projector-retirement.md)
 - [A ramping JAR's fix of a shared handler did not run for a type that the ramp added](bugs/ramp-ignores-fix-of-shared-handler.md)
 - [A handler's fix that was deployed during a ramp never ran](bugs/ramp-ignores-handler-fix.md)
@@ -451,6 +497,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A ramp undid a fix of refusal code without `--takeover`](bugs/ramp-undoes-refusal-fix.md)
 - [A read-only backup could be neither verified nor restored](bugs/read-only-backup.md)
 - [Reads misreported a concurrent deletion](bugs/reads-misreported-concurrent-deletion.md)
+- [An outage of the archive gave a build half of a history, or no lag](bugs/rebuild-applies-half-of-an-archived-history.md)
 - [A projection rebuild failed while a leadership moved](bugs/rebuild-failed-during-leadership-transfer.md)
 - [A rollback made the withdrawn projector's rows live](bugs/rebuild-keeps-rows-of-withdrawn-release.md)
 - [A rebuild after deletions changed totals silently](bugs/rebuild-omits-deleted-streams.md)
@@ -459,14 +506,18 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A keyed rebuild stalled while clients appended](bugs/rebuild-stalls-under-appends.md)
 - [The ramp of a rebuilt JAR undid a converter's hotfix](bugs/rebuilt-ramp-lacks-baseline.md)
 - [Records got the time of the wrong node, or of before a suspend](bugs/record-time-of-receiver-or-suspended-node.md)
+- [A redelivered record had `attempt` 1](bugs/redelivered-record-has-attempt-one.md)
+- [In a cluster with nodes of 0.3.0, a refused signal was in no list](bugs/refusal-is-unlisted-during-upgrade.md)
 - [A refused build blocked deletions and purges](bugs/refused-build-blocks-erasure.md)
 - [A deletion that was finally refused deleted the workflow later](bugs/refused-deletion-executes-later.md)
+- [The retry of a refused deletion took a stream from its writer](bugs/refused-deletion-fences-writer.md)
 - [A deploy that full disks refused stopped every transfer of leadership](bugs/refused-deploy-stopped-transfers.md)
 - [A refused expiry erased a quarantined change](bugs/refused-expiry-erased-quarantine.md)
 - [A partly refused import rollback did not wait for the standbys](bugs/refused-import-rollback-skips-standby.md)
 - [A refused rebuild never ended, and a cancelled one reported success](bugs/refused-rebuild-never-ends.md)
 - [A rejected signal was applied later, until `finalize-upgrade`](bugs/rejected-signal-applied-at-level-three.md)
 - [A delayed attempt was stored after its retry had been rejected](bugs/rejected-signal-is-stored-later.md)
+- [A relay waited for the S3 retries](bugs/relay-waits-for-s3-retries.md)
 - [A remount of the location broke every later cut](bugs/remount-breaks-cuts.md)
 - [`cluster remove` of a dead node waited for a JAR that no node had](bugs/removal-waited-for-lost-jar.md)
 - [`release patch` failed after 0.2.0 had removed a projection](bugs/removed-projection-fails-patch.md)
@@ -489,9 +540,11 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [Valid requests exhausted the store's heap](bugs/requests-exhaust-store-heap.md)
 - [A resent signal's effect gets another idempotency key after a restore](bugs/resent-signal-changes-idempotency-key.md)
 - [A reset that deferred a fired timer changed the later steps](bugs/reset-defers-fired-timers.md)
+- [A reset dropped a close policy, a child's start or a child's outcome](bugs/reset-dropped-tasks-of-children.md)
 - [A reset dropped a timer that a discarded step had replaced](bugs/reset-drops-replaced-timer.md)
 - [A reset paid one invoice twice and another never](bugs/reset-pairs-different-effects.md)
 - [A stream's signals wait while a reset reads its history](bugs/reset-reads-whole-history.md)
+- [A reset refused its pending deliveries one at a time](bugs/reset-refused-deliveries-one-at-a-time.md)
 - [A reset was refused for an effect of the undone signal's timer](bugs/reset-refused-for-discarded-outcome.md)
 - [A reset reversed two signals to one receiver](bugs/reset-reorders-signals.md)
 - [A reset applied timers with equal due times out of start order](bugs/reset-reorders-tied-timers.md)
@@ -501,6 +554,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A reset fires a timer whose replacement had another event](bugs/reset-repeats-timer-with-changed-event.md)
 - [The summary of a reset was incomplete](bugs/reset-summary-is-incomplete.md)
 - [After a restart, `projection wait` confirmed a record that the tables lacked](bugs/restart-forgets-refused-schema.md)
+- [A restore dropped its target's consumer group](bugs/restore-drops-consumer-group.md)
 - [A cutover hung after a restore, and a divided bucket blocked deletions](bugs/restore-from-cutover.md)
 - [A JDBC projection refused its own tables after an upgrade](bugs/restore-id-at-first-level.md)
 - [A restore into more partitions lost `ImportCompleted`](bugs/restore-loses-import-completion.md)
@@ -511,11 +565,13 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A restore reported success on a cluster in use](bugs/restore-reported-success-on-used-cluster.md)
 - [A restore revived revoked tokens](bugs/restore-revives-tokens.md)
 - [A restore revoked tokens of another key](bugs/restore-revoked-tokens-of-another-key.md)
+- [A restore of an earlier backup left no valid admin token](bugs/restore-revokes-every-admin.md)
 - [A restore revoked its own token](bugs/restore-revokes-own-token.md)
 - [A restored cluster's deletion left the original's archived copy](bugs/restored-cluster-misses-later-archive.md)
 - [A refusal stays after the live rows' code returns](bugs/restored-code-keeps-refused-build.md)
 - [A purge kept a deleted row in the status of a restored import](bugs/restored-import-kept-deleted-row.md)
 - [The rows of a restored version ignored every later fix](bugs/restored-version-ignores-projector-fix.md)
+- [A result hid a failing view, and a parking hid a completion](bugs/result-hid-failure-or-completion.md)
 - [A retirement removed the only fallback projector](bugs/retirement-drops-fallback-projector.md)
 - [A retirement dropped a handler's hotfix](bugs/retirement-drops-handler-hotfix.md)
 - [`release retire` reported other code for an identical upcaster](bugs/retirement-refuses-identical-converter.md)
@@ -533,9 +589,11 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A reversal put a withdrawn release back in service](bugs/reversal-resumes-withdrawn-release.md)
 - [A reversal started streams on a version that was rolled back](bugs/reversal-starts-rolled-back-version.md)
 - [A reverted takeover's handler kept running](bugs/reverted-handler-keeps-running.md)
+- [A node that had missed a revocation accepted the token for `remove --lost`](bugs/revoked-token-declares-node-lost.md)
 - [A revoked token finished its waits, and made backup requests](bugs/revoked-token-finished-waits-and-backups.md)
 - [A node without revocations served revoked tokens](bugs/revoked-token-without-revocations.md)
 - [A rollback to keyed rows returned partial totals](bugs/rollback-across-storage-change.md)
+- [A rollback did not restore the result of a diverged workflow](bugs/rollback-compares-with-later-release.md)
 - [Aborting a retirement undid a deploy](bugs/rollback-during-retirement.md)
 - [A rollback hid that JDBC tables were incomplete](bugs/rollback-hides-incomplete-tables.md)
 - [A rollback in an outage hides incomplete tables](bugs/rollback-in-outage-hides-incomplete-tables.md)
@@ -545,13 +603,20 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [`rollback --to` kept the withdrawn release as a shadow](bugs/rollback-keeps-withdrawn-shadow.md)
 - [`rollback --to` kept the faulty takeover that it withdrew](bugs/rollback-kept-withdrawn-takeover.md)
 - [A rollback named a retired release as a supplier](bugs/rollback-names-retired-supplier.md)
+- [The rollback of a hotfix reopened a withdrawn version](bugs/rollback-of-fix-reopens-withdrawn-version.md)
+- [A harmless rollback parked a workflow that was reset under load](bugs/rollback-parks-after-concurrent-reset.md)
 - [After a rollback, old code continued from a state that new code had stored](bugs/rollback-reads-state-of-withdrawn-release.md)
+- [A step waited 8 s after a plain rollback](bugs/rollback-replays-unbounded-tail.md)
+- [After a rollback, background replay called the correct release nondeterministic](bugs/rollback-reports-release-as-nondeterministic.md)
 - [`rollback --to` restored a release of a retired version](bugs/rollback-restores-release-of-retired-version.md)
 - [`rollback --to` resumed a release that `--park` had withdrawn](bugs/rollback-resumes-parked-release.md)
 - [`rollback --to` gives a fixed version back to its faulty release](bugs/rollback-returns-version-to-withdrawn-release.md)
+- [A rollback revived a shadow that 0.3.0 had finalized](bugs/rollback-revives-finalized-shadow.md)
 - [A plain rollback brought back a reverted patch](bugs/rollback-revives-reverted-patch.md)
 - [A rollback to a release that was never finalized changed the results of closed workflows](bugs/rollback-to-unverified-release.md)
+- [A rollback unbound a converter that a running version needed](bugs/rollback-unbinds-converter-of-running-version.md)
 - [With one link cut, a rollback stayed half applied](bugs/rollback-waits-for-cut-link.md)
+- [A rolled-back upcaster still changed what a projection counted](bugs/rolled-back-upcaster-changes-projection.md)
 - [A rollout stored a report of a deleted stream after a purge](bugs/rollout-outlasts-purge.md)
 - [Paging through rows repeated a page](bugs/row-paging-misreads-after-key.md)
 - [A deletion left versions in an S3 archive](bugs/s3-deletion-stops-at-delete-markers.md)
@@ -564,18 +629,26 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [The scan missed `==` between parts of a state](bugs/scan-misses-reference-comparisons.md)
 - [The scan missed a static list behind a field, and three uses of hash order](bugs/scan-misses-stored-static-objects.md)
 - [The scan omitted the classes of refused signals](bugs/scan-omits-refused-signals.md)
+- [The scan refused an `EnumMap` in a state that completes](bugs/scan-refuses-enum-map-of-completing-workflow.md)
 - [The scan refuses a deterministic `equals`](bugs/scan-refuses-equals-shortcut.md)
 - [New rules of the scan refused deterministic code](bugs/scan-refuses-ordinary-code.md)
 - [A pause or a replacement dropped the times that were due](bugs/schedule-edit-drops-due-times.md)
+- [Schedules stalled, looped, starved each other, or left runs open](bugs/schedules-stalled-or-left-runs-open.md)
 - [A corrupt JAR that nothing used failed every scrub](bugs/scrub-fails-on-unused-release.md)
 - [A scrub missed damage under cached blocks](bugs/scrub-reads-page-cache.md)
+- [A scrub exited with 0 without having read everything](bugs/scrub-skips-child-and-cluster-id.md)
+- [A search compared `+09` as text, and took a long value for none](bugs/search-compares-short-offsets-as-text.md)
+- [A search was ordered by its wider condition](bugs/search-is-ordered-by-wider-field.md)
 - [One search counted a workflow twice or never](bugs/search-joins-several-snapshots.md)
 - [A search omitted workflows that could not be indexed](bugs/search-omitted-failed-rows.md)
 - [A second cancellation request used up a refund's attempts](bugs/second-cancellation-exhausts-compensation.md)
 - [A second database user could not run a projection](bugs/second-database-user.md)
 - [A second patch skipped the releases that the first had patched](bugs/second-patch-skips-releases.md)
 - [A second ramp made a projection skip emitted events](bugs/second-ramp-skips-emitted-events.md)
+- [A second standby overwrote a fence that it had read](bugs/second-standby-overwrites-fence.md)
 - [A second takeover changed the results of closed workflows](bugs/second-takeover-changes-closed-result.md)
+- [A shadow continued from a migrated state that it had never compared](bugs/shadow-reads-uncompared-migration.md)
+- [The shipper never reported refused deletions](bugs/shipper-hides-refused-deletions.md)
 - [A shipper obeyed the fence of another cluster](bugs/shipper-obeys-foreign-fence.md)
 - [A running shipper replaced the standby's data with an older history](bugs/shipper-replaces-later-history.md)
 - [The request ID of a signal's cancellation was applied again](bugs/signal-cancellation-ignores-request-id.md)
@@ -584,11 +657,14 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A hung database hid the watermarks, and slow statements never committed](bugs/slow-projection-database.md)
 - [A slow shadow delayed the first step after a failover](bugs/slow-shadow-delays-first-step.md)
 - [The Java client took a slow transfer for silence](bugs/slow-transfer-counts-as-silence.md)
+- [A looping view stopped the indexes of every application](bugs/slow-view-stops-other-indexes.md)
 - [A split during a refused change of version discarded the live rows](bugs/split-during-refused-version-change.md)
+- [A split before an outage of the location ended the shipping for good](bugs/split-evicts-marker-of-shipper.md)
 - [A split lowered a JDBC projection's watermark to 0](bugs/split-lowers-jdbc-watermark.md)
 - [A split dropped a deleted stream from the live version](bugs/split-omits-deleted-stream-from-live-version.md)
 - [A split makes row reads fail if the live version has stopped at a record](bugs/split-with-stopped-live-version.md)
 - [A stale branch reverted a patched library without a flag](bugs/stale-branch-reverts-patched-library.md)
+- [A stale branch with another change dropped a fix](bugs/stale-branch-with-another-change.md)
 - [A stale catalog made a JDBC projection apply records twice](bugs/stale-catalog-applies-records-twice.md)
 - [Connected nodes with old maps never asked their seeds](bugs/stale-nodes-never-asked-seeds.md)
 - [A prepared statement outlived its build, and rounded values](bugs/stale-prepared-statement-rounds-values.md)
@@ -597,12 +673,15 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A leader that stalled in a split kept its leadership](bugs/stalled-split-keeps-leadership.md)
 - [A stalled upload stopped all expiry in a partition](bugs/stalled-upload-stopped-expiry.md)
 - [A standby accepted tokens that the primary had revoked](bugs/standby-accepts-revoked-token.md)
+- [A standby accepted a token that its restored primary refuses](bugs/standby-accepts-unlisted-token.md)
 - [Finalizing the primary made its standby unpromotable without a sign](bugs/standby-below-level-of-primary.md)
+- [A standby was promoted with a corrupt store](bugs/standby-store-is-not-scrubbed.md)
 - [Requests got another client's mismatch](bugs/start-mismatch-fails-other-requests.md)
 - [The starter packed other libraries than its POM listed](bugs/starter-packs-wrong-libraries.md)
 - [An accepted state could not be queried](bugs/state-exceeds-response.md)
 - [A backlog of steps starved a worker's other virtual threads](bugs/step-backlog-starved-virtual-threads.md)
 - [Stop permits did not always keep a majority](bugs/stop-permits-lost-a-majority.md)
+- [A stopped node's wrong clock formed a majority with the next wrong one](bugs/stopped-node-keeps-wrong-clock-vote.md)
 - [A stored set ignored `equals`](bugs/stored-set-ignores-equals.md)
 - [Later rollouts changed the check of a withdrawn release's states](bugs/stored-state-check-depends-on-later-rollouts.md)
 - [Eight stuck upcaster calls stopped all upcast reads of a worker](bugs/stuck-converters-keep-page-permits.md)
@@ -619,16 +698,23 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [Takeovers mishandled failing views and states without a round trip](bugs/takeover-and-failing-views.md)
 - [A takeover could not fix a rejected timer or an oversized event](bugs/takeover-cannot-fix-parked-workflow.md)
 - [A takeover got the result of a dry run](bugs/takeover-reuses-dry-run.md)
+- [A termination waited behind a failing signal, and could not stop a growing chain](bugs/termination-did-not-stop-children.md)
+- [A termination overtook a signal that the child could apply](bugs/termination-overtook-repairable-signal.md)
 - [The test kit lost tasks and accepted lossy migrations](bugs/test-kit-differs-from-cluster.md)
+- [The test kit allowed what a cluster refuses](bugs/test-kit-differs-from-the-cluster.md)
 - [The test kit discarded the outcome that parked a stream](bugs/test-kit-discards-outcomes.md)
 - [The test kit's reset omitted a finished effect](bugs/test-kit-reset-omits-kept-result.md)
 - [A tie of two clocks stored wrong times](bugs/tied-clock-stores-wrong-time.md)
 - [A witness that stepped down voided a restart token](bugs/timeout-now-voids-restart-token.md)
+- [A timer fired before its due instant](bugs/timer-fires-before-its-due-instant.md)
 - [A token could append a delivery ID or snapshots to a plain stream](bugs/token-appends-worker-fields.md)
 - [A trailing slash turned a lookup into a listing](bugs/trailing-slash-changes-the-route.md)
 - [The shape of a tree decided differently live and on replay](bugs/tree-shape-decides-replay.md)
+- [64 unavailable partitions stopped a subscription to the others](bugs/unavailable-partitions-stop-subscription.md)
+- [A projector that blocks cancellations deployed without a warning](bugs/undeclared-projector-deployed-silently.md)
 - [A deleted sender's ID stayed in a refusal that nothing could delete](bugs/undeletable-refusals.md)
 - [A host name with an underscore hung the client](bugs/underscore-host-hangs-client.md)
+- [An undo upcast a signal that had been downcast](bugs/undo-migration-upcasts-downcast-signal.md)
 - [Undoing a reset dropped effects and signals](bugs/undone-reset-drops-tasks.md)
 - [A handler's hotfix from before feature level 3 never reached a ramp](bugs/unfinalized-hotfix-misses-ramp.md)
 - [An archive or a reset stored the state of a takeover that was not finalized](bugs/unfinalized-takeover-changes-stored-result.md)
@@ -639,6 +725,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [An unrelated hotfix undid a ramp's fix of a handler](bugs/unrelated-hotfix-undid-ramped-handler.md)
 - [An unrelated abandoned import voided a later import's first marker](bugs/unrelated-import-voids-marker.md)
 - [A retry skipped the sync of a new group's directory](bugs/unsynced-group-directory.md)
+- [The upgrade from 0.3.0 forgot all but eight deploys](bugs/upgrade-forgets-replaced-handlers.md)
 - [After an upgrade, a plan misreported the code of projectors](bugs/upgrade-keeps-stale-fingerprints.md)
 - [An upgrade refused signals between workflows](bugs/upgrade-refuses-internal-deliveries.md)
 - [An upgraded node could not load a release that 0.3.0 ran](bugs/upgraded-node-cannot-load-release.md)
@@ -649,6 +736,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [`projection wait` confirmed a record that a refused schema lacked](bugs/wait-confirms-record-of-refused-schema.md)
 - [`projection wait` trusted a checkpoint that it had read before a failover](bugs/wait-trusts-a-hung-database.md)
 - [Waiting searches got other applications' requests refused](bugs/waiting-listings-hold-reservations.md)
+- [Waiting remote effects lost their order, a cancellation request or a retry](bugs/waiting-remote-effects-lost-order-or-request.md)
 - [The audit and the fault benchmark wait for over 2 s](bugs/waits-after-faults-on-saturated-cores.md)
 - [Slowed takeovers, cutovers and cold nodes wait for over 2 s](bugs/waits-in-takeovers-cutovers-and-cold-nodes.md)
 - [Waits stopped an idle node](bugs/waits-stop-idle-node.md)

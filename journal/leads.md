@@ -26,6 +26,13 @@ The scripts and harnesses that older entries cite under `verification/known-issu
 | Standby | A restored primary's standby copies tokens to `token/primary/` from the latest cut. After a promotion that chose an earlier cut, such a token may work without being listed |
 | Standby | Deletions that get 503 block the shipper's only thread for 5 s, a tenth of the time. That can take half of a promotion's default `--wait` |
 | Standby | A node whose packets to the bucket are dropped waits 3 s in each upload request before it asks for a relay. The final cut may then miss a promotion's default `--wait`. Remembering the failed probe would avoid that |
+| Limits | A wait is charged 2 KiB, but held 11 to 15 kB of heap in one measurement |
+| Clients | The effect loops may resend a result without end if it exceeds 32 MiB and takes over 5 s to send |
+| Clients | The Python package `pinlog` hides a generated gRPC package `pinlog.v1` in the same environment |
+| Console | It once showed "Healthy" for a standby that could not follow |
+| Standby | `cluster init --standby-of` on one node once failed until `--partitions` matched the primary's |
+| Rollbacks | The check of an undone migration converts its inputs with the converters that are bound now, so a harmless undo may park |
+| Takeovers | A takeover reads a state that its predecessor stored without comparing the fields outside the view |
 
 ## Refuted
 
