@@ -27,8 +27,10 @@ final class CodeHistories {
    * A release that had the code before a deploy.
    *
    * @param isConcurrent whether it comes from another branch, so that new code need not include it
+   * @param isChecked whether its replacement has passed the stale check of members, or had a flag
    */
-  record Predecessor(ByteString release, boolean isReplaced, boolean isConcurrent) {}
+  record Predecessor(
+      ByteString release, boolean isReplaced, boolean isConcurrent, boolean isChecked) {}
 
   private static final int MAX_SUCCESSION_COUNT = 64;
   private static final int MAX_PATCH_COUNT = 1_024;
@@ -41,6 +43,11 @@ final class CodeHistories {
 
   /** Followed by the name of a handler's or projector's history: its methods and resources. */
   private static final String MEMBERS_PREFIX = "members/";
+
+  /**
+   * Followed by a projector's: the members whose last replacement raised its projection version.
+   */
+  private static final String PREVIOUS_MEMBERS_PREFIX = "previous-members/";
 
   /** The content hashes that patches have replaced. No number of deploys displaces them. */
   private static final String PATCHED_LIBRARIES = "patched-libraries";
@@ -88,16 +95,38 @@ final class CodeHistories {
         || (isKnown(release, key) && isKnown(bound, key) && !isIncluded(bound, release, key));
   }
 
-  /** Finds a method or resource of new code that the one in {@code bound} has replaced. */
-  Optional<String> findReplacedMember(ByteString release, ByteString bound, BindingKey key) {
+  /**
+   * Finds a method or resource of new code that was deployed before, and either has not succeeded
+   * the one in {@code bound}, or was replaced by it.
+   */
+  Optional<String> findStaleMember(ByteString release, ByteString bound, BindingKey key) {
     List<Succession> history = getHistory(MEMBERS_PREFIX + getName(key));
     if (history.isEmpty() || code.haveSameClasses(release, bound, key) || isKnown(release, key)) {
       return Optional.empty();
     }
-    return listMemberChanges(release, bound, key).stream()
-        .filter(change -> precedes(history, change.earlier(), change.later(), true))
+    List<MemberChange> changes = listMemberChanges(bound, release, key);
+    // The repair of a new projection version may restore previous members, and change no others.
+    if (code.getProjectionVersion(release, key) >= code.getProjectionVersion(bound, key)
+        && changes.stream().allMatch(change -> isPreviousMember(change.later(), key))) {
+      return Optional.empty();
+    }
+    return changes.stream()
+        .filter(change -> isKnown(history, change.earlier()) && isKnown(history, change.later()))
+        .filter(
+            change ->
+                !precedes(history, change.earlier(), change.later(), true)
+                    || precedes(
+                        history,
+                        /* earlier= */ change.later(),
+                        /* later= */ change.earlier(),
+                        true))
         .map(MemberChange::name)
         .findFirst();
+  }
+
+  private boolean isPreviousMember(long fingerprint, BindingKey key) {
+    return getHistory(PREVIOUS_MEMBERS_PREFIX + getName(key)).stream()
+        .anyMatch(step -> step.getEarlier() == fingerprint);
   }
 
   private List<MemberChange> listMemberChanges(
@@ -117,13 +146,23 @@ final class CodeHistories {
     return changes;
   }
 
-  private void recordMembers(ByteString replaced, ByteString release, BindingKey key) {
+  /** A known member succeeds another only by a checked replacement, which may be a revert. */
+  private void recordMembers(ByteString release, BindingKey key, List<Predecessor> predecessors) {
     String name = MEMBERS_PREFIX + getName(key);
-    for (MemberChange change : listMemberChanges(replaced, release, key)) {
-      // After a deliberate revert, repeating the change needs no flag.
-      if (!precedes(
-          getHistory(name), /* earlier= */ change.later(), /* later= */ change.earlier(), true)) {
-        append(name, change.earlier(), change.later(), false);
+    String previousName = PREVIOUS_MEMBERS_PREFIX + getName(key);
+    List<Succession> before = List.copyOf(getHistory(name));
+    for (Predecessor other : predecessors) {
+      boolean raisesVersion =
+          code.getProjectionVersion(release, key) > code.getProjectionVersion(other.release(), key);
+      for (MemberChange change : listMemberChanges(other.release(), release, key)) {
+        if (other.isChecked() || !isKnown(before, change.later())) {
+          append(name, change.earlier(), change.later(), false);
+          if (raisesVersion) {
+            append(previousName, change.earlier(), change.later(), false);
+          } else if (histories.containsKey(previousName)) {
+            getHistory(previousName).removeIf(step -> step.getEarlier() == change.earlier());
+          }
+        }
       }
     }
   }
@@ -245,14 +284,13 @@ final class CodeHistories {
             getClasses(release, key),
             isKnown || other.isConcurrent());
       }
-      // A new projection version is no fix of the previous one, to whose methods it may return.
-      if (!isKnown
-          && !other.isConcurrent()
-          && code.findProjectionVersion(other.release(), key)
-              .equals(code.findProjectionVersion(release, key))) {
-        recordMembers(other.release(), release, key);
-      }
     }
+    recordMembers(
+        release,
+        key,
+        changed.stream()
+            .filter(other -> other.isChecked() || (!isKnown && !other.isConcurrent()))
+            .toList());
     predecessors.stream()
         .filter(Predecessor::isReplaced)
         .map(other -> getLibraries(other.release(), key))
@@ -260,7 +298,8 @@ final class CodeHistories {
   }
 
   void recordReplacement(ByteString replaced, ByteString release, BindingKey key) {
-    recordDeploy(release, key, List.of(new Predecessor(replaced, true, false)));
+    recordDeploy(
+        release, key, List.of(new Predecessor(replaced, true, false, /* isChecked= */ false)));
   }
 
   List<CodeHistory> listHistories() {

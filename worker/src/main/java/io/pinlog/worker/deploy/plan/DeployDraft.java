@@ -2,9 +2,11 @@ package io.pinlog.worker.deploy.plan;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.BindingKeys;
+import io.pinlog.api.Deployments;
 import io.pinlog.api.v1.BindingKey;
 import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.worker.deploy.plan.BindingEditor.Cell;
 import io.pinlog.worker.deploy.plan.BindingEditor.Entry;
 import io.pinlog.worker.deploy.plan.CodeHistories.Predecessor;
@@ -94,7 +96,7 @@ final class DeployDraft {
       conflicts.addConflict(cell, Reason.STALE_LIBRARIES, entry.release());
     } else {
       histories
-          .findReplacedMember(release, entry.release(), cell.key())
+          .findStaleMember(release, entry.release(), cell.key())
           .ifPresent(member -> conflicts.addMemberConflict(cell, member, entry.release()));
     }
   }
@@ -139,7 +141,7 @@ final class DeployDraft {
       Entry earlier = table.findEntry(cell.withVersion(version));
       if (earlier == null
           || (!histories.hasStaleClasses(release, earlier.release(), cell.key())
-              && histories.findReplacedMember(release, earlier.release(), cell.key()).isEmpty())) {
+              && histories.findStaleMember(release, earlier.release(), cell.key()).isEmpty())) {
         edits.put(cell.withVersion(version), Optional.of(new Entry(release, 0)));
       }
     }
@@ -187,18 +189,34 @@ final class DeployDraft {
           // A new request, or a ramp's pending code, takes no cell from the code that it succeeds.
           if (entry.isActive()
               && (isBoundToJar(cell) || (cell.version() <= version && !isHigher))) {
+            boolean isReplaced = isBoundToJar(cell);
+            boolean isConcurrent = (isHigher && !hasBaseCode(cell, entry)) || isLocked(cell, entry);
             predecessors.add(
                 new Predecessor(
-                    entry.release(), isBoundToJar(cell), isHigher || isLocked(cell, entry)));
+                    entry.release(), isReplaced, isConcurrent, /* isChecked= */ isReplaced));
           } else if (!entry.isActive() && isBoundToJar(cell) && !hasActiveClasses(cell.key())) {
             predecessors.add(
-                new Predecessor(entry.release(), /* isReplaced= */ true, /* isConcurrent= */ true));
+                new Predecessor(
+                    entry.release(),
+                    /* isReplaced= */ true,
+                    /* isConcurrent= */ true,
+                    /* isChecked= */ false));
           }
         });
     histories.recordDeploy(release, key, predecessors);
     predecessors.stream()
         .filter(other -> !other.isConcurrent())
         .forEach(other -> histories.recordLibraries(other.release(), release));
+  }
+
+  /** Returns whether {@code entry} has the code of the release of the JAR's own logic version. */
+  private boolean hasBaseCode(Cell cell, Entry entry) {
+    String streamType = cell.key().getStreamType();
+    int version = getJarVersion(cell.key());
+    VersionAssignment base = Deployments.findReplayAssignment(current, streamType, version);
+    return base != null
+        && code.getHighestVersion(base.getRelease(), streamType) == version
+        && code.haveSameCode(base.getRelease(), entry.release(), cell.key());
   }
 
   private boolean isBoundToJar(Cell cell) {

@@ -107,12 +107,13 @@ final class ProjectorBinder {
                 return;
               }
               boolean isLocked = draft.isLocked(cell, entry);
-              predecessors.add(new Predecessor(entry.release(), true, isLocked));
+              predecessors.add(
+                  new Predecessor(entry.release(), true, isLocked, /* isChecked= */ true));
               if (isLocked
                   || draft.histories.hasStaleClasses(release, entry.release(), cell.key())
                   || draft
                       .histories
-                      .findReplacedMember(release, entry.release(), cell.key())
+                      .findStaleMember(release, entry.release(), cell.key())
                       .isPresent()
                   || draft.histories.hasOlderLibraries(release, entry.release(), cell.key())) {
                 draft.conflicts.addConflict(successor, Reason.PROJECTION_VERSION, entry.release());

@@ -120,11 +120,12 @@ final class ReleaseCode {
         .orElse(Map.of());
   }
 
-  /** Is empty unless {@code key} is a projector's. */
-  Optional<Integer> findProjectionVersion(ByteString release, BindingKey key) {
+  /** Returns 0 unless {@code key} is a projector's. */
+  int getProjectionVersion(ByteString release, BindingKey key) {
     return SchemaCheck.findProjector(getManifest(release), key.getName())
         .filter(_ -> key.getKind() == BindingKind.BINDING_PROJECTOR)
-        .map(projector -> projector.getProjection().getVersion());
+        .map(projector -> projector.getProjection().getVersion())
+        .orElse(0);
   }
 
   /** Is empty for a converter, whose own fingerprint covers the library code that it calls. */

@@ -12,6 +12,7 @@ import io.pinlog.testkit.ReleaseCompiler;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A branch that was never deployed lacks a fix, and has changed another method of that code. */
 class StaleMethodTest {
@@ -58,6 +59,7 @@ class StaleMethodTest {
       "LongSupplier discount = () -> 5; return discount.getAsLong();";
 
   private final ApplicationModel model = new ApplicationModel();
+  private int logicVersion = 1;
 
   @ParameterizedTest
   @CsvSource({"true, false", "true, true", "false, false"})
@@ -75,17 +77,104 @@ class StaleMethodTest {
   }
 
   @Test
-  void changeCanBeRepeatedAfterItsRollbackOrADeliberateRevert() {
+  void changeCanBeRepeatedAfterItsRollback() {
     deployRelease(HANDLER, NO_DISCOUNT, createFee(1, false));
     deployRelease(HANDLER, NO_DISCOUNT, createFee(2, false));
     model.startRollback(0, false).completeJobs();
     deployRelease(HANDLER, "return 1;", createFee(1, false));
     deployRelease(HANDLER, "return 2;", createFee(2, false));
+  }
 
-    ReleaseManifest.Builder revert = compileRelease(HANDLER, "return 3;", createFee(1, false));
-    String flag = "all=" + Hashes.formatHex(revert.getRelease());
-    model.startDeploy(revert, DeployOptions.newBuilder().addBinds(flag)).completeJobs();
-    deployRelease(HANDLER, "return 4;", createFee(2, false));
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void branchWithoutTheFixAfterARollbackNeedsAFlag(boolean isHandler) {
+    String code = isHandler ? HANDLER : PROJECTOR;
+    deployRelease(code, NO_DISCOUNT, createFee(1, false));
+    deployRelease(code, NO_DISCOUNT, createFee(2, false));
+    model.startRollback(0, false).completeJobs();
+    deployRelease(code, NO_DISCOUNT, createFee(3, false));
+
+    assertRefused(compileRelease(code, DISCOUNT, createFee(2, false)));
+    deployRelease(code, DISCOUNT, createFee(3, false));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"return 0;, 1", "return 1;, 1", "return 0;, 3"})
+  void branchWithARevertedMethodNeedsAFlag(String discountInRevert, int finalFactor) {
+    deployRelease(HANDLER, NO_DISCOUNT, createFee(1, false));
+    deployRelease(HANDLER, NO_DISCOUNT, createFee(2, false));
+    bindRelease(compileRelease(HANDLER, discountInRevert, createFee(1, false)), "all");
+    deployRelease(HANDLER, "return 2;", createFee(finalFactor, false));
+
+    ReleaseManifest.Builder branch = compileRelease(HANDLER, DISCOUNT, createFee(2, false));
+    assertRefused(branch);
+    bindRelease(branch, "all");
+    deployRelease(HANDLER, "return 3;", createFee(2, false));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"all", "handler/claim/pay"})
+  void hotfixIsMergedWithoutAFlagAndThenProtected(String target) {
+    deployRelease(HANDLER, NO_DISCOUNT, createFee(1, false));
+    logicVersion = 2;
+    deployRelease(HANDLER, NO_DISCOUNT, createFee(1, false));
+    logicVersion = 1;
+    bindRelease(compileRelease(HANDLER, NO_DISCOUNT, createFee(2, false)), target);
+    logicVersion = 2;
+    deployRelease(HANDLER, NO_DISCOUNT, createFee(2, false));
+
+    assertRefused(compileRelease(HANDLER, DISCOUNT, createFee(1, false)));
+    deployRelease(HANDLER, DISCOUNT, createFee(2, false));
+  }
+
+  @Test
+  void hotfixOfAHandlerThatAHigherVersionHasChangedIsProtected() {
+    deployRelease(HANDLER, NO_DISCOUNT, createFee(1, false));
+    logicVersion = 2;
+    deployRelease(HANDLER, "return 1;", createFee(1, false));
+    logicVersion = 1;
+    bindRelease(compileRelease(HANDLER, NO_DISCOUNT, createFee(2, false)), "handler/claim/pay");
+    logicVersion = 2;
+    bindRelease(compileRelease(HANDLER, "return 1;", createFee(2, false)), "all");
+
+    assertRefused(compileRelease(HANDLER, DISCOUNT, createFee(1, false)));
+    deployRelease(HANDLER, DISCOUNT, createFee(2, false));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void branchWithoutTheFixOfANewProjectionVersionNeedsAFlag(int branchVersion) {
+    deployRelease(PROJECTOR, NO_DISCOUNT, createFee(1, false));
+    deployRelease(createProjector(2), NO_DISCOUNT, createFee(2, false));
+
+    assertRefused(compileRelease(createProjector(branchVersion), DISCOUNT, createFee(1, false)));
+    deployRelease(createProjector(2), DISCOUNT, createFee(2, false));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void newProjectionVersionCanReturnToAMethodOfThePreviousOne(int repairVersion) {
+    deployRelease(PROJECTOR, NO_DISCOUNT, createFee(1, false));
+    deployRelease(createProjector(2), DISCOUNT, createFee(2, false));
+    assertRefused(compileRelease(PROJECTOR, DISCOUNT, createFee(1, false)));
+    deployRelease(createProjector(repairVersion), DISCOUNT, createFee(1, false));
+
+    deployRelease(createProjector(repairVersion), DISCOUNT, createFee(3, false));
+    assertRefused(compileRelease(createProjector(4), DISCOUNT, createFee(1, false)));
+  }
+
+  private static String createProjector(int projectionVersion) {
+    return PROJECTOR.replace("version = 1", "version = " + projectionVersion);
+  }
+
+  private void assertRefused(ReleaseManifest.Builder branch) {
+    assertThatThrownBy(() -> model.startDeploy(branch))
+        .hasMessageContainingAll("could lose a fix", "--bind");
+  }
+
+  private void bindRelease(ReleaseManifest.Builder release, String target) {
+    String flag = target + "=" + Hashes.formatHex(release.getRelease());
+    model.startDeploy(release, DeployOptions.newBuilder().addBinds(flag)).completeJobs();
   }
 
   private static String createFee(int factor, boolean isInLambda) {
@@ -105,7 +194,11 @@ class StaleMethodTest {
     Release release =
         Release.load(
             ReleaseCompiler.compileRelease(
-                SOURCE.replace("DISCOUNT", discount).replace("FEE", fee) + code));
+                SOURCE
+                        .replace("version = 1", "version = " + logicVersion)
+                        .replace("DISCOUNT", discount)
+                        .replace("FEE", fee)
+                    + code));
     model.analyzedManifests.put(
         release.getId(), ReleaseChecks.createManifest(release, /* includesPermits= */ false));
     return ReleaseChecks.createManifest(release).toBuilder();
