@@ -2,6 +2,7 @@ package io.pinlog.engine;
 
 import static io.pinlog.engine.json.JsonValueCodec.parseJson;
 
+import com.google.protobuf.ByteString;
 import io.pinlog.api.FieldChanges;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.FieldChange;
@@ -41,13 +42,32 @@ public final class MigrationDiff {
   private final State newState;
   private final TaskSet oldTasks;
   private final TaskSet newTasks;
+  private final ByteString withdrawnRelease;
+  private final String withdrawnState;
 
   public MigrationDiff(WorkflowInstance source, WorkflowInstance migrated) {
+    this(source, migrated, ByteString.EMPTY);
+  }
+
+  public MigrationDiff(
+      WorkflowInstance source, WorkflowInstance migrated, ByteString withdrawnRelease) {
+    this.withdrawnRelease = withdrawnRelease;
+    withdrawnState = withdrawnRelease.isEmpty() ? "" : source.encodeState().getData().toStringUtf8();
     streamId = source.getStreamId();
     oldState = State.encodeState(source);
     newState = State.encodeState(migrated);
     oldTasks = source.getTasks();
     newTasks = migrated.getTasks();
+  }
+
+  /** Returns the release that has computed the old state of a diverged stream, or empty. */
+  public ByteString getWithdrawnRelease() {
+    return withdrawnRelease;
+  }
+
+  /** Returns the JSON of the old state of a diverged stream, or empty. */
+  public String getWithdrawnState() {
+    return withdrawnState;
   }
 
   /** Describes the timers that the migration starts or ends. They need no flag. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.JobProgress;
@@ -20,6 +21,7 @@ import io.pinlog.api.v1.RolloutPhase;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.Futures;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
@@ -152,6 +154,45 @@ class RolloutResultTest {
     assertCompleted(rollouts.deployRelease(compileRelease(version, 10, PLAIN, ""), "balance"));
     assertCompleted(rollouts.finalizeTakeover());
     assertThat(worker.sendDeposit(STREAM, 1).getPosition()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void migrationReadsAWithdrawnStateOnlyIfItsReleaseIsNamed(boolean divergesInStep) {
+    ByteString withdrawn =
+        compileRelease(
+            1, 10, PLAIN, "if (event instanceof Annotate) context.emitEvent(new Close());");
+    String hash = Hashes.formatHex(withdrawn);
+    startStream(Operation.RESET);
+    worker.sendDeposit(OTHER_STREAM, 5);
+    assertCompleted(rollouts.deployRelease(withdrawn));
+    assertCompleted(rollouts.finalizeTakeover());
+    if (divergesInStep) {
+      worker.sendSignal(STREAM, "Annotate", "{'text':''}");
+    } else {
+      storeState(Operation.RESET);
+    }
+    long cents = divergesInStep ? 107 : 100;
+    assertCompleted(rollouts.rollBack(0));
+    assertCompleted(
+        rollouts.deployRelease(
+            compileSecondVersion(
+                "@Migration(from = 1) static State migrateState(State old) { return old; }")));
+
+    for (JobProgress refused : List.of(runMigrationJob(), runMigrationJob("0".repeat(12)))) {
+      assertThat(refused.getFailuresList())
+          .singleElement()
+          .extracting(failure -> failure.getFailure().getMessage())
+          .asString()
+          .contains(STREAM, "{\"units\":%d}".formatted(10 * cents))
+          .endsWith("--accept-state-of " + hash.substring(0, 12));
+    }
+    assertThat(worker.getBalance(STREAM)).isEqualTo(cents);
+    assertThat(partition.getHead(OTHER_STREAM).getPin().getLogicVersion()).isEqualTo(2);
+    assertThatThrownBy(() -> runMigrationJob("")).hasMessageContaining("hexadecimal");
+
+    assertThat(runMigrationJob(hash.substring(0, 12)).getFailuresList()).isEmpty();
+    assertThat(worker.getBalance(STREAM)).isEqualTo(10 * cents);
   }
 
   @Test
@@ -551,7 +592,7 @@ class RolloutResultTest {
         && request.getStoreQuery().getReadStream().getFromPosition() == 0;
   }
 
-  private JobProgress runMigrationJob() {
+  private JobProgress runMigrationJob(String... acceptedReleases) {
     return rollouts.runJob(
         JobRequest.newBuilder()
             .setJobId(UUID.randomUUID().toString())
@@ -560,6 +601,7 @@ class RolloutResultTest {
                     .setStreamType("account")
                     .setMinSourceVersion(1)
                     .setMaxSourceVersion(1)
+                    .addAllAcceptedSourceReleases(List.of(acceptedReleases))
                     .setTargetVersion(2))
             .build());
   }

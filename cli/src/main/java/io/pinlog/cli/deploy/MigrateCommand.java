@@ -83,6 +83,14 @@ public final class MigrateCommand extends ProgressCommand {
       description = "Require that the value of field OLD is now in field NEW, such as items=lines.")
   private List<String> moves = new ArrayList<>();
 
+  @Option(
+      names = "--accept-state-of",
+      split = ",",
+      paramLabel = "RELEASE",
+      description =
+          "Let the migration read the state that this withdrawn release computes for a diverged workflow.")
+  private List<String> acceptedSourceReleases = new ArrayList<>();
+
   @Option(names = "--ids-from", paramLabel = "FILE", description = StreamIdFile.OPTION_DESCRIPTION)
   private @Nullable Path idFile;
 
@@ -122,6 +130,7 @@ public final class MigrateCommand extends ProgressCommand {
                 Integer.parseInt(Objects.requireNonNullElse(range.group(2), range.group(1))))
             .setTargetVersion(targetVersion)
             .addAllAcceptedFields(acceptedFields)
+            .addAllAcceptedSourceReleases(acceptedSourceReleases)
             .putAllMovedFields(parseMoves())
             .addAllStreamIds(idFile == null ? List.of() : readStreamIds(client, idFile))
             .setStreamIdPrefix(prefix)

@@ -308,13 +308,18 @@ final class StreamActions {
 
   /** Returns the state under the serving or suspended release of the stream's version. */
   static WorkflowInstance replayInstance(StreamSession session) {
+    return replayState(session).getInstance();
+  }
+
+  /** The state of a diverged stream belongs to a withdrawn release. */
+  static HydratedState replayState(StreamSession session) {
     int version = session.getHead().getPin().getLogicVersion();
     VersionAssignment assignment = findReplayAssignment(session);
     if (assignment == null) {
       throw new PinlogException(session.createUnservedFailure("logic version " + version));
     }
     try {
-      return session.getState(assignment.getRelease()).getInstance();
+      return session.getState(assignment.getRelease());
     } catch (PinlogException e) {
       HydratedState withdrawn =
           HistoryReplayer.isDivergence(e)
@@ -323,7 +328,7 @@ final class StreamActions {
       if (withdrawn == null) {
         throw e;
       }
-      return withdrawn.getInstance();
+      return withdrawn;
     }
   }
 

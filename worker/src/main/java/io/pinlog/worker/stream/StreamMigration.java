@@ -90,8 +90,9 @@ final class StreamMigration {
     if (!dryRun && StreamActions.replayInstance(session).needsImportCompleted()) {
       importIncomplete = !StreamActions.resumeStream(session);
     }
-    WorkflowInstance source = restoreDueTimes(session, StreamActions.replayInstance(session));
-    StreamRecord record = createRecord(session, source, target);
+    HydratedState state = StreamActions.replayState(session);
+    WorkflowInstance source = restoreDueTimes(session, state.getInstance());
+    StreamRecord record = createRecord(session, source, state.getRelease(), target);
     if (record.getDecisionsCount() > 0) {
       FeatureLevels.requireFourthLevel(partition.getFeatureLevel(), "A migration of timers");
     }
@@ -166,7 +167,10 @@ final class StreamMigration {
   }
 
   private StreamRecord createRecord(
-      StreamSession session, WorkflowInstance source, VersionAssignment target) {
+      StreamSession session,
+      WorkflowInstance source,
+      ByteString sourceRelease,
+      VersionAssignment target) {
     LogicWatchdog watchdog = session.services.watchdog();
     ShadowQueries.requireSameResult(session);
     WorkflowDefinition definition =
@@ -180,12 +184,13 @@ final class StreamMigration {
         };
     StreamRecord record = migration.record();
     checkKeptResults(session, migration.instance());
-    changeCheck.accept(watchdog.runLogic(() -> new MigrationDiff(source, migration.instance())));
-    VersionAssignment assignment = StreamActions.findReplayAssignment(session);
-    if (assignment != null) {
-      Deployments.listShadows(assignment)
-          .forEach(shadow -> checkSourceShadow(session, shadow, migration));
-    }
+    VersionAssignment assignment = requireNonNull(StreamActions.findReplayAssignment(session));
+    ByteString withdrawnRelease =
+        sourceRelease.equals(assignment.getRelease()) ? ByteString.EMPTY : sourceRelease;
+    changeCheck.accept(
+        watchdog.runLogic(() -> new MigrationDiff(source, migration.instance(), withdrawnRelease)));
+    Deployments.listShadows(assignment)
+        .forEach(shadow -> checkSourceShadow(session, shadow, migration));
     if (!target.getShadowRelease().isEmpty()) {
       WorkflowDefinition shadow =
           StepExecution.getDefinition(session, target, target.getShadowRelease());

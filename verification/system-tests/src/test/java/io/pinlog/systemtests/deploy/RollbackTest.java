@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.FieldChanges;
 import io.pinlog.api.v1.JobProgress;
@@ -85,7 +86,12 @@ class RollbackTest {
     Rollout takeover =
         await(deploys.deployTakeover(application.buildRelease(REFACTORED, ORIGINAL)));
     assertThat(takeover.getPreparation().getStreamCount()).isEqualTo(1);
-    assertThat(await(application.migrateStreams(1, 2)).getFailuresList()).isEmpty();
+    String flag = "--accept-state-of=" + Hashes.formatHex(faulty);
+    assertThat(await(application.migrateStreams(1, 2)).getFailuresList())
+        .singleElement()
+        .asString()
+        .contains("diverged/1", "--accept-state-of");
+    CLUSTER.runCommand("workflow", "migrate", "diverged", "--from=1", "--to=2", flag).requireSuccess();
     await(application.sendAdd("1", 13));
     assertThat(application.readTotal("1")).isEqualTo(14);
     assertThat(

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.pinlog.api.Deployments;
 import io.pinlog.api.FieldChanges;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Tasks;
 import io.pinlog.api.v1.ErrorCode;
@@ -18,18 +19,23 @@ import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.StoreClient;
+import io.pinlog.engine.MigrationDiff;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.stream.MigrationTargets;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Migrates the open streams of a range of logic versions. */
 final class MigrationTask implements StreamTask {
+  private static final Pattern RELEASE_PREFIX = Pattern.compile("[0-9a-fA-F]{8,64}");
+
   private final WorkerContext context;
   private final MigrationJob job;
   private final Set<String> streamIds;
@@ -54,6 +60,14 @@ final class MigrationTask implements StreamTask {
         Stream.concat(job.getAcceptedFieldsList().stream(), job.getDroppedFieldsList().stream())
             .toList();
     FieldChanges.validateMoves(job.getMovedFieldsMap());
+    for (String prefix : job.getAcceptedSourceReleasesList()) {
+      if (!RELEASE_PREFIX.matcher(prefix).matches()) {
+        throw new PinlogException(
+            ErrorCode.INVALID_ARGUMENT,
+            "--accept-state-of: expected 8 to 64 hexadecimal digits of a release's hash, found \"%.200s\""
+                .formatted(prefix));
+      }
+    }
   }
 
   void migrateStreams(StreamScan scan) {
@@ -135,6 +149,7 @@ final class MigrationTask implements StreamTask {
                 List<FieldChange> timers =
                     diff.listTimerChanges(context.getEnvironment().getTimeMs());
                 fieldChanges.set(Stream.concat(changes.stream(), timers.stream()).toList());
+                refuseWithdrawnState(streamId, diff);
                 refuseUnnamedChanges(streamId, changes);
               })) {
         return StreamResult.createSuccess(1).withFieldChanges(requireNonNull(fieldChanges.get()));
@@ -160,6 +175,22 @@ final class MigrationTask implements StreamTask {
   @Override
   public boolean stopsOnFailure() {
     return withdrawal != null;
+  }
+
+  /**
+   * The serving release computes no state for a diverged stream, so no comparison can show that a
+   * field has the meaning that the migration function expects.
+   */
+  private void refuseWithdrawnState(String streamId, MigrationDiff diff) {
+    String release = Hashes.formatHex(diff.getWithdrawnRelease());
+    if (!release.isEmpty()
+        && job.getAcceptedSourceReleasesList().stream()
+            .noneMatch(prefix -> release.startsWith(prefix.toLowerCase(Locale.ROOT)))) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Stream %s is not migrated: only release %.12s, which a rollback withdrew, computes its state %.500s. If the migration expects the fields and units of that release, pass --accept-state-of %.12s"
+              .formatted(streamId, release, diff.getWithdrawnState(), release));
+    }
   }
 
   private static void refuseUnnamedChanges(String streamId, List<FieldChange> changes) {
