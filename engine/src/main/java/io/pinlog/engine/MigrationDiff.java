@@ -52,7 +52,8 @@ public final class MigrationDiff {
   public MigrationDiff(
       WorkflowInstance source, WorkflowInstance migrated, ByteString withdrawnRelease) {
     this.withdrawnRelease = withdrawnRelease;
-    withdrawnState = withdrawnRelease.isEmpty() ? "" : source.encodeState().getData().toStringUtf8();
+    withdrawnState =
+        withdrawnRelease.isEmpty() ? "" : source.encodeState().getData().toStringUtf8();
     streamId = source.getStreamId();
     oldState = State.encodeState(source);
     newState = State.encodeState(migrated);

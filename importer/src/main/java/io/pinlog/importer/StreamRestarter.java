@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Retracts the streams in which a change log's restored line belongs before a stored change, so
@@ -50,7 +51,15 @@ final class StreamRestarter {
       Imports.addTotals(deltas, change.getTotalDeltas());
       deltas.forEach((id, delta) -> totals.merge(id, -delta, Long::sum));
       if (change.hasBeforeFingerprint()) {
-        fingerprints.merge(change.getBeforeFingerprint(), 1L, Long::sum);
+        // The bucket has removed the first of these that an earlier change had added.
+        long removed =
+            Stream.concat(
+                    Stream.of(change.getBeforeFingerprint()),
+                    change.getAlternativeBeforeFingerprintsList().stream())
+                .filter(fingerprint -> fingerprints.getOrDefault(fingerprint, 0L) < 0)
+                .findFirst()
+                .orElse(change.getBeforeFingerprint());
+        fingerprints.merge(removed, 1L, Long::sum);
       }
       if (change.hasAfterFingerprint()) {
         fingerprints.merge(change.getAfterFingerprint(), -1L, Long::sum);

@@ -234,6 +234,18 @@ final class FenceMarkerTest extends ChangeLogTestBase {
 
   @ParameterizedTest
   @CsvSource({
+    "5, 9.999999999999999E-11, true",
+    "5, 9.999999999999996E-11, false",
+    "4, 9.999999999999999E-11, false"
+  })
+  void beforeImageMayHaveTheStoredValueOfAScaleAbove22(
+      int featureLevel, String binlogValue, boolean isAccepted) throws Exception {
+    cluster.setFeatureLevel(featureLevel);
+    beforeImageMayHaveTheStoredValueOfAScaledDouble("1.0E-10", binlogValue, isAccepted);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
     "double, 1.0E-9, 1.0E-9, true",
     "double, 1.0E-9, 2.0E-9, false",
     "double, 1.36, 1.3599999999999999, false",

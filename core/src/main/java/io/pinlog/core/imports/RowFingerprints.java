@@ -1,6 +1,7 @@
 package io.pinlog.core.imports;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.BucketPhase;
@@ -37,6 +38,14 @@ final class RowFingerprints {
     if (change.hasBeforeFingerprint()) {
       ByteString key = createKey(change.getBeforeFingerprint());
       long rowCount = readRowCount(key);
+      if (bucket.getContext().getFeatureLevel() >= FeatureLevels.FIFTH_LEVEL) {
+        for (int index = 0;
+            rowCount == 0 && index < change.getAlternativeBeforeFingerprintsCount();
+            index++) {
+          key = createKey(change.getAlternativeBeforeFingerprints(index));
+          rowCount = readRowCount(key);
+        }
+      }
       if (rowCount == 0) {
         throw createGapError(
             change,

@@ -11,9 +11,13 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /**
  * Debezium reads the snapshot of MySQL and MariaDB with queries and their changes from the binlog,
@@ -25,6 +29,17 @@ public final class BinlogValues {
 
   /** A double preserves this many decimal digits. */
   private static final int DOUBLE_DIGIT_COUNT = 15;
+
+  /** From this scale D of a DOUBLE(M,D), 10^D is no double. */
+  private static final int MIN_INEXACT_SCALE = 23;
+
+  private static final int MAX_SCALE = 30;
+
+  /** From this value, 23 decimal places identify a double. */
+  private static final double MIN_IDENTIFIED_VALUE = 1e-6;
+
+  /** Bounds the fingerprints of one change, which double with each affected column. */
+  private static final int MAX_SPELLING_COUNT = 64;
 
   private static final Pattern FRACTIONAL_TIME =
       Pattern.compile(
@@ -44,6 +59,45 @@ public final class BinlogValues {
     row.forEachEntry(
         (column, value) -> rounded.set(column, roundScaledDouble(restoreScaledDouble(value))));
     return rounded;
+  }
+
+  /**
+   * Returns the other rows that a query may print for the stored {@code row} if it has a
+   * DOUBLE(M,D) with D above 22. The log does not show D, so these have no normal form.
+   */
+  public static List<JsonNode> listQueriedRows(JsonNode row) {
+    List<JsonNode> rows = new ArrayList<>(List.of(row));
+    for (Map.Entry<String, JsonNode> column : row.properties()) {
+      int rowCount = rows.size();
+      for (double queried : listQueriedDoubles(column.getValue())) {
+        for (int index = 0; index < rowCount && rows.size() < MAX_SPELLING_COUNT; index++) {
+          ObjectNode copy = rows.get(index).deepCopy();
+          rows.add(copy.set(column.getKey(), DecimalNode.valueOf(BigDecimal.valueOf(queried))));
+        }
+      }
+    }
+    return rows.subList(1, rows.size());
+  }
+
+  /** The server stores an integer divided by the double 10^D, and prints D decimal places. */
+  private static List<Double> listQueriedDoubles(JsonNode value) {
+    double stored = value.isFloatingPointNumber() ? value.doubleValue() : 0;
+    if (stored <= 0 || stored >= MIN_IDENTIFIED_VALUE) {
+      return List.of();
+    }
+    BigDecimal exact = new BigDecimal(stored);
+    return IntStream.rangeClosed(MIN_INEXACT_SCALE, MAX_SCALE)
+        .filter(scale -> isQuotient(stored, BigDecimal.TEN.pow(scale).doubleValue()))
+        .mapToObj(scale -> exact.setScale(scale, RoundingMode.HALF_EVEN).doubleValue())
+        .filter(queried -> queried != stored)
+        .distinct()
+        .toList();
+  }
+
+  /** The product is rounded too, so the dividend may be an adjacent integer. */
+  private static boolean isQuotient(double value, double divisor) {
+    double dividend = Math.rint(value * divisor);
+    return IntStream.rangeClosed(-1, 1).anyMatch(offset -> (dividend + offset) / divisor == value);
   }
 
   /** The server rounds the fraction and adds the floor, so it stores 1.36 as 1.3599999999999999. */

@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -160,10 +161,19 @@ public final class RowSet {
     unindexedSnapshotRows.clear();
     Long fingerprint =
         snapshotFingerprintsByNormalForm.remove(computeNormalFingerprint(table, before));
+    if (fingerprint == null) {
+      Iterator<JsonNode> queriedRows = BinlogValues.listQueriedRows(before).iterator();
+      while (fingerprint == null && queriedRows.hasNext()) {
+        fingerprint =
+            snapshotFingerprintsByNormalForm.remove(
+                computeNormalFingerprint(table, queriedRows.next()));
+      }
+    }
     return fingerprint != null && removeRow(fingerprint);
   }
 
-  private static long computeNormalFingerprint(String table, JsonNode row) {
+  /** Returns the fingerprint of the {@linkplain BinlogValues normal form} of {@code row}. */
+  public static long computeNormalFingerprint(String table, JsonNode row) {
     return computeFingerprint(
         table, BinlogValues.normalizeRow(BinlogValues.roundScaledDoubles(row)));
   }

@@ -27,6 +27,13 @@ final class GapChecks {
     FeedRecord.Builder record = FeedRecord.newBuilder();
     if (before != null && needsCheck(before, change.operation())) {
       record.setBeforeFingerprint(computeFingerprint(change.table(), before, fromBinlog));
+      if (fromBinlog) {
+        JsonNode values = before.omitColumns(format.listExcludedColumns(change.table()));
+        for (JsonNode queried : BinlogValues.listQueriedRows(values)) {
+          record.addAlternativeBeforeFingerprints(
+              RowSet.computeNormalFingerprint(change.table(), queried));
+        }
+      }
     }
     if (after != null) {
       record.setAfterFingerprint(computeFingerprint(change.table(), after, fromBinlog));
@@ -59,8 +66,8 @@ final class GapChecks {
 
   private long computeFingerprint(String table, LoggedRow row, boolean fromBinlog) {
     JsonNode values = row.omitColumns(format.listExcludedColumns(table));
-    return RowSet.computeFingerprint(
-        table,
-        fromBinlog ? BinlogValues.normalizeRow(BinlogValues.roundScaledDoubles(values)) : values);
+    return fromBinlog
+        ? RowSet.computeNormalFingerprint(table, values)
+        : RowSet.computeFingerprint(table, values);
   }
 }

@@ -8,9 +8,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
-import io.pinlog.api.Hashes;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.FieldChanges;
+import io.pinlog.api.Hashes;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.Rollout;
@@ -91,7 +91,9 @@ class RollbackTest {
         .singleElement()
         .asString()
         .contains("diverged/1", "--accept-state-of");
-    CLUSTER.runCommand("workflow", "migrate", "diverged", "--from=1", "--to=2", flag).requireSuccess();
+    CLUSTER
+        .runCommand("workflow", "migrate", "diverged", "--from=1", "--to=2", flag)
+        .requireSuccess();
     await(application.sendAdd("1", 13));
     assertThat(application.readTotal("1")).isEqualTo(14);
     assertThat(

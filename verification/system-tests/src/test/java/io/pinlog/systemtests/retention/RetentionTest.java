@@ -25,6 +25,7 @@ import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.local.postgres.LocalPostgres;
 import io.pinlog.systemtests.ClusterExtension;
+import io.pinlog.systemtests.KnownIssue;
 import io.pinlog.systemtests.LocalMinio;
 import io.pinlog.worker.archive.Archive;
 import java.io.IOException;
@@ -144,6 +145,24 @@ class RetentionTest {
     assertDeleted(store.acquireStream("plain/a", "other"));
     assertThatThrownBy(() -> await(retention.setPolicy(createPolicy("plain", ""))))
         .hasMessageContaining("plain streams never close");
+  }
+
+  @Test
+  @KnownIssue(symptom = "the archived records")
+  void cursorGetsTheRecordsOfAnArchivedStream(@TempDir Path archive) throws Exception {
+    var tickets = new TicketApplication(CLUSTER, "paused");
+    tickets.deployVersion(1, "");
+    String page = sendHttp("GET", "changes?types=paused", "");
+    String cursor = page.replaceFirst("(?s).*\"cursor\":\"([^\"]+)\".*", "$1");
+    tickets.closeTicket("a");
+    await(retention.setPolicy(createPolicy("paused", archive.toUri().toString())));
+    tickets.waitUntilDeleted("a", "ARCHIVED");
+    await(retention.removePolicy("paused"));
+
+    String changes = sendHttp("GET", "changes?types=paused&cursor=" + cursor, "");
+
+    assertThat(changes).contains("\"kind\":\"DELETED\"", "\"archived\":true");
+    assertThat(changes).as("the archived records").contains("note of a");
   }
 
   @Test
