@@ -23,7 +23,7 @@ For those scales, two designs were tried:
 | A normal form that replaces a value with its printed form, for any D from 23 to 30 at which the server could have stored it | Failed in a model of the server's arithmetic. Of 20,000 random values, 4 kept a false gap, and 4,635 got the form of the next double. It would also change stored fingerprints |
 | A change lists the fingerprints that a snapshot could have for its before-image | Chosen, from feature level 5. The bucket tries them only if it would otherwise report a gap, and stored fingerprints stay the same |
 
-An alternative exists only for a positive value below 10^-6, and differs from it by at most two units in the last place. A missing update that changes nothing else therefore passes this check. A change has at most 63 alternatives, so a row with more than six such values can still give a false gap. Each costs one fingerprint and 8 bytes.
+An alternative exists only for a positive value below 10^-6, and differs from it by at most two units in the last place. A missing update that changes nothing else therefore passes this check. A change has at most 63 alternatives, so a row with more than six such values can still give a false gap. Each costs one fingerprint and 8 bytes. The column still has no checksum in a marker, so the trial marker asks for `verification.excludeColumns` or `cutover.allowUnverified`.
 
 ## Cost
 

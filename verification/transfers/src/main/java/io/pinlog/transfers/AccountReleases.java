@@ -66,6 +66,10 @@ public final class AccountReleases {
         .toList();
   }
 
+  List<String> listAccountHashes() {
+    return releasesById.keySet().stream().map(Hashes::formatHex).toList();
+  }
+
   String getInvoiceApplication() {
     return invoiceApplication;
   }

@@ -168,6 +168,8 @@ final class ApplicationOperator {
     JobRequest.Builder job = JobRequest.newBuilder().setJobId(context.createRequestId(application));
     job.getMigrationBuilder()
         .setStreamType(application)
+        // Every release stores its unit beside the balance, so each reads the others' states.
+        .addAllAcceptedSourceReleases(context.releases.listAccountHashes())
         .setMinSourceVersion(1)
         .setMaxSourceVersion(targetVersion - 1)
         .setTargetVersion(targetVersion);
