@@ -57,7 +57,8 @@ Its handler has a new fingerprint, so the history of whole fingerprints cannot p
 | A history of each method and resource | Chosen. A branch that has not touched the fixed method has exactly its replaced code |
 
 The compiler numbers lambdas within a class, so a lambda in another method renames them. They are therefore hashed under their enclosing method's name, and anonymous classes are left out. A converter is mostly one method, and has no such history.
-A change that comes with a new projection version is not recorded: recording it refused the ordinary repair of that version in `BlockedRebuildTest`.
-The history costs up to 64 more successions, about 1.3 kB, for each handler and projector.
+The first rule refused only a method that the bound one had replaced, and recorded neither reverts nor hotfixes. It [lost three kinds of fixes](bugs/stale-method-after-rollback-or-hotfix.md). Now a known method must have succeeded the bound one, and not the reverse. Only a replacement that passed this check or had a flag can make a known method a successor: a withdrawn entry, a ramp's pending projector or the conversion from 0.3.0 would record a revert that nobody chose.
+Recording a change that comes with a new projection version refused the ordinary repair of that version in `BlockedRebuildTest`, and not recording it lost such a fix. It is now recorded, and a JAR that only restores what a new version replaced is exempt, unless it lowers the version. An exemption for higher versions alone would refuse that test's repair, which keeps the version.
+The history costs up to 64 more successions, about 1.3 kB, for each handler, and twice that for each projector.
 
 The rest has no fix. Let a fix replace method `m0` by `m1`, and let the next JAR have `m2`. One author wrote `m2` from `m0`, and lacks the fix. Another wrote the same `m2` from `m1`, because the fix is no longer needed or is made elsewhere. The cluster gets the same JARs and commands in both cases, so it either admits the first or refuses the second. The second is every ordinary change of a method that has changed before.
