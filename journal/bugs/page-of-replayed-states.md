@@ -8,6 +8,8 @@ Found by a model tester of imports.
 
 **Fix.** The conversion of a page stops after 32 MiB of replayed states, and the runner reads a page of at most the converted records. That covers resets, migrations and cancellations, for keyed rows and JDBC. The search for missed records converts one at a time.
 
-**Cost.** The states of a discarded page are replayed again. A JDBC build starts each page at the full size, so it replays each large state about twice.
+**Failed.** At first the next page grew again, so every second one was discarded after its replays. A page now keeps its size while it replays more than 16 MiB.
+
+**Cost.** The states of a discarded page are replayed again.
 
 **Test.** `ArchivedBuildTest#pageIsBoundedByTheStatesThatItReplays`

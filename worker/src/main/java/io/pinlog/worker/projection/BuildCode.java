@@ -134,6 +134,14 @@ final class BuildCode {
     return steps;
   }
 
+  /** Returns whether a page twice as large would probably be discarded after its replays. */
+  static boolean isNearReplayLimit(List<StreamChange> changes, List<ProjectionStep> steps) {
+    long replayedBytes =
+        steps.stream().mapToLong(step -> countStateBytes(step.record())).sum()
+            - changes.stream().mapToLong(change -> countStateBytes(change.getRecord())).sum();
+    return replayedBytes > MAX_REPLAYED_BYTES / 2;
+  }
+
   private static int countStateBytes(StreamRecord record) {
     return record.getPreviousState().size() + record.getReset().getPreviousState().size();
   }

@@ -30,7 +30,9 @@ import io.pinlog.worker.projection.BuildTargets.Role;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -64,6 +66,7 @@ final class JdbcProjectionRunner extends ProjectionRunner {
   private final ReplicatedCheckpoints replicatedCheckpoints;
   private final RetryingStep replicationStep;
   private final HistoryCheck historyCheck;
+  private final Map<Role, Integer> pageRecordCounts = new ConcurrentHashMap<>();
   private final ReentrantLock refreshLock = new ReentrantLock();
   private volatile JdbcBuilds builds = JdbcBuilds.NONE;
 
@@ -405,7 +408,9 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     findBuild(builds, role)
         .ifPresent(
             stored -> {
-              BuildFeed.Page page = applyPage(role, stored, MAX_PAGE_RECORD_COUNT);
+              BuildFeed.Page page =
+                  applyPage(
+                      role, stored, pageRecordCounts.getOrDefault(role, MAX_PAGE_RECORD_COUNT));
               if (role == Role.LIVE) {
                 publishLiveBuild(page);
               }
@@ -511,7 +516,13 @@ final class JdbcProjectionRunner extends ProjectionRunner {
     List<SqlStatement> statements;
     int halfCount = page.computeHalfCount(pageRecordCount);
     try {
-      statements = projector.createStatements(code.createSteps(next, page.changes(), halfCount));
+      List<ProjectionStep> steps = code.createSteps(next, page.changes(), halfCount);
+      pageRecordCounts.put(
+          role,
+          BuildCode.isNearReplayLimit(page.changes(), steps)
+              ? pageRecordCount
+              : MAX_PAGE_RECORD_COUNT);
+      statements = projector.createStatements(steps);
     } catch (BuildCode.ReplayLimitException e) {
       return applyPage(role, stored, e.recordCount);
     } catch (PinlogException e) {

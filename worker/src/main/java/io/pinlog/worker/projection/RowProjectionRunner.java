@@ -327,7 +327,7 @@ final class RowProjectionRunner extends ProjectionRunner {
       }
       throw e;
     }
-    if (batch.isSmall()) {
+    if (batch.isSmall() && !BuildCode.isNearReplayLimit(page.changes(), steps)) {
       pageRecordCounts.put(buildId, Math.min(2 * pageRecordCount, MAX_PAGE_RECORD_COUNT));
     }
     ProjectionCheckpoint expected = storedCheckpoint;
