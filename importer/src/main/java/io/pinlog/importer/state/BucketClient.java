@@ -3,10 +3,13 @@ package io.pinlog.importer.state;
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Imports;
+import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.Empty;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.FeedRecord;
 import io.pinlog.api.v1.ImportCommand;
 import io.pinlog.api.v1.ImportNamespace;
@@ -100,7 +103,22 @@ public final class BucketClient {
         .setImportName(namespace.getImportName())
         .setBucket(bucket)
         .setImporterEpoch(importerEpoch);
-    return sendToBucket(bucket, Request.newBuilder().setImportCommand(command));
+    return sendToBucket(bucket, Request.newBuilder().setImportCommand(command))
+        .exceptionallyCompose(error -> CompletableFuture.failedFuture(addDeletionRemedy(error)));
+  }
+
+  /** The streams of an abandoned import can be deleted while the source still has their rows. */
+  private static Throwable addDeletionRemedy(Throwable error) {
+    Failure failure = PinlogException.from(error).getFailure();
+    if (failure.getCode() != ErrorCode.STREAM_DELETED) {
+      return error;
+    }
+    return new PinlogException(
+        failure.toBuilder()
+            .setMessage(
+                failure.getMessage()
+                    + ", but the source has rows for it. Delete those rows and run pinlog import resync, or abandon the import and use another name and streamPrefix")
+            .build());
   }
 
   /** Sends a command and yields the bucket's state after it. */
