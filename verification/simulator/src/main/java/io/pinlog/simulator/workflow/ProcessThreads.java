@@ -28,6 +28,13 @@ public final class ProcessThreads {
   private static final long MAX_DELAY_MS = 200;
   private static final long MONITOR_TIMEOUT_SECONDS = 120;
 
+  // A carrier must load no class while its thread waits for a monitor. That can be a JAR's, which
+  // the JVM passes to the waiting thread first, and only this carrier can run it.
+  static {
+    var _ = isWaitingForMonitor(Thread.currentThread());
+    var _ = awaitResubmission(new Semaphore(1));
+  }
+
   private record SimulatedThread(int sequence, Thread thread, Runnable continuation) {}
 
   private final Scheduler scheduler;
@@ -120,17 +127,26 @@ public final class ProcessThreads {
     runningThread = thread;
     next.continuation().run();
     // A JVM-wide monitor that another simulation holds must not change this one's schedule.
-    while (EnumSet.of(Thread.State.BLOCKED, Thread.State.RUNNABLE).contains(thread.getState())) {
-      WorkflowInvariant.LIVENESS.checkCondition(
-          Uninterruptibles.tryAcquireUninterruptibly(
-              resubmissions, MONITOR_TIMEOUT_SECONDS, TimeUnit.SECONDS),
-          () -> "a thread blocks while it holds a monitor" + describeThreads());
+    while (isWaitingForMonitor(thread)) {
+      if (!awaitResubmission(resubmissions)) {
+        throw new Violation(
+            WorkflowInvariant.LIVENESS, "a thread blocks while it holds a monitor" + describeThreads());
+      }
       next.continuation().run();
     }
     runningThread = null;
     if (!thread.isAlive()) {
       threads.remove(thread);
     }
+  }
+
+  private static boolean isWaitingForMonitor(Thread thread) {
+    return EnumSet.of(Thread.State.BLOCKED, Thread.State.RUNNABLE).contains(thread.getState());
+  }
+
+  private static boolean awaitResubmission(Semaphore resubmissions) {
+    return Uninterruptibles.tryAcquireUninterruptibly(
+        resubmissions, MONITOR_TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
   private void checkFailure() {
