@@ -1,6 +1,7 @@
 package io.pinlog.transfers;
 
 import static io.pinlog.client.Futures.await;
+import static java.util.Objects.requireNonNull;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
@@ -190,18 +191,29 @@ final class ApplicationOperator {
     }
   }
 
-  /** Migrates every account under a finalized, harmless takeover, and rolls that takeover back. */
+  /**
+   * Migrates every account under a finalized, harmless takeover, and rolls that takeover back. From
+   * an odd generation, it also takes the previous version over, so that the migrations of that
+   * version store another unit than the restored releases compute.
+   */
   void migrateUnderWithdrawnRelease() {
     int version = AccountRelease.MAX_VERSION;
+    long generation = readState().getDeployment().getGeneration();
+    boolean replacesSource = generation % 2 == 1 && tryFinalizedTakeover(version - 1);
+    if (tryFinalizedTakeover(version)) {
+      migrateAccounts(version);
+      rollBack(RollbackOptions.newBuilder().setToGeneration(replacesSource ? generation : 0));
+    }
+  }
+
+  private boolean tryFinalizedTakeover(int version) {
     VersionAssignment assignment =
-        readState().getDeployment().getStreamTypes(0).getVersionsList().getLast();
+        requireNonNull(
+            Deployments.findAssignment(readState().getDeployment(), application, version));
     Variant variant = context.releases.getRelease(assignment.getRelease()).variant();
     Variant otherVariant = variant == Variant.ORIGINAL ? Variant.REFACTORED : Variant.ORIGINAL;
-    if (!deployRelease(version, otherVariant, DeployOptions.newBuilder()).hasFailure()
-        && !finalizeTakeover().hasFailure()) {
-      migrateAccounts(version);
-      rollBack(RollbackOptions.newBuilder());
-    }
+    return !deployRelease(version, otherVariant, DeployOptions.newBuilder()).hasFailure()
+        && !finalizeTakeover().hasFailure();
   }
 
   /** The fault shows either under the shadow, or only after the takeover is finalized. */

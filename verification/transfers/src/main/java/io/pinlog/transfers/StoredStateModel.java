@@ -3,6 +3,7 @@ package io.pinlog.transfers;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamRecord;
@@ -38,8 +39,9 @@ final class StoredStateModel {
   /**
    * @param isLatest whether the rollback undid a finalized takeover, and is the last change of the
    *     version's release
+   * @param generationIndex the index of the rollback in the generations
    */
-  private record Withdrawal(ByteString withdrawnRelease, boolean isLatest) {}
+  private record Withdrawal(ByteString withdrawnRelease, boolean isLatest, int generationIndex) {}
 
   private static final Set<RecordKind> INPUT_KINDS =
       Set.of(RecordKind.SIGNAL, RecordKind.TIMER_FIRED, RecordKind.EFFECT_FINISHED);
@@ -67,11 +69,12 @@ final class StoredStateModel {
   /** Returns whether the account is parked because of the state in its last pin record. */
   static boolean isParkedOnStoredState(Account account) {
     StreamRecord start = account.steps.get((int) account.head.getPinPosition()).record();
-    return account
-        .head
-        .getParking()
-        .getReason()
-        .contains(
+    String reason = account.head.getParking().getReason();
+    // The second code is that of a shadow which must not read the state.
+    return (reason.startsWith(ErrorCode.DIGEST_MISMATCH + ": ")
+            || (reason.startsWith(ErrorCode.UNKNOWN_VERSION + ": ")
+                && reason.contains("The previous release must also execute")))
+        && reason.contains(
             "at position %d: expected a %s record".formatted(start.getPosition(), start.getKind()));
   }
 
@@ -100,6 +103,7 @@ final class StoredStateModel {
     long sourcePosition = isReset ? start.getReset().getTargetPosition() : start.getPosition() - 1;
     List<StreamRecord> source = records.subList(0, (int) sourcePosition + 1);
     List<StreamRecord> sourceSegment = getLastSegment(source);
+    Expectation sourceExpectation = getExpectation(source);
     // Each input converts the state to the executing variant's unit, and a migration keeps it.
     if (start.getReset().getReappliedCount() > 0
         || sourceSegment.stream().anyMatch(record -> INPUT_KINDS.contains(record.getKind()))) {
@@ -109,12 +113,39 @@ final class StoredStateModel {
           isReset ? readers.stream() : listReaders(sourceSegment.getFirst()).limit(1);
       if (executors.anyMatch(
           release -> releases.getRelease(release).variant().getUnitsPerCent() != storedUnits)) {
-        return isReset && withdrawal.isLatest() ? Expectation.MUST_PARK : Expectation.MAY_PARK;
+        boolean hasOneExecutor =
+            isReset
+                || (!sourceExpectation.allowsParking()
+                    && hasOneExecutor(sourceSegment, withdrawal));
+        return withdrawal.isLatest() && hasOneExecutor
+            ? Expectation.MUST_PARK
+            : Expectation.MAY_PARK;
       }
     }
-    return getExpectation(source).allowsParking()
-        ? Expectation.MAY_PARK
-        : Expectation.MUST_CONTINUE;
+    // The restored release cannot repeat a reset whose target it must not read.
+    if (isReset && withdrawal.isLatest() && sourceExpectation == Expectation.MUST_PARK) {
+      return Expectation.MUST_PARK;
+    }
+    return sourceExpectation.allowsParking() ? Expectation.MAY_PARK : Expectation.MUST_CONTINUE;
+  }
+
+  /**
+   * Returns whether one release has served the version of {@code segment} since {@code withdrawal},
+   * and cannot diverge from its records. No other release may then compute a migration's source.
+   */
+  private boolean hasOneExecutor(List<StreamRecord> segment, Withdrawal withdrawal) {
+    List<GenerationRecord> history = generations.get();
+    StreamRecord start = segment.getFirst();
+    return listReplacedReleases(
+                history.subList(withdrawal.generationIndex() + 1, history.size()),
+                start.getPin().getLogicVersion())
+            .isEmpty()
+        && Stream.concat(
+                listReaders(start).limit(1),
+                segment.stream()
+                    .filter(StoredStateModel::isLogicStep)
+                    .map(StreamRecord::getRelease))
+            .noneMatch(release -> releases.getRelease(release).variant().isFaulty());
   }
 
   /** Returns the withdrawal of each release of {@code logicVersion} that a rollback has undone. */
@@ -127,7 +158,9 @@ final class StoredStateModel {
       if (replaced.isEmpty()) {
         continue;
       }
-      writers.replaceAll((_, earlier) -> new Withdrawal(earlier.withdrawnRelease(), false));
+      writers.replaceAll(
+          (_, earlier) ->
+              new Withdrawal(earlier.withdrawnRelease(), false, earlier.generationIndex()));
       VersionRelease previous = replaced.getFirst();
       boolean wasFinalized = !previous.getRelease().isEmpty() && previous.getShadowsCount() == 0;
       if (generation.getRequest().hasRollback()) {
@@ -138,11 +171,16 @@ final class StoredStateModel {
         List<VersionRelease> undone =
             listReplacedReleases(history.subList((int) target, index + 1), logicVersion);
         ByteString restored = undone.getFirst().getRelease();
-        for (VersionRelease writer : undone) {
+        // A shadow has compared every state that its takeover stored.
+        boolean restoresShadow =
+            previous.getShadowsCount() > 0
+                && previous.getShadowsList().getLast().getShadowRelease().equals(restored);
+        for (VersionRelease writer : restoresShadow ? List.<VersionRelease>of() : undone) {
           Withdrawal withdrawal =
               new Withdrawal(
                   wasFinalized ? previous.getRelease() : writer.getRelease(),
-                  wasFinalized && !restored.isEmpty());
+                  wasFinalized && !restored.isEmpty(),
+                  index);
           if (writer.getRelease().equals(previous.getRelease())) {
             writers.put(writer.getRelease(), withdrawal);
           } else {

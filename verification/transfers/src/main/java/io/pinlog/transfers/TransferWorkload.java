@@ -5,6 +5,7 @@ import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.RecordKind;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.transfers.StoredStateModel.Expectation;
 import java.util.ArrayList;
@@ -159,8 +160,9 @@ public final class TransferWorkload implements ClusterWorkload {
   }
 
   /**
-   * Checks that accounts continue after the rollback of the release that migrated them. Call it
-   * after {@link #finishRun}. Random operations rarely leave such an account without a later step.
+   * Checks that accounts continue or park after the rollback of the release that migrated them.
+   * Call it after {@link #finishRun}. Random operations rarely leave such an account without a
+   * later step.
    */
   public void checkRollbackAfterMigration() {
     operators.getLast().migrateUnderWithdrawnRelease();
@@ -201,6 +203,11 @@ public final class TransferWorkload implements ClusterWorkload {
     if (backlog.isBlocked(account)) {
       if (StoredStateModel.isParkedOnStoredState(account)) {
         context.environment.countPath(TransferPath.STORED_STATE_PARKED);
+        if (backlog.getExpectation(account) == Expectation.MUST_PARK
+            && account.steps.get((int) account.head.getPinPosition()).record().getKind()
+                == RecordKind.MIGRATED) {
+          context.environment.countPath(TransferPath.MIGRATED_STATE_HAD_TO_PARK);
+        }
       }
       return Optional.empty();
     }
