@@ -280,7 +280,7 @@ A model reviewer that wrote none of them read these, and ran nothing.
 | `GroupConsumerTest` calls the overload that still reports an outage | As strict |
 | `RehydrationTest`, `PartitionStandbyTest` | Stricter |
 | `JvmCacheTest` | Stricter at the start. It had lost its check of all threads after the load, which is restored |
-| The transfer model's `StoredStateModel` | **Weaker than the first review asked for.** Writers of unfinalized takeovers may park too, that permission is inherited from the source segment, the parking's code is not checked, and a parking is never required after a migration. In 60 seeds, 460 migrated accounts had to continue, and none could park. Still to do |
+| The transfer model's `StoredStateModel` | Weaker than the first review asked for, and [replaced](#replaced) |
 
 ## The last review for 0.5.0
 
@@ -290,10 +290,15 @@ A model reviewer that wrote none of these changes read their diffs. It ran only 
 
 | Test | Was | Now |
 |---|---|---|
+| `StoredStateModel` | A migration never had to park, a return to the shadow allowed a parking, and the parking's code was not checked | A migration must park if its rollback is the latest and one release that cannot diverge computes its source. A reset inherits that requirement from its target. A return to the shadow allows none. The code must be `DIGEST_MISMATCH`, or a shadow's `UNKNOWN_VERSION` |
+| The transfer simulation's ending | In 60 seeds, 460 migrated accounts had to continue, and none had to park | From an odd generation it withdraws the source's release too. `MIGRATED_STATE_HAD_TO_PARK` must be reached |
 | `ResetTimerPropertyTest` | With a late named timer, about 30% of the seeds checked only that the undone steps were gone | Every seed keeps its other stored steps and follows the timer queue. Only a stored firing may overtake, and only a named timer |
+
+The first check of the parking's code failed at seeds 1, 25 and 59, by its own mistake: it expected the shadow's text at the start of the message.
 
 Still looser:
 
+- A migration whose source may park, or whose source release is faulty or has changed since the rollback, only may park. A wrongly executed step before the final probe hides a required parking.
 - `ResetTimerPropertyTest` still skips the comparison with the oracle workflow if the reset reports a late timer. The condition of 0.3.0, that the stored history has each of the oracle's inputs at its time, fails at 13 of 1,000 seeds: 33, 170, 251, 489, 566, 584, 655, 685, 766, 824, 866, 916 and 969. In each, the stored firing belongs to a timer of the undone signal, with the same name and time. A reset deliberately [no longer pairs those](causes/inferred-task-identity.md).
 
 ### Changes of 0.4.0

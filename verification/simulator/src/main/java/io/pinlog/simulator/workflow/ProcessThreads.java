@@ -130,7 +130,8 @@ public final class ProcessThreads {
     while (isWaitingForMonitor(thread)) {
       if (!awaitResubmission(resubmissions)) {
         throw new Violation(
-            WorkflowInvariant.LIVENESS, "a thread blocks while it holds a monitor" + describeThreads());
+            WorkflowInvariant.LIVENESS,
+            "a thread blocks while it holds a monitor" + describeThreads());
       }
       next.continuation().run();
     }
