@@ -524,6 +524,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [After an upgrade, the JAR that was already ramping was refused](bugs/renewed-manifest-refused-ramping-release.md)
 - [A reopened workflow never got the refusal of its signal](bugs/reopened-workflow-loses-refusal.md)
 - [A repair discarded the result of a finished effect without notice](bugs/repair-discards-kept-result.md)
+- [The migration of a diverged workflow read the withdrawn release's state](bugs/repair-migration-reads-withdrawn-state.md)
 - [A repair under a used request ID reported success](bugs/repair-request-id-reuse.md)
 - [A repeated bulk reset did too much, or too little](bugs/repeated-bulk-reset.md)
 - [A repeated ramp dropped a converter's hotfix](bugs/repeated-ramp-drops-converter-hotfix.md)
@@ -652,6 +653,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A shipper obeyed the fence of another cluster](bugs/shipper-obeys-foreign-fence.md)
 - [A running shipper replaced the standby's data with an older history](bugs/shipper-replaces-later-history.md)
 - [The request ID of a signal's cancellation was applied again](bugs/signal-cancellation-ignores-request-id.md)
+- [Concurrent simulations deadlocked in class loading](bugs/simulations-deadlock-in-class-loading.md)
 - [A single node was reported as under-replicated](bugs/single-node-lacks-replicas.md)
 - [Skipped effects used up a handler's rate limit](bugs/skipped-effects-use-rate-limit.md)
 - [A hung database hid the watermarks, and slow statements never committed](bugs/slow-projection-database.md)
@@ -666,6 +668,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A stale branch reverted a patched library without a flag](bugs/stale-branch-reverts-patched-library.md)
 - [A stale branch with another change dropped a fix](bugs/stale-branch-with-another-change.md)
 - [A stale catalog made a JDBC projection apply records twice](bugs/stale-catalog-applies-records-twice.md)
+- [A stale method dropped a fix after a rollback, a hotfix or a new projection version](bugs/stale-method-after-rollback-or-hotfix.md)
 - [Connected nodes with old maps never asked their seeds](bugs/stale-nodes-never-asked-seeds.md)
 - [A prepared statement outlived its build, and rounded values](bugs/stale-prepared-statement-rounds-values.md)
 - [A client waited for a connection attempt from an outage](bugs/stale-probe-connection.md)

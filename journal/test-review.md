@@ -341,3 +341,15 @@ Tests with only additions or changed signatures are omitted.
 | `Ledgers` | As strict for replays. It adds `ignoresStateChanges` to a frozen source, which the changelog lists as an upgrade step |
 | `ChildTest`, `RemoteEffectTestBase`, `FailedRowsTest`, `DeletionConsentTest`, `GroupConsumerTest` | No assertion was removed |
 | Two mutants of resets, and one of schedules | Each removes the same safeguard. They were not run |
+
+### Later changes
+
+A model that wrote none of them read these.
+
+| Test | Verdict |
+|---|---|
+| `RestoredTokensTest` expects the later token too | As strict: an exact list, whose omission was the bug |
+| `RollbackTest` passes `--accept-state-of` | Stricter: it first requires the refusal |
+| The transfer model accepts the states of all its releases in a migration | As strict as before that flag, but it never meets the refusal |
+| `PatchPreparationTest` | Only additions |
+| `OperationRulesTest` has three more operations | The full disk's result of `restart_stream` was taken from a run; it adds data, so the refusal fits the rule |
