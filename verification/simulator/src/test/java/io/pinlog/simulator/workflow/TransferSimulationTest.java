@@ -19,7 +19,7 @@ class TransferSimulationTest {
   @Test
   void projectorSeedsPassAndReachEveryFaultAndPath() {
     new SeedChecks("--projectors", TransferSimulation::runProjectorSeed)
-        .assertSeedsPassAndReachEveryPath(60);
+        .assertSeedsPassAndReachEveryPath(150);
   }
 
   @Test
