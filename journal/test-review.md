@@ -344,7 +344,7 @@ Tests with only additions or changed signatures are omitted.
 
 ### Later changes
 
-A model that wrote none of them read these.
+Models read these. None reviewed its own change, except that of `OperationRulesTest`.
 
 | Test | Verdict |
 |---|---|
@@ -353,3 +353,6 @@ A model that wrote none of them read these.
 | The transfer model accepts the states of all its releases in a migration | As strict as before that flag, but it never meets the refusal |
 | `PatchPreparationTest` | Only additions |
 | `OperationRulesTest` has three more operations | The full disk's result of `restart_stream` was taken from a run; it adds data, so the refusal fits the rule |
+| `TransferSimulationTest` runs 150 projector seeds instead of 60 | Stricter on the invariants, and looser on coverage: each path needs one hit in 150 seeds. After changes to the schedule, seeds 1 to 60 passed but no longer reached `REBUILD_REFUSED` (10 times before). Seeds 61 to 300 reach it 35 times, against 27 before |
+| `StaleMethodTest` | Stricter, with one expectation deliberately reversed: repeating a reverted change needs `--bind` |
+| The replacements of `StoredStateModel` and `ResetTimerPropertyTest` | Stricter. Runs with an odd generation no longer have the ending with one takeover |
