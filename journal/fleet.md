@@ -223,3 +223,12 @@ and keeps its collections of 20 ms or more. A node's output of an 11-minute run 
 
 Scaled down, the schedule then passed once: `fleet local --nodes 6 --first-core 0 --partitions 16 --count 2 --streams 30000 --rate 300 --long-history 1000 --mix-streams 30000 --mix-rate 600 --mix-releases 260 --http-percent 5`,
 with a SIGKILL in place of the power failure. Every audit passed, and the worst step took 0.73 s. The earlier run, with 1,040 releases and 1,200 mixed steps/s, had 1.28 s through the same three faults, but failed as the table says.
+
+## Level 5
+
+| Machines | Question |
+|---|---|
+| 12 | Does the full schedule run from 0.4.0 to level 5 on separate machines, with the floor beside it, before 400 are paid for? |
+| 400, before | Do several hundred fixes keep every audit at full size? Where does the time go now, and does the floor wait wherever a step does? |
+| 24, realistic | Is the mix audited without a violation through a lost node and a real power failure, and what do the returning leaders wait for? |
+| 400, after | Do the changes to takeovers, restarts and slow leaders hold among real slow machines, where one machine in 400 decides the result? |
