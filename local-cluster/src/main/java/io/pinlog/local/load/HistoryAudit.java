@@ -2,7 +2,6 @@ package io.pinlog.local.load;
 
 import com.google.common.base.Supplier;
 import com.google.common.base.Suppliers;
-import com.google.common.collect.Maps;
 import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.StreamChange;
@@ -15,15 +14,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Compares every stored record of a workload with what its clients sent and were told. */
 public final class HistoryAudit {
+  private static final Logger LOG = LoggerFactory.getLogger(HistoryAudit.class);
   private static final int MIN_READER_COUNT = 256;
   private static final int MAX_READER_COUNT = 8_192;
   private static final int SHARD_COUNT = 3;
@@ -48,6 +51,7 @@ public final class HistoryAudit {
   private final Violations violations;
   // Each element is written only by the thread that audits the request's stream.
   private final boolean[] stored;
+  private final Map<ByteString, ByteString> releases = new ConcurrentHashMap<>();
 
   HistoryAudit(Workload workload, RequestLog requestLog, Violations violations) {
     this.workload = workload;
@@ -74,22 +78,21 @@ public final class HistoryAudit {
     StreamAudit[] audits = new StreamAudit[workload.getStreamCount()];
     Arrays.parallelSetAll(audits, StreamAudit::new);
     // Only records without a client's request need this index.
-    Supplier<Map<String, StreamAudit>> auditsByStreamId =
-        Suppliers.memoize(
-            () ->
-                Maps.uniqueIndex(
-                    Arrays.asList(audits), audit -> workload.getStreamId(audit.streamIndex)));
+    Supplier<StreamIdIndex> streamIdIndex =
+        Suppliers.memoize(() -> new StreamIdIndex(workload, audits.length));
     List<ExecutorService> shards =
         Stream.generate(Executors::newSingleThreadExecutor).limit(SHARD_COUNT).toList();
     Queue<CompletableFuture<?>> pendingChecks = new ArrayDeque<>();
+    ProgressLog scanProgress = new ProgressLog(LOG, "Scanned {} records");
     try {
       scanner.scanChanges(
           page -> {
+            scanProgress.addCount(page.size());
             for (int index = 0; index < SHARD_COUNT; index++) {
               int shardIndex = index;
               pendingChecks.add(
                   CompletableFuture.runAsync(
-                      () -> checkShard(page, shardIndex, audits, auditsByStreamId),
+                      () -> checkShard(page, shardIndex, audits, streamIdIndex),
                       shards.get(shardIndex)));
             }
             while (pendingChecks.size() > MAX_PENDING_PAGE_COUNT * SHARD_COUNT) {
@@ -108,19 +111,19 @@ public final class HistoryAudit {
       List<StreamChange> page,
       int shardIndex,
       StreamAudit[] audits,
-      Supplier<Map<String, StreamAudit>> auditsByStreamId) {
+      Supplier<StreamIdIndex> streamIdIndex) {
     for (StreamChange change : page) {
       String streamId = change.getStreamId();
       if (Math.floorMod(streamId.hashCode(), SHARD_COUNT) != shardIndex) {
         continue;
       }
       int requestNumber = findRequestNumber(change.getRecord());
-      StreamAudit audit =
+      int streamIndex =
           requestNumber >= 0
-              ? audits[requestLog.getStreamIndex(requestNumber)]
-              : auditsByStreamId.get().get(streamId);
-      if (audit != null && workload.getStreamId(audit.streamIndex).equals(streamId)) {
-        audit.checkRecord(change.getRecord());
+              ? requestLog.getStreamIndex(requestNumber)
+              : streamIdIndex.get().findStreamIndex(streamId);
+      if (streamIndex >= 0 && workload.getStreamId(streamIndex).equals(streamId)) {
+        audits[streamIndex].checkRecord(change.getRecord());
       } else {
         reportUnknownRequest(streamId, change.getRecord());
       }
@@ -134,11 +137,14 @@ public final class HistoryAudit {
 
   private void forEachStream(IntConsumer action) {
     AtomicInteger nextStreamIndex = new AtomicInteger();
+    ProgressLog progress =
+        new ProgressLog(LOG, "Checked {} of " + workload.getStreamCount() + " streams");
     Runnable auditor =
         () -> {
           int streamIndex;
           while ((streamIndex = nextStreamIndex.getAndIncrement()) < workload.getStreamCount()) {
             action.accept(streamIndex);
+            progress.addCount(1);
           }
         };
     Stream.generate(() -> CompletableFuture.runAsync(auditor, Thread::startVirtualThread))
@@ -210,11 +216,16 @@ public final class HistoryAudit {
         if (epoch == previousEpoch) {
           report(Kind.FENCING, streamIndex, position, "two releases wrote in epoch " + epoch);
         }
-        // The copy does not retain the buffer of the record's page.
-        previousRelease = ByteString.copyFrom(record.getRelease().asReadOnlyByteBuffer());
+        previousRelease = internRelease(record.getRelease());
       }
       previousEpoch = epoch;
     }
+  }
+
+  /** Returns a copy that all streams share, and that does not retain the record's page. */
+  private ByteString internRelease(ByteString release) {
+    return releases.computeIfAbsent(
+        ByteString.copyFrom(release.asReadOnlyByteBuffer()), copy -> copy);
   }
 
   /** Returns a negative number if no client sent the record's request ID. */

@@ -11,66 +11,77 @@ import io.pinlog.client.WorkflowClient;
 import io.pinlog.local.load.DigestChecker;
 import io.pinlog.local.load.Violations;
 import io.pinlog.local.load.Workload;
-import java.util.Collection;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.Queue;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
-/** Models one workflow of {@link MixRelease}, to check its tasks and the state in each query. */
+/**
+ * Models one workflow of {@link MixRelease}, to check its tasks and the state in each query. An
+ * audit holds the checkers of all workflows at once, so one's size follows its signal count, not
+ * the size of its state.
+ */
 final class MixChecker implements Workload.StreamChecker {
   /** An item with its quotes and its separator. */
   private static final int ITEM_JSON_BYTES = MixWorkload.ITEM_LENGTH + 3;
 
-  record QueryResult(long recordCount, long stateChecksum) {
-    static QueryResult fromResponse(GetWorkflowResponse response) {
-      CRC32C checksum = new CRC32C();
-      checksum.update(response.getState().toByteArray());
-      return new QueryResult(response.getHead().getNextPosition(), checksum.getValue());
-    }
-  }
+  /**
+   * The first signal derives each item from its own, and starts it with a number of this length.
+   */
+  private static final int ITEM_NUMBER_LENGTH = 4;
+
+  private static final int FIRST_ITEM_NUMBER = 1000;
+  private static final int[] NO_REQUESTS = new int[0];
 
   private final MixWorkload workload;
   private final WorkflowClient workflows;
   private final String streamId;
   private final boolean shortLived;
+  private final int itemCount;
   private final Violations violations;
   private final DigestChecker digests;
-  private final Queue<QueryResult> uncheckedQueries =
-      new PriorityQueue<>(Comparator.comparingLong(QueryResult::recordCount));
+  private final long[] queryResults;
+  private int checkedQueryCount;
 
   /** The kind of the record that finishes each pending task, by that record's payload. */
-  private final Map<String, RecordKind> pendingTasks = new HashMap<>();
+  private @Nullable Map<String, RecordKind> pendingTasks;
 
-  private byte[] itemsJson = new byte[0];
-  private long signalCount;
+  /** The request of each signal, until there are as many signals as items. */
+  private int[] requestNumbers = NO_REQUESTS;
+
+  /** The items, from then on. */
+  private byte @Nullable [] itemsJson;
+
+  private int signalCount;
   private long total;
 
+  /** {@code queryResults} are from {@link QueryLog#getSortedResults}. */
   MixChecker(
       MixWorkload workload,
       WorkflowClient workflows,
       String streamId,
-      Collection<QueryResult> queryResults,
+      long[] queryResults,
       Violations violations) {
     this.workload = workload;
     this.workflows = workflows;
     this.streamId = streamId;
     this.shortLived = streamId.contains("-short-");
+    this.itemCount = Integer.parseInt(streamId.substring(streamId.lastIndexOf('-') + 1));
     this.violations = violations;
     this.digests = new DigestChecker(streamId, violations);
-    uncheckedQueries.addAll(queryResults);
+    this.queryResults = queryResults;
   }
 
   @Override
   public void checkRecord(StreamRecord record, long requestNumber) {
     digests.checkDigest(record);
-    replaceItem(workload.createItem(requestNumber));
+    replaceItem(Math.toIntExact(requestNumber));
     long amount = workload.getAmount(requestNumber);
     if (!shortLived && amount % 20 < 2) {
+      if (pendingTasks == null) {
+        pendingTasks = new HashMap<>();
+      }
       pendingTasks.put(
           "{\"taskNumber\":" + signalCount + "}",
           amount % 20 == 0 ? RecordKind.TIMER_FIRED : RecordKind.EFFECT_FINISHED);
@@ -84,7 +95,11 @@ final class MixChecker implements Workload.StreamChecker {
   public boolean acceptTaskRecord(StreamRecord record) {
     digests.checkDigest(record);
     boolean pending =
-        pendingTasks.remove(record.getPayload().getData().toStringUtf8(), record.getKind());
+        pendingTasks != null
+            && pendingTasks.remove(record.getPayload().getData().toStringUtf8(), record.getKind());
+    if (countPendingTasks() == 0) {
+      pendingTasks = null;
+    }
     checkQueries(record.getPosition() + 1);
     return pending;
   }
@@ -98,46 +113,111 @@ final class MixChecker implements Workload.StreamChecker {
           != (shortLived && signalCount == MixWorkload.SHORT_LIVED_SIGNAL_COUNT)) {
         reportWrongState("the status is %s after %d signals".formatted(status, signalCount));
       }
-      uncheckedQueries.add(QueryResult.fromResponse(response));
-      checkQueries(recordCount);
+      long result = QueryLog.encodeResult(response);
+      if (QueryLog.getRecordCount(result) == recordCount) {
+        checkState(result, computeStateChecksum());
+      } else {
+        reportWrongRecordCount(result, recordCount);
+      }
     }
-    if (!uncheckedQueries.isEmpty()) {
-      reportWrongState(
-          "a query returned %d records, but %d are stored"
-              .formatted(uncheckedQueries.element().recordCount(), recordCount));
+    if (checkedQueryCount < queryResults.length) {
+      reportWrongRecordCount(queryResults[checkedQueryCount], recordCount);
     }
   }
 
-  private void replaceItem(String item) {
-    int itemCount = Integer.parseInt(streamId.substring(streamId.lastIndexOf('-') + 1));
-    if (signalCount == 0) {
-      itemsJson =
-          IntStream.range(0, itemCount)
-              .mapToObj(index -> "\"" + (1000 + index) + item.substring(4) + "\"")
-              .collect(Collectors.joining(","))
-              .getBytes(US_ASCII);
+  private int countPendingTasks() {
+    return pendingTasks == null ? 0 : pendingTasks.size();
+  }
+
+  private void replaceItem(int requestNumber) {
+    if (itemsJson == null && signalCount == itemCount) {
+      itemsJson = createItemsJson();
+      requestNumbers = NO_REQUESTS;
     }
-    int offset = (int) (signalCount % itemCount) * ITEM_JSON_BYTES + 1;
-    System.arraycopy(item.getBytes(US_ASCII), 0, itemsJson, offset, item.length());
+    if (itemsJson != null) {
+      writeItem(itemsJson, signalCount % itemCount, workload.createItem(requestNumber));
+      return;
+    }
+    if (signalCount == requestNumbers.length) {
+      requestNumbers = Arrays.copyOf(requestNumbers, 2 * signalCount + 2);
+    }
+    requestNumbers[signalCount] = requestNumber;
+  }
+
+  /** Returns the items that follow from {@link #requestNumbers}. */
+  private byte[] createItemsJson() {
+    if (signalCount == 0) {
+      return new byte[0];
+    }
+    byte[] json = new byte[itemCount * ITEM_JSON_BYTES - 1];
+    for (int index = 0; index < signalCount; index++) {
+      writeItem(json, index, workload.createItem(requestNumbers[index]));
+    }
+    byte[] derivedItem = workload.createItem(requestNumbers[0]);
+    for (int index = signalCount; index < itemCount; index++) {
+      int number = FIRST_ITEM_NUMBER + index;
+      for (int digitIndex = ITEM_NUMBER_LENGTH - 1; digitIndex >= 0; digitIndex--) {
+        derivedItem[digitIndex] = (byte) ('0' + number % 10);
+        number /= 10;
+      }
+      writeItem(json, index, derivedItem);
+    }
+    return json;
+  }
+
+  private static void writeItem(byte[] json, int index, byte[] item) {
+    int offset = index * ITEM_JSON_BYTES;
+    if (index > 0) {
+      json[offset - 1] = ',';
+    }
+    json[offset] = '"';
+    System.arraycopy(item, 0, json, offset + 1, item.length);
+    json[offset + 1 + item.length] = '"';
   }
 
   private void checkQueries(long recordCount) {
-    while (!uncheckedQueries.isEmpty() && uncheckedQueries.element().recordCount() == recordCount) {
-      if (uncheckedQueries.remove().stateChecksum() != computeStateChecksum()) {
-        reportWrongState("a query's state does not follow from its " + recordCount + " records");
+    if (hasQueryResult(recordCount)) {
+      long expectedChecksum = computeStateChecksum();
+      while (hasQueryResult(recordCount)) {
+        checkState(queryResults[checkedQueryCount++], expectedChecksum);
       }
+    }
+  }
+
+  private boolean hasQueryResult(long recordCount) {
+    return checkedQueryCount < queryResults.length
+        && QueryLog.getRecordCount(queryResults[checkedQueryCount]) == recordCount;
+  }
+
+  private void checkState(long result, long expectedChecksum) {
+    if (QueryLog.getStateChecksum(result) != expectedChecksum) {
+      reportWrongState(
+          "a query's state does not follow from its "
+              + QueryLog.getRecordCount(result)
+              + " records");
     }
   }
 
   private long computeStateChecksum() {
     CRC32C checksum = new CRC32C();
     checksum.update("{\"items\":[".getBytes(US_ASCII));
-    checksum.update(itemsJson);
+    checksum.update(itemsJson != null ? itemsJson : createItemsJson());
     checksum.update(
-        "],\"signalCount\":%d,\"taskCount\":%d,\"total\":%d}"
-            .formatted(signalCount, pendingTasks.size(), total)
+        ("],\"signalCount\":"
+                + signalCount
+                + ",\"taskCount\":"
+                + countPendingTasks()
+                + ",\"total\":"
+                + total
+                + "}")
             .getBytes(US_ASCII));
     return checksum.getValue();
+  }
+
+  private void reportWrongRecordCount(long result, long recordCount) {
+    reportWrongState(
+        "a query returned %d records, but %d are stored"
+            .formatted(QueryLog.getRecordCount(result), recordCount));
   }
 
   private void reportWrongState(String problem) {

@@ -6,7 +6,6 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import com.google.protobuf.UnsafeByteOperations;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.Payload;
-import io.pinlog.benchmarks.scenario.ScenarioRun;
 import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.local.cluster.Polling;
@@ -18,12 +17,8 @@ import io.pinlog.local.load.ZipfSampler;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
-import java.util.Map;
-import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
@@ -60,17 +55,23 @@ final class MixWorkload implements Workload {
   /** For each long-lived workflow, the record count that a later query must include. */
   private final AtomicLongArray confirmedRecordCounts;
 
-  private final Map<String, Queue<MixChecker.QueryResult>> queryResults = new ConcurrentHashMap<>();
+  private final QueryLog queryLog;
 
-  MixWorkload(ScenarioRun run, RequestExecutor executor, String streamType, int longLivedCount) {
+  MixWorkload(
+      RequestExecutor executor,
+      String streamType,
+      int longLivedCount,
+      long seed,
+      Violations violations) {
     this.workflows = new WorkflowClient(executor);
-    this.projections = new ProjectionClient(run.client());
-    this.violations = run.violations();
-    this.seed = run.seed();
+    this.projections = new ProjectionClient(executor);
+    this.violations = violations;
+    this.seed = seed;
     this.streamType = streamType;
     this.longLivedCount = longLivedCount;
     this.querySampler = new ZipfSampler(longLivedCount);
     this.confirmedRecordCounts = new AtomicLongArray(longLivedCount);
+    this.queryLog = new QueryLog(longLivedCount);
   }
 
   /** Grows as short-lived workflows start. Their indexes follow those of the long-lived ones. */
@@ -114,9 +115,9 @@ final class MixWorkload implements Workload {
         "{\"amount\":"
             + getAmount(requestNumber)
             + ",\"item\":\""
-            + createItem(requestNumber)
+            + new String(createItem(requestNumber), US_ASCII)
             + "\",\"note\":\""
-            + createText(random.nextLong(), noteLength)
+            + new String(createText(random.nextLong(), noteLength), US_ASCII)
             + "\"}";
     return Payload.newBuilder()
         .setType("Update")
@@ -151,9 +152,10 @@ final class MixWorkload implements Workload {
 
   @Override
   public StreamChecker createChecker(String streamId, Violations auditViolations) {
-    Queue<MixChecker.QueryResult> results = queryResults.get(streamId);
+    int keyStart = streamType.length() + 1;
+    int streamIndex = Integer.parseInt(streamId, keyStart, streamId.indexOf('-', keyStart), 10);
     return new MixChecker(
-        this, workflows, streamId, results == null ? List.of() : results, auditViolations);
+        this, workflows, streamId, queryLog.getSortedResults(streamIndex), auditViolations);
   }
 
   /** Waits until the projection has every signal, and shows no pending timer or effect. */
@@ -171,7 +173,8 @@ final class MixWorkload implements Workload {
     return createRandom(requestNumber).nextLong(100, 1_000);
   }
 
-  String createItem(long requestNumber) {
+  /** Returns {@link #ITEM_LENGTH} ASCII characters. */
+  byte[] createItem(long requestNumber) {
     return createText(seed + requestNumber, ITEM_LENGTH);
   }
 
@@ -191,17 +194,15 @@ final class MixWorkload implements Workload {
         .getWorkflow(streamId)
         .thenAccept(
             response -> {
-              MixChecker.QueryResult result = MixChecker.QueryResult.fromResponse(response);
-              if (result.recordCount() < minRecordCount) {
+              long recordCount = response.getHead().getNextPosition();
+              if (recordCount < minRecordCount) {
                 violations.addViolation(
                     Violations.Kind.WRONG_STATE,
                     "Stream %s: a query returned %d records after %d were confirmed"
-                        .formatted(streamId, result.recordCount(), minRecordCount));
+                        .formatted(streamId, recordCount, minRecordCount));
               }
-              confirmedRecordCounts.accumulateAndGet(streamIndex, result.recordCount(), Math::max);
-              queryResults
-                  .computeIfAbsent(streamId, _ -> new ConcurrentLinkedQueue<>())
-                  .add(result);
+              confirmedRecordCounts.accumulateAndGet(streamIndex, recordCount, Math::max);
+              queryLog.addResult(streamIndex, QueryLog.encodeResult(response));
             });
   }
 
@@ -215,7 +216,7 @@ final class MixWorkload implements Workload {
   }
 
   /** Rounds {@code length} down to a multiple of 4. */
-  private static String createText(long textSeed, int length) {
-    return Base64.getUrlEncoder().encodeToString(RandomBytes.createBytes(textSeed, length / 4 * 3));
+  private static byte[] createText(long textSeed, int length) {
+    return Base64.getUrlEncoder().encode(RandomBytes.createBytes(textSeed, length / 4 * 3));
   }
 }

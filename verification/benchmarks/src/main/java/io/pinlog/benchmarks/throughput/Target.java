@@ -48,7 +48,8 @@ record Target(
 
   static Target createForDeployedMix(
       ScenarioRun run, RequestExecutor executor, String streamType, int longLivedCount) {
-    MixWorkload workload = new MixWorkload(run, executor, streamType, longLivedCount);
+    MixWorkload workload =
+        new MixWorkload(executor, streamType, longLivedCount, run.seed(), run.violations());
     LoadGenerator load = new LoadGenerator(workload, run.seed(), run.violations());
     load.enableBursts();
     return new Target(
