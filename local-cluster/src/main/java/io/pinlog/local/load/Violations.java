@@ -45,6 +45,13 @@ public final class Violations {
     return counts.getOrDefault(kind, 0L);
   }
 
+  /** Omits the kinds without a violation. */
+  public synchronized Map<Kind, Long> getCountsByKind() {
+    Map<Kind, Long> countsByKind = new EnumMap<>(counts);
+    countsByKind.values().removeIf(count -> count == 0);
+    return countsByKind;
+  }
+
   public synchronized long getTotalCount() {
     return counts.values().stream().mapToLong(Long::longValue).sum();
   }

@@ -96,12 +96,15 @@ public final class DeployScenario extends Scenario {
     try (LoadGenerator load = run.createCounterLoad(streamCount)) {
       LOG.info("Creating {} workflows", streamCount);
       load.preloadStreams(this::getInitialRecordCount);
+      // It spans the phases and the gaps between them, so it includes every step of the open loop.
+      LoadGenerator.Measurement allSteps = load.startMeasurement();
       load.startOpenLoop(rate);
-      runSteadyLoad("Warm-up", load);
+      run.putResult("warmUpMaxMs", runSteadyLoad("Warm-up", load).maxMs());
 
       List<ProcessHandle> stores = run.listStoreProcesses();
       profiler.startProfiles(Profiler.nameProcesses(stores));
       LatencySummary summary = runPhases(run, deploys, load);
+      run.checkStepLimit("From the warm-up until after the rollback", allSteps.finish().maxMs());
       profiler.stopProfiles(Profiler.nameProcesses(stores));
       run.putResult("streamCount", streamCount);
       run.putResult("stepsPerSecond", summary.getRatePerSecond());

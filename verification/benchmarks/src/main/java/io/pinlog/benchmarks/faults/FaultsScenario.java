@@ -19,7 +19,6 @@ import io.pinlog.local.load.CounterWorkload;
 import io.pinlog.local.load.LatencySummary;
 import io.pinlog.local.load.LoadGenerator;
 import io.pinlog.local.load.StoreHistoryReader;
-import io.pinlog.local.load.Violations;
 import io.pinlog.local.postgres.LocalPostgres;
 import io.pinlog.testsupport.faults.FaultInjector;
 import io.pinlog.testsupport.faults.FaultKind;
@@ -30,9 +29,11 @@ import io.pinlog.testsupport.faults.WriteDelay;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.IDefaultValueProvider;
@@ -49,8 +50,6 @@ public final class FaultsScenario extends Scenario {
   /** Longer than any fault and its recovery, so a request that still fails is a violation. */
   static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(150);
 
-  private static final long MAX_FAILOVER_MS = 2_000;
-
   private final ProxyNetwork network = new ProxyNetwork();
 
   @Option(names = "--streams")
@@ -65,7 +64,7 @@ public final class FaultsScenario extends Scenario {
   @Option(names = "--kinds", split = ",", description = "The fault kinds.")
   private List<FaultKind> kinds = List.of(FaultKind.values());
 
-  @Option(names = "--warm-up-seconds", description = "Load that is audited but not timed.")
+  @Option(names = "--warm-up-seconds", description = "Load before --fault-free-seconds.")
   private int warmUpSeconds = 5;
 
   @Option(
@@ -122,21 +121,26 @@ public final class FaultsScenario extends Scenario {
       try (LoadGenerator load = new LoadGenerator(workload, run.seed(), run.violations())) {
         LOG.info("Seed {}: creating {} workflows", run.seed(), streamCount);
         load.preloadStreams(_ -> 1);
-        load.startOpenLoop(rate);
-        sleepFor(Duration.ofSeconds(warmUpSeconds));
         long importedCount;
         try (StallMonitor stalls = new StallMonitor(run.directory())) {
-          measureFaultFreeLoad(run, load, faultFreeSeconds);
           workload.startTiming();
+          load.startOpenLoop(rate);
+          measureWarmUp(run, load);
+          measureFaultFreeLoad(run, load, faultFreeSeconds);
+          List<WriteDelay> faultFreeDelays = workload.getDelays();
+          logLongestDelay(faultFreeDelays, List.of(), stalls);
           try (ImportFaults legacyImport =
               omitsImport || !LocalPostgres.isInstalled() || !areLoopbackAddresses(run.addresses())
                   ? null
                   : new ImportFaults(run.withClient(client))) {
             List<FaultRecord> faults = runFaults(run, client);
             load.stopLoad();
-            reportFailovers(run, workload.getDelays(), faults, stalls);
-            WriteDelay.writeCsv(workload.getDelays(), run.directory().resolve("delays.csv"));
+            List<WriteDelay> delays = workload.getDelays();
+            reportFailovers(
+                run, delays.subList(faultFreeDelays.size(), delays.size()), faults, stalls);
             importedCount = legacyImport == null ? 0 : legacyImport.awaitImportedCount();
+          } finally {
+            WriteDelay.writeCsv(workload.getDelays(), run.directory().resolve("delays.csv"));
           }
         }
         LOG.info("Auditing");
@@ -161,13 +165,15 @@ public final class FaultsScenario extends Scenario {
 
   static void reportMaxFailover(ScenarioRun run, long maxFailoverMs) {
     run.putResult("maxFailoverMs", maxFailoverMs);
-    if (maxFailoverMs > MAX_FAILOVER_MS) {
-      run.violations()
-          .addViolation(
-              Violations.Kind.LATE,
-              "Expected writes to wait at most %d ms, found %d ms"
-                  .formatted(MAX_FAILOVER_MS, maxFailoverMs));
-    }
+    run.checkStepLimit("Failover", (double) maxFailoverMs);
+  }
+
+  private void measureWarmUp(ScenarioRun run, LoadGenerator load) {
+    LoadGenerator.Measurement measurement = load.startMeasurement();
+    sleepFor(Duration.ofSeconds(warmUpSeconds));
+    double maxMs = measurement.finish().maxMs();
+    run.putResult("warmUpMaxMs", maxMs);
+    run.checkStepLimit("Warm-up", maxMs);
   }
 
   static void measureFaultFreeLoad(ScenarioRun run, LoadGenerator load, int faultFreeSeconds) {
@@ -178,10 +184,11 @@ public final class FaultsScenario extends Scenario {
     LOG.info("Without faults: {}", summary);
     run.putResult("faultFreeStepsPerSecond", summary.getRatePerSecond());
     run.putResult("faultFreeMaxMs", summary.maxMs());
+    run.checkStepLimit("Without faults", summary.maxMs());
     run.putResult("electionCount", sumTerms(run.client()) - initialTermSum);
   }
 
-  private List<FaultRecord> runFaults(ScenarioRun run, PinlogClient client) {
+  private List<FaultRecord> runFaults(ScenarioRun run, PinlogClient client) throws IOException {
     try (OwnershipChanges changes = new OwnershipChanges(client, run)) {
       changes.startStaleWriter();
       if (!omitsDeploys) {
@@ -194,7 +201,11 @@ public final class FaultsScenario extends Scenario {
         return List.of();
       }
       try (FaultInjector injector = new FaultInjector(cluster, network, run.seed())) {
-        injector.injectFaults(kinds, faultCount);
+        try {
+          injector.injectFaults(kinds, faultCount);
+        } finally {
+          FaultRecord.writeCsv(injector.getFaults(), run.directory().resolve("faults.csv"));
+        }
         return injector.getFaults();
       } catch (IllegalStateException e) {
         // The cluster did not recover, so pending requests would only wait for their timeout.
@@ -208,14 +219,16 @@ public final class FaultsScenario extends Scenario {
       ScenarioRun run, List<WriteDelay> delays, List<FaultRecord> faults, StallMonitor stalls) {
     Map<String, Long> maxMsByKind = new TreeMap<>();
     WriteDelay.findLongestByKind(delays, faults)
-        .forEach(
-            (kind, delay) -> {
-              maxMsByKind.put(kind, delay.getDurationMs());
-              LOG.info(
-                  "{}; {}",
-                  delay.describeDelay(faults),
-                  stalls.describeStalls(delay.startNanos(), delay.endNanos()));
-            });
+        .forEach((kind, delay) -> maxMsByKind.put(kind, delay.getDurationMs()));
+    delays.stream()
+        .flatMap(delay -> delay.excludeQuorumLoss(faults).stream())
+        .collect(
+            Collectors.groupingBy(
+                delay -> delay.findPrecedingFault(faults).map(faults::indexOf).orElse(-1),
+                TreeMap::new,
+                Collectors.toList()))
+        .values()
+        .forEach(faultDelays -> logLongestDelay(faultDelays, faults, stalls));
     run.putResult("faultCount", faults.size());
     reportMaxFailover(
         run, maxMsByKind.values().stream().reduce(TimedWorkload.MIN_DELAY_MS, Math::max));
@@ -227,6 +240,18 @@ public final class FaultsScenario extends Scenario {
             .reduce(TimedWorkload.MIN_DELAY_MS, Math::max));
     run.putResult("maxSchedulingStallMs", stalls.getMaxSchedulingStallMs());
     run.putResult("maxFsyncStallMs", stalls.getMaxFsyncStallMs());
+  }
+
+  private static void logLongestDelay(
+      List<WriteDelay> delays, List<FaultRecord> faults, StallMonitor stalls) {
+    delays.stream()
+        .max(Comparator.comparingLong(WriteDelay::getDurationMs))
+        .ifPresent(
+            delay ->
+                LOG.info(
+                    "{}; {}",
+                    delay.describeDelay(faults),
+                    stalls.describeStalls(delay.startNanos(), delay.endNanos())));
   }
 
   /** Every election, including a leadership transfer, raises its group's term. */

@@ -1,5 +1,7 @@
 package io.pinlog.benchmarks.scenario;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.base.Throwables;
 import io.pinlog.cli.CredentialOptions;
 import io.pinlog.cli.JsonOutput;
 import io.pinlog.client.Credentials;
@@ -19,7 +21,9 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** Starts or connects to a cluster, runs a measurement, and exits with 1 if its audit fails. */
 public abstract class Scenario implements Callable<Integer> {
@@ -47,6 +51,8 @@ public abstract class Scenario implements Callable<Integer> {
 
   @Option(names = "--worker-heap", description = "Overrides --heap for the workers.")
   protected @Nullable String workerHeapSize;
+
+  @Spec private @Nullable CommandSpec commandSpec;
 
   private final Violations violations = new Violations();
 
@@ -76,6 +82,9 @@ public abstract class Scenario implements Callable<Integer> {
         Collections.synchronizedMap(new LinkedHashMap<>(Map.of("seed", seed)));
     results.put("acknowledgedCount", executeRuns(results));
     violations.getDescriptions().forEach(LOG::error);
+    if (violations.getTotalCount() > 0) {
+      results.put("violationsByKind", violations.getCountsByKind());
+    }
     results.put("violationCount", violations.getTotalCount());
     JsonOutput.printJson(results);
     return violations.getTotalCount() == 0 ? 0 : 1;
@@ -83,9 +92,24 @@ public abstract class Scenario implements Callable<Integer> {
 
   /** Calls {@link #runScenario} on a new local cluster, or on the one at {@code --address}. */
   protected final long runOnCluster(Map<String, Object> results) throws Exception {
-    long acknowledgedCount;
-    try (TemporaryDirectory directory = new TemporaryDirectory(parentDirectory, "pinlog-bench-");
-        LocalCluster cluster = address == null ? startCluster(directory.getPath()) : null) {
+    try (TemporaryDirectory directory = new TemporaryDirectory(parentDirectory, "pinlog-bench-")) {
+      try {
+        long acknowledgedCount = runInDirectory(directory.getPath(), results);
+        if (violations.getTotalCount() == 0) {
+          directory.markSucceeded();
+        } else {
+          writeFailure(directory.getPath(), results, null);
+        }
+        return acknowledgedCount;
+      } catch (Exception e) {
+        writeFailure(directory.getPath(), results, e);
+        throw e;
+      }
+    }
+  }
+
+  private long runInDirectory(Path directory, Map<String, Object> results) throws Exception {
+    try (LocalCluster cluster = address == null ? startCluster(directory) : null) {
       String addresses = cluster == null ? String.valueOf(address) : cluster.getAddresses();
       String keyPrefix = Long.toString(System.currentTimeMillis(), Character.MAX_RADIX);
       PinlogClient.Builder builder =
@@ -93,23 +117,34 @@ public abstract class Scenario implements Callable<Integer> {
               .setCredentials(cluster == null ? credentials.loadCredentials() : Credentials.NONE);
       configureClient(builder);
       try (PinlogClient client = builder.build()) {
-        ScenarioRun run =
+        return runScenario(
             new ScenarioRun(
-                client,
-                addresses,
-                cluster,
-                directory.getPath(),
-                seed,
-                keyPrefix,
-                violations,
-                results);
-        acknowledgedCount = runScenario(run);
-      }
-      if (violations.getTotalCount() == 0) {
-        directory.markSucceeded();
+                client, addresses, cluster, directory, seed, keyPrefix, violations, results));
       }
     }
-    return acknowledgedCount;
+  }
+
+  /** Writes {@code failure.json} beside the nodes' logs, which a failed run keeps. */
+  private void writeFailure(
+      Path directory, Map<String, Object> results, @Nullable Exception exception) {
+    Map<String, Object> failure = new LinkedHashMap<>();
+    failure.put("seed", seed);
+    if (commandSpec != null) {
+      failure.put("arguments", commandSpec.commandLine().getParseResult().originalArgs());
+    }
+    failure.put("violationsByKind", violations.getCountsByKind());
+    failure.put("violations", violations.getDescriptions());
+    if (exception != null) {
+      failure.put("exception", Throwables.getStackTraceAsString(exception));
+    }
+    failure.put("results", results);
+    try {
+      new ObjectMapper()
+          .writerWithDefaultPrettyPrinter()
+          .writeValue(directory.resolve("failure.json").toFile(), failure);
+    } catch (IOException e) {
+      LOG.error("Cannot write the failure of seed {} to {}", seed, directory, e);
+    }
   }
 
   protected final int getNodeCount() {

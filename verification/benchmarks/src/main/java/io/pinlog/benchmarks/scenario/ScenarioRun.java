@@ -28,6 +28,7 @@ public record ScenarioRun(
     String keyPrefix,
     Violations violations,
     Map<String, Object> results) {
+  private static final long MAX_STEP_MS = 2_000;
 
   public LoadGenerator createCounterLoad(int streamCount) {
     return new LoadGenerator(
@@ -55,6 +56,16 @@ public record ScenarioRun(
   public ScenarioRun withClient(PinlogClient otherClient) {
     return new ScenarioRun(
         otherClient, addresses, localCluster, directory, seed, keyPrefix, violations, results);
+  }
+
+  /** Adds a violation if {@code maxMs}, the worst step of {@code phase}, is above the limit. */
+  public void checkStepLimit(String phase, double maxMs) {
+    if (maxMs > MAX_STEP_MS) {
+      violations.addViolation(
+          Violations.Kind.LATE,
+          "%s: expected steps of at most %d ms, found %d ms"
+              .formatted(phase, MAX_STEP_MS, (long) Math.ceil(maxMs)));
+    }
   }
 
   public void putResult(String name, Object value) {

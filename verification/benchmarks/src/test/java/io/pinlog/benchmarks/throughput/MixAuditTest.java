@@ -110,7 +110,7 @@ class MixAuditTest {
   @ValueSource(ints = {1, 30, 1_000})
   void acceptsCorrectHistories(int signalCount) {
     sendSignals(signalCount);
-    assertThat(auditChanges()).isEqualTo(STREAM_COUNT * signalCount);
+    assertThat(auditChanges()).isEqualTo((long) STREAM_COUNT * signalCount);
     assertThat(violations.getDescriptions()).isEmpty();
   }
 
