@@ -366,6 +366,21 @@ class PinlogClientTest {
   }
 
   @Test
+  void takesSentCallsFromAFormerLeaderThatAnswersOnlyPings() {
+    nodes.get(0).handler = request -> new CompletableFuture<>();
+    nodes.get(0).requestCount.set(0);
+    leaderBySlot = slot -> 1;
+    List<CompletableFuture<Response>> responses = sendRequests(10);
+    await().until(() -> nodes.get(0).requestCount.get() == responses.size());
+
+    nodes.get(1).announcedGroupIds = List.of(1);
+    // Further requests make the group busy, so that the client pings its followers.
+    await().until(() -> !sendRequests(20).isEmpty() && nodes.get(1).requestCount.get() > 0);
+
+    assertAnsweredBy(1, responses);
+  }
+
+  @Test
   void doesNotResendToALeaderThatWasOnlySilent() {
     ScriptedNode leader = nodes.get(0);
     CompletableFuture<Boolean> execution = new CompletableFuture<>();

@@ -35,6 +35,7 @@ public final class Leader implements Requester {
 
   private long nextCatchUpIndex;
   private long catchUpRotationMs;
+  private long catchUpRotationSequence;
 
   Leader(RaftContext context) {
     this.context = context;
@@ -191,7 +192,7 @@ public final class Leader implements Requester {
    * the token, and it may need the vote of this replica, which is about to stop.
    */
   public void startTransfer(long voterId, String reason) {
-    if (witnessSelected) {
+    if (witnessSelected || voterId == transferTargetId) {
       return;
     }
     context.environment.reportLeadershipEvent(
@@ -225,7 +226,9 @@ public final class Leader implements Requester {
       return;
     }
     followers.forEach(follower -> follower.heartbeatDue = true);
-    if (now >= catchUpRotationMs) {
+    // No follower can report a commit index sooner than a round trip after it was sent.
+    if (now >= catchUpRotationMs && getConfirmedSequence() >= catchUpRotationSequence) {
+      catchUpRotationSequence = lastSentSequence + 1;
       catchUpRotationMs = now + options.minElectionMs() / 2;
       catchUpIndex = nextCatchUpIndex;
       nextCatchUpIndex = log.getCommitIndex();
@@ -263,13 +266,23 @@ public final class Leader implements Requester {
         sendRequest(follower, List.of());
       }
       follower.heartbeatDue = false;
-      if (follower.peerId == transferTargetId
-          && timeoutNowDue
-          && follower.matchIndex == log.getLastIndex()) {
+      if (follower.peerId == transferTargetId && timeoutNowDue && canCampaign(follower)) {
         timeoutNowDue = false;
         context.sendMessage(follower.peerId, round, new TimeoutNow());
       }
     }
+  }
+
+  /**
+   * A leader that must leave does not wait for the acknowledgement of the entries that it has sent.
+   * That would take a round trip, or last until after its next stall. If they are lost, the target
+   * only loses its election.
+   */
+  private boolean canCampaign(Progress target) {
+    return target.matchIndex == log.getLastIndex()
+        || (target.nextIndex > log.getLastIndex()
+            && !target.probing
+            && context.environment.findTransferReason() != null);
   }
 
   /** Handles a response to the current round. */

@@ -245,6 +245,7 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
                             link.openSocket()),
                     link::isAvailable));
     link.setCpuTimeSupplier(supervisor::readCpuNanos);
+    link.setProcessIdSupplier(supervisor::getProcessId);
     configureWarmUp(
         config,
         link,

@@ -19,9 +19,10 @@ import java.util.stream.Collectors;
  * Decides whether a node that is alive must not lead (journal/gray-failures.md). Not thread-safe.
  *
  * <p>A node is slow if the round trip to even its fastest peer is long, and the peers' own are not.
- * That covers slow links and a process that stalls. Two long stalls in a row suffice at once. It is
- * unstable if it keeps losing all of its partitions, as with a link that flaps or works in one
- * direction. Either is followed by a probation, which grows with each repetition.
+ * That covers slow links and a process that stalls. It is unstable if it keeps losing all of its
+ * partitions, as with a link that flaps or works in one direction, or if it has a delay while the
+ * {@link StarvationDetector} finds it starved. Each is followed by a probation, which grows with
+ * each repetition.
  */
 final class GrayFailureDetector {
   private static final long SLOW_ROUND_TRIP_MS = 100;
@@ -32,12 +33,7 @@ final class GrayFailureDetector {
   /** A step that coincides with a handoff takes six round trips. */
   private static final long URGENT_ROUND_TRIP_MS = 300;
 
-  private static final long MIN_STALL_MS = 350;
-
-  /** Stalls count as consecutive if the process ran for less than this between them. */
-  private static final long MAX_STALL_GAP_MS = 200;
-
-  private static final int SLOW_RATIO = 4;
+  static final int SLOW_RATIO = 4;
   private static final int WINDOW_SAMPLE_COUNT = 5;
 
   /** The peers have reported their own round trips by the last of these samples. */
@@ -51,6 +47,7 @@ final class GrayFailureDetector {
   private static final long MAX_PROBATION_MS = 10 * 60_000;
   private static final int PROBATION_FACTOR = 3;
 
+  private final StarvationDetector starvation;
   private final Map<Long, Queue<Long>> roundTripsByPeerId = new HashMap<>();
   private long nextSampleMs;
   private long roundTripMs;
@@ -61,17 +58,15 @@ final class GrayFailureDetector {
   private boolean suspect;
   private long lastTransferMs;
   private long lastLossMs;
-  private int stallCount;
-  private long lastStallEndMs;
-  private long lastRepeatedStallMs;
+  private long lastStarvationMs;
   private long probationMs = MIN_PROBATION_MS;
   private long probationEndMs;
 
-  GrayFailureDetector(long nowMs) {
+  GrayFailureDetector(StarvationDetector starvation, long nowMs) {
+    this.starvation = starvation;
     nextSampleMs = nowMs;
     lastTransferMs = nowMs - SAME_EVENT_MS;
-    lastStallEndMs = nowMs - SAME_EVENT_MS;
-    lastRepeatedStallMs = nowMs - SAME_EVENT_MS;
+    lastStarvationMs = nowMs - SAME_EVENT_MS;
     lastLossMs = nowMs - REPEATED_LOSS_MS;
     probationEndMs = nowMs - REPEATED_LOSS_MS;
   }
@@ -90,16 +85,6 @@ final class GrayFailureDetector {
     lastTransferMs = nowMs;
   }
 
-  void recordInterval(long startMs, long endMs) {
-    if (endMs - startMs >= MIN_STALL_MS) {
-      if (startMs - lastStallEndMs >= MAX_STALL_GAP_MS) {
-        stallCount = 0;
-      }
-      stallCount++;
-      lastStallEndMs = endMs;
-    }
-  }
-
   /**
    * Returns whether the round trip to {@code peerId} is far longer than that to the fastest peer.
    * The heartbeat with a peer's request renews it, seconds before that peer finds itself slow.
@@ -116,7 +101,7 @@ final class GrayFailureDetector {
 
   /** Returns whether steps could exceed their limit while a standby starts. */
   boolean isUrgent(long nowMs) {
-    return nowMs - lastRepeatedStallMs < SAME_EVENT_MS
+    return nowMs - lastStarvationMs < SAME_EVENT_MS
         || (slow && roundTripMs >= URGENT_ROUND_TRIP_MS);
   }
 
@@ -131,19 +116,24 @@ final class GrayFailureDetector {
       // The warm-up saturates the node on purpose.
       roundTripsByPeerId.clear();
       contradictionCount = 0;
-      stallCount = 0;
     } else if (nowMs >= nextSampleMs) {
       nextSampleMs = nowMs + OBSERVATION_MS;
       sampleRoundTrips(node, peerIds);
       updateSlowness(node, peers, nowMs);
     }
-    if (lastStallEndMs == nowMs && hasRepeatedStalls(node, peers)) {
-      lastRepeatedStallMs = nowMs;
-      contradictionCount = 0;
-      if (!slow && isException(peers) && peerIds.stream().anyMatch(node::isWarm)) {
-        slow = true;
+    List<LeadershipReport> warmPeers =
+        peers.stream().filter(peer -> NodeObservation.isWarm(peer.getState())).toList();
+    if (starvation.assessNode(node, warmPeers, nowMs) && !warmingUp) {
+      if (nowMs < probationEndMs) {
+        lastStarvationMs = nowMs;
+        probationEndMs = Math.max(probationEndMs, nowMs + MIN_PROBATION_MS);
+      } else if (StarvationDetector.hasDelay(node)) {
+        lastStarvationMs = nowMs;
         startProbation(nowMs);
       }
+    } else if (!slow && !isException(peers) && nowMs - lastStarvationMs >= SAME_EVENT_MS) {
+      // Too few nodes would lead, and this one has no fault now.
+      probationEndMs = Math.min(probationEndMs, nowMs);
     }
     trackLosses(node, peers, nowMs);
     if (!peerIds.isEmpty()
@@ -159,16 +149,6 @@ final class GrayFailureDetector {
       return Degradation.DEGRADATION_SLOW;
     }
     return nowMs < probationEndMs ? Degradation.DEGRADATION_UNSTABLE : Degradation.DEGRADATION_NONE;
-  }
-
-  /** Busy cores explain two stalls, and would delay the peers of a shared machine too. */
-  private boolean hasRepeatedStalls(NodeObservation node, List<LeadershipReport> peers) {
-    if (node.cpuPercent() - node.stolenPercent() < MAX_CPU_PERCENT) {
-      return stallCount >= 2;
-    }
-    return stallCount >= 3
-        && !peers.isEmpty()
-        && computeMedian(peers, LeadershipReport::getRoundTripMs) < SLOW_ROUND_TRIP_MS;
   }
 
   private void sampleRoundTrips(NodeObservation node, Set<Long> peerIds) {
@@ -246,6 +226,10 @@ final class GrayFailureDetector {
   }
 
   private void startProbation(long nowMs) {
+    if (nowMs - lastStarvationMs < SAME_EVENT_MS && nowMs < probationEndMs) {
+      // The round trips confirm the starvation, which is no repetition.
+      return;
+    }
     probationMs =
         nowMs - probationEndMs < REPEATED_LOSS_MS
             ? Math.min(PROBATION_FACTOR * probationMs, MAX_PROBATION_MS)

@@ -14,6 +14,7 @@ import io.pinlog.api.v1.LedPartitionLoad;
 import io.pinlog.api.v1.PartitionOffer;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -68,20 +69,25 @@ public final class LeadershipPolicy {
    * @param transfers by group ID
    * @param standbyGroupIds the partitions that its worker follows
    * @param yieldsGroups whether every led group goes to any voter that does not avoid leadership
+   * @param probesPeers whether the node needs new round trips before the next periodic heartbeats
    */
   public record Decision(
       LeadershipReport report,
       Map<Integer, Transfer> transfers,
       List<Integer> standbyGroupIds,
-      boolean yieldsGroups) {}
+      boolean yieldsGroups,
+      boolean probesPeers) {}
 
   private final CpuDemand cpu = new CpuDemand();
   private final SlowMachineDetector machine;
   private final PartitionOffers offers;
   private final PartitionRequests requests;
+  private final StarvationDetector starvation;
   private final GrayFailureDetector grayFailures;
   // In the order in which the node became their leader.
   private final List<Integer> ledGroupIds = new ArrayList<>();
+  // By group ID, when the node last requested it from a leader without a delay.
+  private final Map<Integer, Long> undelayedRequestMs = new HashMap<>();
   private long lowDelayStartMs;
   private long retentionEndMs;
   private long lastServingMs;
@@ -91,15 +97,16 @@ public final class LeadershipPolicy {
     machine = new SlowMachineDetector(nowMs);
     requests = new PartitionRequests(cpu, machine, nowMs);
     offers = new PartitionOffers(cpu, machine, requests::recordShedding, nowMs);
-    grayFailures = new GrayFailureDetector(nowMs);
+    starvation = new StarvationDetector(nowMs);
+    grayFailures = new GrayFailureDetector(starvation, nowMs);
     lowDelayStartMs = nowMs;
     lastServingMs = nowMs;
     retentionEndMs = nowMs + RETENTION_MS;
   }
 
-  /** Reports the time between two calls of {@link #decideMoves} that was meant to be 100 ms. */
-  public void recordInterval(long startMs, long endMs) {
-    grayFailures.recordInterval(startMs, endMs);
+  /** Call it once for each sample, about five times a second under load. */
+  public void recordShortage(CpuShortage sample) {
+    starvation.recordShortage(sample);
   }
 
   /** Call it about ten times a second under load, and after each change of eligibility. */
@@ -120,6 +127,8 @@ public final class LeadershipPolicy {
             .setCpuPercent(node.cpuPercent())
             .setRequiredCpuPercent(cpu.getRequiredPercent())
             .setStolenPercent(node.stolenPercent())
+            .setStalledPercent(starvation.getShortage().stalledPercent())
+            .setForeignPercent(starvation.getShortage().foreignPercent())
             .setSlowMachine(machine.isSlow())
             .setCanServe(observed.canServe());
     Map<Integer, Transfer> transfers = offers.offerGroups(node, ledGroupIds, report, nowMs);
@@ -129,6 +138,9 @@ public final class LeadershipPolicy {
       addFallbackTransfers(
           node, hasServed && nowMs - lastServingMs >= FALLBACK_DELAY_MS, transfers);
     }
+    if (degraded && grayFailures.isUrgent(nowMs)) {
+      addSuccessorTransfers(node, report, transfers);
+    }
     if (!transfers.isEmpty()) {
       grayFailures.recordTransfer(nowMs);
     }
@@ -137,10 +149,15 @@ public final class LeadershipPolicy {
     if (grayFailures.isSuspect()) {
       report.clearRequestedGroupIds();
     }
+    trackRequests(node, report, nowMs);
     report.setDefersReturns(report.getDefersReturns() || degraded);
     boolean awaitsStandby = hasRequiredOffer(report);
     return new Decision(
-        report.build(), transfers, standbyGroupIds, decideYield(node, nowMs) && !awaitsStandby);
+        report.build(),
+        transfers,
+        standbyGroupIds,
+        decideYield(node, nowMs) && !awaitsStandby,
+        starvation.isProbeDue());
   }
 
   /** Returns whether a partition that must leave the node still waits for its target's standby. */
@@ -154,6 +171,8 @@ public final class LeadershipPolicy {
     return previous.getState() != current.getState()
         || previous.getCanServe() != current.getCanServe()
         || previous.getSlowMachine() != current.getSlowMachine()
+        || isNewShortage(previous.getStalledPercent(), current.getStalledPercent())
+        || isNewShortage(previous.getForeignPercent(), current.getForeignPercent())
         || (previous.getDelayMs() < MAX_READY_DELAY_MS)
             != (current.getDelayMs() < MAX_READY_DELAY_MS)
         || current.getRequiredCpuPercent()
@@ -167,6 +186,23 @@ public final class LeadershipPolicy {
                   return partition.getSuccessorNodeId() != before.getSuccessorNodeId()
                       || partition.getOffer() != before.getOffer();
                 });
+  }
+
+  private static boolean isNewShortage(int previousPercent, int currentPercent) {
+    return previousPercent < StarvationDetector.MAX_PEER_SHORTAGE_PERCENT
+        && currentPercent >= StarvationDetector.MAX_PEER_SHORTAGE_PERCENT;
+  }
+
+  /** Raft would start these transfers at its next heartbeat, by which the node may have stalled. */
+  private static void addSuccessorTransfers(
+      NodeObservation node, LeadershipReport.Builder report, Map<Integer, Transfer> transfers) {
+    for (LedPartitionLoad partition : report.getLedPartitionsList()) {
+      if (node.isWarm(partition.getSuccessorNodeId())) {
+        transfers.putIfAbsent(
+            partition.getGroupId(),
+            new Transfer(partition.getSuccessorNodeId(), "this node lacks CPU time or fast links"));
+      }
+    }
   }
 
   /**
@@ -187,6 +223,16 @@ public final class LeadershipPolicy {
     }
   }
 
+  private void trackRequests(NodeObservation node, LeadershipReport.Builder report, long nowMs) {
+    undelayedRequestMs.values().removeIf(timeMs -> nowMs - timeMs >= OBSERVATION_MS);
+    for (NodeObservation.HostedGroup group : node.groups()) {
+      if (report.getRequestedGroupIdsList().contains(group.getId())
+          && node.getLeaderReport(group).getDelayMs() < MAX_READY_DELAY_MS) {
+        undelayedRequestMs.put(group.getId(), nowMs);
+      }
+    }
+  }
+
   private void trackLedGroups(NodeObservation node, long nowMs) {
     List<NodeObservation.HostedGroup> ledGroups = node.listLedGroups();
     if (ledGroupIds.retainAll(
@@ -199,7 +245,7 @@ public final class LeadershipPolicy {
         if (group.isBusy()) {
           lowDelayStartMs = nowMs;
           requests.recordGain();
-          offers.recordGain(nowMs);
+          offers.recordGain(!undelayedRequestMs.containsKey(group.getId()), nowMs);
         }
       }
     }

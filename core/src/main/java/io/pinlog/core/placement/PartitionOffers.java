@@ -69,8 +69,8 @@ final class PartitionOffers {
     nextBusyReturnMs = nowMs;
   }
 
-  void recordGain(long nowMs) {
-    urgentShedding.recordGain(nowMs);
+  void recordGain(boolean hasBacklog, long nowMs) {
+    urgentShedding.recordGain(hasBacklog, nowMs);
     overload = null;
   }
 

@@ -51,9 +51,12 @@ final class UrgentShedding {
     nextSheddingMs = nowMs;
   }
 
-  /** A new partition brings its backlog, which would otherwise move on and on. */
-  void recordGain(long nowMs) {
-    backlogInherited = true;
+  /**
+   * A new partition's backlog would otherwise move on and on. Without {@code hasBacklog}, only the
+   * delay of its first steps is excused, and a later one is this node's own.
+   */
+  void recordGain(boolean hasBacklog, long nowMs) {
+    backlogInherited |= hasBacklog;
     gainMs = nowMs;
   }
 
@@ -87,7 +90,10 @@ final class UrgentShedding {
                     : PEER_OBSERVATION_MS);
     boolean permitted =
         machine.isSlow()
-            || (!backlogInherited && (slower || !hasShed) && node.hasMostlyUndelayedPeers());
+            || (!backlogInherited
+                && nowMs - gainMs >= OBSERVATION_MS
+                && (slower || !hasShed)
+                && node.hasMostlyUndelayedPeers());
     if (!permitted || !(growing || machine.isDelayPersistent())) {
       return Map.of();
     }

@@ -43,9 +43,11 @@ final class AdmissionQueue {
     // While the flow is in its share's heap: the origin of the first waiting call at insertion.
     private boolean scheduled;
     private long priorityNanos;
+    private long nextSampleNanos;
 
-    private Flow(Share share) {
+    private Flow(Share share, long arrivalNanos) {
       this.share = share;
+      nextSampleNanos = arrivalNanos;
     }
   }
 
@@ -58,6 +60,8 @@ final class AdmissionQueue {
 
     /** A moving average of the time from a dispatch to its answer. */
     long serviceNanos;
+
+    final AnswerDelays answerDelays = new AnswerDelays();
 
     // Approximate: each flow is compared only when it grows.
     @Nullable Flow largestFlow;
@@ -95,7 +99,10 @@ final class AdmissionQueue {
   void addCall(WorkerCall call, String application, Consumer<WorkerCall> refusalHandler) {
     Flow flow = flowsByStreamId.get(call.streamId);
     if (flow == null) {
-      flow = new Flow(sharesByApplication.computeIfAbsent(application, _ -> new Share()));
+      flow =
+          new Flow(
+              sharesByApplication.computeIfAbsent(application, _ -> new Share()),
+              call.arrivalNanos);
       flowsByStreamId.put(call.streamId, flow);
     }
     Share share = flow.share;
@@ -161,6 +168,15 @@ final class AdmissionQueue {
     share.serviceNanos += (serviceNanos - share.serviceNanos) / AVERAGED_CALL_COUNT;
   }
 
+  /** Reports that the answer to {@code call} is no failure, before {@link #finishCall}. */
+  void recordSuccess(WorkerCall call, long nowNanos) {
+    Flow flow = requireNonNull(call.flow);
+    if (nowNanos - flow.nextSampleNanos >= 0) {
+      flow.nextSampleNanos = nowNanos + AnswerDelays.STREAM_INTERVAL_NANOS;
+      flow.share.answerDelays.addSample(nowNanos - call.originNanos, nowNanos);
+    }
+  }
+
   /** Ends a call that {@link #pollCall} has returned. */
   void finishCall(WorkerCall call) {
     Flow flow = requireNonNull(call.flow);
@@ -186,13 +202,17 @@ final class AdmissionQueue {
   }
 
   /**
-   * Returns how long the next request has waited for the window and in its client, or the oldest in
-   * it for its answer. One stream's own backlog does not count.
+   * Returns the delay of the slowest application's callers: the longest of its {@link
+   * AnswerDelays}, the time that its next request has waited for the window and in its client, and
+   * the age of the oldest request in the window. One stream's own backlog does not count.
    */
   long getDelayNanos(long nowNanos) {
     expireWindow(nowNanos);
     long delayNanos = windowCalls.isEmpty() ? 0 : nowNanos - windowCalls.element().dispatchNanos;
     for (Share share : sharesByApplication.values()) {
+      if (share.admittedBytes > 0) {
+        delayNanos = Math.max(delayNanos, share.answerDelays.computeMedianNanos(nowNanos));
+      }
       Flow flow = share.readyFlows.peek();
       if (flow != null && !flow.waitingCalls.isEmpty()) {
         delayNanos = Math.max(delayNanos, nowNanos - flow.waitingCalls.getFirst().originNanos);

@@ -472,7 +472,11 @@ public final class StepDriver {
     WorkerCall call = dispatchedCalls.remove(callId);
     if (call != null) {
       if (call.isWorkflow()) {
-        queue.recordAnswer(call, host.getNanoTime());
+        long nowNanos = host.getNanoTime();
+        queue.recordAnswer(call, nowNanos);
+        if (!response.hasFailure()) {
+          queue.recordSuccess(call, nowNanos);
+        }
         queue.finishCall(call);
       }
       if (response.getFailure().getCode() == ErrorCode.NOT_LEADER) {

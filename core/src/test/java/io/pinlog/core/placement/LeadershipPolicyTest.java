@@ -157,40 +157,6 @@ final class LeadershipPolicyTest extends LeadershipPolicyFixture {
   }
 
   @Test
-  void nodeYieldsWithoutAStandbyAfterTwoStallsUnlessItsCoresAreBusy() {
-    runFor(5_000);
-    stallNodeA(3_000);
-    runFor(1_000);
-    cpuPercents.put(A, 100);
-    stallNodeA(500);
-    stallNodeA(500);
-    runFor(5_000);
-    cpuPercents.clear();
-    stallNodeA(500);
-    assertThat(listDegradations()).containsOnly(Degradation.DEGRADATION_NONE);
-
-    stallNodeA(500);
-
-    assertThat(getDecision(A).report().getDegradation()).isEqualTo(Degradation.DEGRADATION_SLOW);
-    assertThat(getDecision(A).yieldsGroups()).isTrue();
-  }
-
-  @Test
-  void nodeWithBusyCoresYieldsAfterThreeStallsUnlessItsPeersAreSlowToo() {
-    NODE_IDS.forEach(nodeId -> cpuPercents.put(nodeId, 100));
-    NODE_IDS.forEach(nodeId -> linkDelays.put(nodeId, 100L));
-    runFor(10_000);
-    IntStream.range(0, 3).forEach(_ -> stallNodeA(500));
-    assertThat(listDegradations()).containsOnly(Degradation.DEGRADATION_NONE);
-    linkDelays.clear();
-    runFor(10_000);
-
-    IntStream.range(0, 3).forEach(_ -> stallNodeA(500));
-
-    assertThat(getDecision(A).yieldsGroups()).isTrue();
-  }
-
-  @Test
   void nodeWithVerySlowLinksYieldsAfterThreeSamplesWithoutAStandby() {
     runFor(10_000);
     linkDelays.put(A, 400L);
@@ -222,12 +188,6 @@ final class LeadershipPolicyTest extends LeadershipPolicyFixture {
     linkDelays.clear();
     runFor(1_000);
     assertThat(listDegradations()).containsOnly(Degradation.DEGRADATION_NONE);
-  }
-
-  private void stallNodeA(long durationMs) {
-    nowMs += durationMs;
-    requireNonNull(policies.get(A)).recordInterval(nowMs - durationMs, nowMs);
-    runFor(TICK_MS);
   }
 
   @Test

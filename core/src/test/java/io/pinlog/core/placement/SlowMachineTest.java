@@ -68,6 +68,21 @@ final class SlowMachineTest extends LeadershipPolicyFixture {
   }
 
   @Test
+  void returnedPartitionThatHadNoBacklogAndOverloadsTheNodeIsShedWithoutAStandby() {
+    leaderIds.put(3, B);
+    while (moves.isEmpty()) {
+      runFor(TICK_MS);
+    }
+    slowStandbyIds.addAll(NODE_IDS);
+    cpuPercents.put(A, 99);
+    delays.put(A, 450L);
+
+    runFor(3_000);
+
+    assertThat(moves).extracting(Move::targetId).startsWith(A).containsAnyOf(B, C);
+  }
+
+  @Test
   void machineThatAnOrdinaryLoadSaturatesGivesUpItsPartitionsUntilItHasSpareCpuTime() {
     hasFourthNode = true;
     policies.remove(A);

@@ -74,6 +74,37 @@ class AdmissionQueueTest {
   }
 
   @Test
+  void delayIsThatOfTheSlowestApplicationAlthoughItsCallsHaveLeftTheWindow() {
+    IntStream.range(0, 8).forEach(index -> addCall("a/%04d".formatted(index), 0));
+    List<WorkerCall> slowCalls = pollCalls(0);
+    long nowNanos = 4 * AdmissionQueue.WINDOW_TIMEOUT_NANOS;
+    answerCalls(slowCalls.subList(0, 6), nowNanos);
+    for (int index = 0; index < 200; index++) {
+      addCall("b/%04d".formatted(index), nowNanos);
+      answerCalls(pollCalls(nowNanos), nowNanos);
+    }
+    assertThat(queue.getDelayNanos(nowNanos)).isEqualTo(nowNanos);
+
+    answerCalls(slowCalls.subList(6, 8), nowNanos);
+    assertThat(queue.getDelayNanos(nowNanos)).isZero();
+  }
+
+  @Test
+  void blockedStreamsAndTheBacklogsOfAFewHotOnesAreNoDelay() {
+    IntStream.range(0, 8).forEach(index -> addCall("a/%04d".formatted(index), 0));
+    assertThat(pollCalls(0)).hasSize(8);
+    long nowNanos = AdmissionQueue.WINDOW_TIMEOUT_NANOS;
+    IntStream.range(0, 30).forEach(index -> addCall("a/900" + index % 3, 0));
+    List<WorkerCall> hotCalls = pollCalls(nowNanos);
+    assertThat(hotCalls).hasSize(30);
+
+    nowNanos *= 4;
+    answerCalls(hotCalls, nowNanos);
+
+    assertThat(queue.getDelayNanos(nowNanos)).isZero();
+  }
+
+  @Test
   void everyCallIsRefusedOrServedExactlyOnce() {
     SplittableRandom random = new SplittableRandom(1);
     List<WorkerCall> dispatched = new ArrayList<>();
@@ -121,6 +152,13 @@ class AdmissionQueueTest {
 
     assertThat(queue.isTooLate(call, call.deadlineNanos - 700_000_000)).isTrue();
     assertThat(queue.isTooLate(call, call.deadlineNanos - 900_000_000)).isFalse();
+  }
+
+  private void answerCalls(List<WorkerCall> calls, long nowNanos) {
+    for (WorkerCall call : calls) {
+      queue.recordSuccess(call, nowNanos);
+      queue.finishCall(call);
+    }
   }
 
   private WorkerCall addCall(String streamId, long arrivalNanos) {

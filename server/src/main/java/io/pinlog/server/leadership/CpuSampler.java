@@ -1,6 +1,7 @@
 package io.pinlog.server.leadership;
 
 import com.google.common.base.Splitter;
+import io.pinlog.core.placement.CpuShortage;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
@@ -9,8 +10,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Measures the use of the cores on which the node may run, by all processes and by the hypervisor.
@@ -19,19 +22,35 @@ import java.util.stream.Stream;
  * Not thread-safe.
  */
 final class CpuSampler {
-  private static final long SAMPLE_MS = 500;
+  private static final long SAMPLE_MS = 200;
   private static final String MASK_PREFIX = "Cpus_allowed:";
   private static final String CORE_PREFIX = "cpu";
 
   /** Of the columns user, nice, system, idle, iowait, irq, softirq and steal, counted from 1. */
-  private static final Set<Integer> IDLE_COLUMNS = Set.of(2, 4, 5);
+  private static final Set<Integer> IDLE_COLUMNS = Set.of(4, 5);
 
+  private static final int NICE_COLUMN = 2;
   private static final int STEAL_COLUMN = 8;
-  private static final double STEAL_SAMPLE_WEIGHT = 0.3;
+
+  /** Interrupts, which mostly process the node's own packets. */
+  private static final Set<Integer> INTERRUPT_COLUMNS = Set.of(6, 7);
+
+  // The times after which a sample's weight in the mean has halved.
+  private static final double USE_HALF_LIFE_MS = 500;
+  private static final double STEAL_HALF_LIFE_MS = 1_000;
 
   // Of the fields after the command name in /proc/self/stat.
   private static final int USER_TIME_INDEX = 11;
+  private static final int SYSTEM_TIME_INDEX = 12;
   private static final int NICENESS_INDEX = 16;
+
+  /**
+   * Cumulative ticks of the node's cores.
+   *
+   * @param own of the store and the worker
+   * @param steal a part of {@code busy}, like {@code interrupt}
+   */
+  private record Ticks(long total, long idle, long busy, long steal, long interrupt, long own) {}
 
   private final Path procDirectory;
 
@@ -39,12 +58,11 @@ final class CpuSampler {
   private final Set<Path> nicedThreads = new HashSet<>();
 
   private final Map<Path, Long> exemptTicksByThread = new HashMap<>();
-  private long nextSampleMs = Long.MIN_VALUE;
-  private long sampledBusyTicks;
-  private long sampledStolenTicks;
-  private long sampledTicks;
-
-  private int percent;
+  private @Nullable Long sampleMs;
+  private @Nullable Ticks sampledTicks;
+  private long sampledWorkerId;
+  private long stalledMs;
+  private double percent;
   private double stolenPercent;
 
   CpuSampler(Path procDirectory) {
@@ -52,28 +70,82 @@ final class CpuSampler {
   }
 
   /** Returns the mean of about the last second. */
-  int samplePercent(long nowMs) {
-    if (nowMs >= nextSampleMs) {
-      nextSampleMs = nowMs + SAMPLE_MS;
-      try {
-        readCounters();
-      } catch (IOException e) {
-        percent = 0;
-      }
-    }
-    return percent;
+  int getPercent() {
+    return (int) Math.round(percent);
   }
 
-  /** Returns the mean of about the 1.5 s before the last call of {@link #samplePercent}. */
+  /** Returns the mean of about the last 1.5 s. */
   int getStolenPercent() {
     return (int) Math.round(stolenPercent);
   }
 
-  private void readCounters() throws IOException {
+  void recordStall(long durationMs) {
+    stalledMs += durationMs;
+  }
+
+  /**
+   * Returns the shortage since the previous sample, unless it is too early for another.
+   *
+   * @param workerId the worker's process ID, or 0
+   */
+  Optional<CpuShortage> sampleCounters(long workerId, long nowMs) {
+    long elapsedMs = sampleMs == null ? SAMPLE_MS : nowMs - sampleMs;
+    if (elapsedMs < SAMPLE_MS) {
+      return Optional.empty();
+    }
+    sampleMs = nowMs;
+    int stalledPercent = computePercent(stalledMs, elapsedMs);
+    stalledMs = 0;
+    Ticks previous = sampledTicks;
+    Ticks current;
+    try {
+      current = readTicks(workerId);
+    } catch (IOException e) {
+      percent = 0;
+      return Optional.of(new CpuShortage(stalledPercent, 0, 0));
+    }
+    sampledTicks = current;
+    boolean isSameWorker = workerId == sampledWorkerId;
+    sampledWorkerId = workerId;
+    if (previous == null || current.total() <= previous.total()) {
+      return Optional.of(CpuShortage.NONE);
+    }
+    long total = current.total() - previous.total();
+    long busy = current.busy() - previous.busy();
+    long own = current.own() - previous.own();
+    percent = updateMean(percent, computePercent(busy, total), elapsedMs / USE_HALF_LIFE_MS);
+    stolenPercent =
+        updateMean(
+            stolenPercent,
+            computePercent(current.steal() - previous.steal(), total),
+            elapsedMs / STEAL_HALF_LIFE_MS);
+    if (!isSameWorker || own < 0) {
+      return Optional.of(CpuShortage.NONE);
+    }
+    int foreignPercent =
+        computePercent(busy - own - (current.interrupt() - previous.interrupt()), total);
+    return Optional.of(
+        new CpuShortage(
+            Math.min(stalledPercent, 100 - computePercent(own, total)),
+            foreignPercent,
+            computePercent(current.idle() - previous.idle(), total)));
+  }
+
+  private static double updateMean(double mean, int sample, double halfLifeCount) {
+    return sample + (mean - sample) * Math.pow(0.5, halfLifeCount);
+  }
+
+  private static int computePercent(long part, long total) {
+    return Math.clamp(100 * part / total, 0, 100);
+  }
+
+  private Ticks readTicks(long workerId) throws IOException {
     BigInteger allowedCores = readAllowedCores();
-    long busyTicks = 0;
-    long stolenTicks = 0;
-    long ticks = 0;
+    long total = 0;
+    long idle = 0;
+    long busy = 0;
+    long steal = 0;
+    long interrupt = 0;
     for (String line : Files.readAllLines(procDirectory.resolve("stat"))) {
       if (!line.startsWith(CORE_PREFIX) || line.startsWith(CORE_PREFIX + " ")) {
         continue;
@@ -83,31 +155,33 @@ final class CpuSampler {
           Integer.parseInt(columns.getFirst().substring(CORE_PREFIX.length())))) {
         for (int index = 1; index <= STEAL_COLUMN; index++) {
           long tickCount = Long.parseLong(columns.get(index));
-          ticks += tickCount;
-          busyTicks += IDLE_COLUMNS.contains(index) ? 0 : tickCount;
+          total += tickCount;
+          idle += IDLE_COLUMNS.contains(index) ? tickCount : 0;
+          busy += IDLE_COLUMNS.contains(index) || index == NICE_COLUMN ? 0 : tickCount;
+          interrupt += INTERRUPT_COLUMNS.contains(index) ? tickCount : 0;
         }
-        stolenTicks += Long.parseLong(columns.get(STEAL_COLUMN));
+        steal += Long.parseLong(columns.get(STEAL_COLUMN));
       }
     }
-    busyTicks += readOwnNiceTicks();
-    if (sampledTicks > 0 && ticks > sampledTicks) {
-      int current =
-          Math.clamp(100 * (busyTicks - sampledBusyTicks) / (ticks - sampledTicks), 0, 100);
-      percent = (percent + current) / 2;
-      double stolen = 100.0 * (stolenTicks - sampledStolenTicks) / (ticks - sampledTicks);
-      stolenPercent += STEAL_SAMPLE_WEIGHT * (stolen - stolenPercent);
+    List<String> store = readStat(procDirectory.resolve("self"));
+    long own = getTicks(store) + readWorkerTicks(workerId);
+    return new Ticks(total, idle, busy + readOwnNiceTicks(store), steal, interrupt, own);
+  }
+
+  private long readWorkerTicks(long workerId) {
+    try {
+      return workerId == 0 ? 0 : getTicks(readStat(procDirectory.resolve(Long.toString(workerId))));
+    } catch (IOException e) {
+      // The worker has exited.
+      return 0;
     }
-    sampledBusyTicks = busyTicks;
-    sampledStolenTicks = stolenTicks;
-    sampledTicks = ticks;
   }
 
   /**
    * Returns the user time of the store's threads that run at a lowered priority, as most do on one
    * core. The time of the others is already in the core's user column.
    */
-  private long readOwnNiceTicks() throws IOException {
-    List<String> process = readStat(procDirectory.resolve("self"));
+  private long readOwnNiceTicks(List<String> process) throws IOException {
     if (!isNiced(process)) {
       return 0;
     }
@@ -145,6 +219,10 @@ final class CpuSampler {
 
   private static long getUserTicks(List<String> fields) {
     return Long.parseLong(fields.get(USER_TIME_INDEX));
+  }
+
+  private static long getTicks(List<String> fields) {
+    return getUserTicks(fields) + Long.parseLong(fields.get(SYSTEM_TIME_INDEX));
   }
 
   private BigInteger readAllowedCores() throws IOException {

@@ -62,7 +62,8 @@ public final class LeadershipManager {
   private volatile @Nullable WarmUp overdueWarmUp;
   private volatile boolean preparationOverdue;
   private long preparationStartMs;
-  private @Nullable Long lastActiveRunMs;
+  private long lastStalledMs;
+  private boolean wasIdle = true;
   private volatile Set<Integer> successorGroupIds = Set.of();
   private long startMs = Long.MAX_VALUE;
   private final CpuSampler cpu = new CpuSampler(Path.of("/proc"));
@@ -117,11 +118,10 @@ public final class LeadershipManager {
 
   /** Runs on the event loop. */
   public void applyPolicy(long nowMs) {
-    if (lastActiveRunMs != null) {
-      policy.recordInterval(lastActiveRunMs, nowMs);
-    }
-    lastActiveRunMs = threads.isIdle() ? null : nowMs;
-    NodeObservation node = observeNode(nowMs);
+    long stallMs = sampleStallMs();
+    cpu.recordStall(stallMs);
+    cpu.sampleCounters(worker.getProcessId(), nowMs).ifPresent(policy::recordShortage);
+    NodeObservation node = observeNode(stallMs, nowMs);
     // A leader that cannot reach a learner needs to know which voter can.
     node.listLearnerIds().forEach(transport::keepConnected);
     advanceWarmUp(node);
@@ -133,7 +133,9 @@ public final class LeadershipManager {
     LeadershipPolicy.Decision decision = policy.decideMoves(node, warmingUp, nowMs);
     LeadershipReport previous = report;
     report = decision.report();
-    if (LeadershipPolicy.isUrgentChange(previous, report)) {
+    if (decision.probesPeers()) {
+      transport.probePeers();
+    } else if (LeadershipPolicy.isUrgentChange(previous, report)) {
       transport.announceChange();
     }
     host.setSuccessionAvoided(
@@ -178,6 +180,15 @@ public final class LeadershipManager {
     successorGroupIds = successions;
   }
 
+  /** Returns for how long the loop has stalled since the last call. An idle one ticks seldom. */
+  private long sampleStallMs() {
+    long stalledMs = host.getStalledMs();
+    long stallMs = wasIdle ? 0 : stalledMs - lastStalledMs;
+    lastStalledMs = stalledMs;
+    wasIdle = threads.isIdle();
+    return stallMs;
+  }
+
   private void logDegradation() {
     switch (report.getDegradation()) {
       case DEGRADATION_SLOW ->
@@ -186,7 +197,11 @@ public final class LeadershipManager {
               report.getRoundTripMs());
       case DEGRADATION_UNSTABLE ->
           LOG.warn(
-              "Avoiding leadership until this node has been stable: it was slow, or has repeatedly lost its partitions");
+              "Avoiding leadership until this node has been stable: it was slow or starved, or has repeatedly lost its partitions. Its delay is {} ms, it stalls for {}% of the time, others have {}% of its cores, and a round trip to its fastest peer takes {} ms",
+              report.getDelayMs(),
+              report.getStalledPercent(),
+              report.getForeignPercent(),
+              report.getLastRoundTripMs());
       case DEGRADATION_NONE, UNRECOGNIZED -> LOG.info("This node may lead again");
     }
   }
@@ -258,10 +273,11 @@ public final class LeadershipManager {
     }
   }
 
-  private NodeObservation observeNode(long nowMs) {
+  private NodeObservation observeNode(long stallMs, long nowMs) {
     List<GroupInfo> infos = membership.getHostedGroups();
     List<NodeObservation.HostedGroup> hostedGroups = new ArrayList<>();
-    long delayMillis = worker.getQueueDelayMs();
+    // The requests in the sockets have waited for the whole stall.
+    long delayMillis = Math.max(worker.getQueueDelayMs(), stallMs);
     for (GroupInfo info : infos) {
       GroupRuntime runtime = groups.findGroup(info.getGroupId());
       if (runtime == null) {
@@ -290,7 +306,7 @@ public final class LeadershipManager {
         membership.canServe(),
         membership.isLeadershipEligible(),
         delayMillis,
-        cpu.samplePercent(nowMs),
+        cpu.getPercent(),
         cpu.getStolenPercent(),
         hostedGroups,
         readPeerReports(),

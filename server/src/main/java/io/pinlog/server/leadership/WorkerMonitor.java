@@ -24,6 +24,11 @@ public interface WorkerMonitor {
   /** Returns how long workflow requests currently wait on this node. */
   long getQueueDelayMs();
 
+  /** Returns 0 unless the worker has a process of its own. */
+  default long getProcessId() {
+    return 0;
+  }
+
   /** Returns whether a new worker is still loading the releases of its node's open workflows. */
   default boolean isPreparing() {
     return false;

@@ -119,10 +119,14 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   }
 
   void sendHeartbeat() {
+    sendHeartbeat(/* requestsReply= */ false);
+  }
+
+  void sendHeartbeat(boolean requestsReply) {
     PeerHeartbeat.Builder heartbeat =
         listener.createHeartbeat(getPeerId(), lastHeartbeat).toBuilder();
     int jumpCount = echoJumpCount; // The clock must be read after this count has arrived.
-    ClockProbe.Builder probe = clock.createProbe();
+    ClockProbe.Builder probe = clock.createProbe().setRequestsReply(requestsReply);
     Long offsetMs = echoOffsetMs;
     if (offsetMs != null) {
       probe.setEchoTimeMs(probe.getSendTimeMs() + offsetMs).setEchoJumpCount(jumpCount);
@@ -195,7 +199,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
       echoOffsetMs = clock.receiveProbe(getPeerId(), heartbeat.getClock());
       roundTripMs = clock.measureRoundTripMs(heartbeat.getClock());
       echoJumpCount = jumpCount;
-      if (needsReply) {
+      if (needsReply || heartbeat.getClock().getRequestsReply()) {
         // The peer then knows this clock before it can win an election, and soon after a jump.
         sendHeartbeat();
       }

@@ -158,6 +158,11 @@ public final class PeerTransport implements Transport, AutoCloseable {
         });
   }
 
+  /** Sends each peer a heartbeat that it answers at once, which renews the round trips. */
+  public void probePeers() {
+    connections.values().forEach(peer -> peer.sendHeartbeat(/* requestsReply= */ true));
+  }
+
   @Override
   public synchronized void close() {
     closed = true;

@@ -31,7 +31,6 @@ import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -65,7 +64,6 @@ final class NodeStepHost implements StepHost {
   private volatile long admittedBytes;
   private volatile boolean preparing;
   private @Nullable Channel channel;
-  private final Map<Stage, LongSummaryStatistics> recentStages = new EnumMap<>(Stage.class);
   private boolean flushQueued;
 
   NodeStepHost(ClusterNode node) {
@@ -88,19 +86,6 @@ final class NodeStepHost implements StepHost {
   /** Thread-safe. */
   long getAdmittedBytes() {
     return admittedBytes;
-  }
-
-  /**
-   * Returns the delay of the admission queue or, if it is longer, the mean time that steps took in
-   * the worker and in their commit since the previous call. The queue stops timing a dispatched
-   * request after 500 ms, so it alone would not reveal a slow node.
-   */
-  long sampleDelayNanos() {
-    recentStages.remove(Stage.QUEUE);
-    double stepNanos =
-        recentStages.values().stream().mapToDouble(LongSummaryStatistics::getAverage).sum();
-    recentStages.clear();
-    return Math.max(driver.getDelayNanos(), (long) stepNanos);
   }
 
   void publishAdmittedBytes() {
@@ -248,7 +233,6 @@ final class NodeStepHost implements StepHost {
 
   @Override
   public void recordStage(Stage stage, long durationNanos) {
-    recentStages.computeIfAbsent(stage, _ -> new LongSummaryStatistics()).accept(durationNanos);
     Timer timer = stageTimers.get(stage);
     if (timer != null) {
       timer.record(durationNanos, NANOSECONDS);

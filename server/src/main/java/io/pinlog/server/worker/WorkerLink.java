@@ -58,6 +58,7 @@ public final class WorkerLink implements WorkerMonitor, AutoCloseable {
   private volatile long delayNanos;
   private volatile long slotCreditBytes = SlotCredit.IDLE_BYTES;
   private volatile LongSupplier workerCpuNanos = () -> 0;
+  private volatile LongSupplier workerProcessId = () -> 0;
   private volatile @Nullable Channel listener;
   private volatile @Nullable WarmUp warmUp;
   private final Assignment.Builder assignment = Assignment.newBuilder();
@@ -114,6 +115,15 @@ public final class WorkerLink implements WorkerMonitor, AutoCloseable {
     workerCpuNanos = cpuNanos;
   }
 
+  public void setProcessIdSupplier(LongSupplier processId) {
+    workerProcessId = processId;
+  }
+
+  @Override
+  public long getProcessId() {
+    return workerProcessId.getAsLong();
+  }
+
   /** Sets the warm-up that the node requires after each start of a worker. */
   public void setWarmUp(WarmUp warmUp) {
     this.warmUp = warmUp;
@@ -133,7 +143,7 @@ public final class WorkerLink implements WorkerMonitor, AutoCloseable {
     return outageCount.sum();
   }
 
-  /** Returns {@link NodeStepHost#sampleDelayNanos} as of the last tick. */
+  /** Returns {@link StepDriver#getDelayNanos} as of the last tick. */
   @Override
   public long getQueueDelayMs() {
     return delayNanos / 1_000_000;
@@ -287,7 +297,7 @@ public final class WorkerLink implements WorkerMonitor, AutoCloseable {
       driver.expireCalls();
       host.publishAdmittedBytes();
       slotCreditBytes = SlotCredit.computeNextBytes(slotCreditBytes, driver.sampleMaxStreamBytes());
-      delayNanos = host.sampleDelayNanos();
+      delayNanos = driver.getDelayNanos();
       boolean running = probe != null && probe.pollProgress(silentTicks);
       if (silentTicks >= MAX_SILENT_TICKS && !running) {
         setAvailable(false);

@@ -65,6 +65,12 @@ public final class WorkerSupervisor implements AutoCloseable {
     return process == null ? 0 : process.info().totalCpuDuration().orElse(Duration.ZERO).toNanos();
   }
 
+  /** Returns the ID of the current worker process, or 0 before the first. */
+  public long getProcessId() {
+    Process process = latestProcess;
+    return process == null ? 0 : process.pid();
+  }
+
   /** Writes a line to the standard input of the current worker process. */
   public void sendLine(String line) throws IOException {
     OutputStream input = requireNonNull(latestProcess).getOutputStream();

@@ -2,9 +2,12 @@ package io.pinlog.server.leadership;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pinlog.core.placement.CpuShortage;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -17,7 +20,6 @@ class CpuSamplerTest {
         Files.createDirectory(directory.resolve("self")).resolve("status"),
         "Cpus_allowed:\t00000000,00000002\nCpus_allowed_list:\t1\n");
     CpuSampler sampler = new CpuSampler(directory);
-    int percent = 0;
     for (int second = 1; second <= 10; second++) {
       Files.writeString(
           directory.resolve("stat"),
@@ -27,15 +29,36 @@ class CpuSamplerTest {
       writeStat("self", 25 * second, 6);
       writeStat("self/task/7", 20 * second, 6);
       writeStat("self/task/8", 5 * second, 0);
-      percent = sampler.samplePercent(1_000L * second);
+      sampler.sampleCounters(0, 1_000L * second);
     }
-    assertThat(percent).isBetween(59, 60);
+    assertThat(sampler.getPercent()).isBetween(59, 60);
     assertThat(sampler.getStolenPercent()).isEqualTo(10);
   }
 
   @Test
   void reportsNoUseWithoutCounters() {
-    assertThat(new CpuSampler(directory).samplePercent(0)).isZero();
+    CpuSampler sampler = new CpuSampler(directory);
+    sampler.sampleCounters(0, 0);
+    assertThat(sampler.getPercent()).isZero();
+  }
+
+  @Test
+  void shortageExcludesTheStoreTheWorkerInterruptsAndLowPriorityWork() throws IOException {
+    Files.writeString(Files.createDirectory(directory.resolve("self")).resolve("status"), "");
+    CpuSampler sampler = new CpuSampler(directory);
+    List<CpuShortage> samples = new ArrayList<>();
+    for (int second = 0; second < 2; second++) {
+      Files.writeString(
+          directory.resolve("stat"),
+          "cpu0 %d %d 0 %d 0 0 %d %d 0 0\n"
+              .formatted(60 * second, 3 * second, 5 * second, 7 * second, 25 * second));
+      writeStat("self", 10 * second, 0);
+      writeStat("42", 20 * second, 0);
+      sampler.recordStall(900);
+      sampler.sampleCounters(42, 1_000L * second).ifPresent(samples::add);
+      assertThat(sampler.sampleCounters(42, 1_000L * second + 100)).isEmpty();
+    }
+    assertThat(samples).containsExactly(CpuShortage.NONE, new CpuShortage(70, 55, 5));
   }
 
   private void writeStat(String name, int userTicks, int niceness) throws IOException {

@@ -49,6 +49,7 @@ public final class NodeConnection {
   private static final int UNRESPONSIVE_TICKS = 10;
   private static final int RECONNECT_TICKS = 200;
   private static final int EXPIRY_TICKS = 4;
+  private static final int FORMER_LEADER_TIMEOUT_MS = 200;
   private static final long LEADER_REPORT_GAP_NANOS = 1_000_000_000;
 
   /** With this many calls in flight, a short wait for larger batches saves both sides much CPU. */
@@ -79,6 +80,9 @@ public final class NodeConnection {
 
   /** The sent calls that have been routed again. A late success still completes them. */
   private final Set<Call> reroutedCalls = new HashSet<>();
+
+  /** The routes for which {@link #rerouteSentCalls} is scheduled. */
+  private final Set<GroupRoute> formerRoutes = new HashSet<>();
 
   private volatile boolean responsive = true;
   private volatile boolean disconnected;
@@ -139,10 +143,41 @@ public final class NodeConnection {
     batcher.addItem(call);
   }
 
-  /** Spares a former leader the backlog of {@code route}, which would wait here for credit. */
-  void rerouteUnsentCalls(GroupRoute route) {
+  /**
+   * Takes the calls of {@code route} from a former leader: at once those that would wait here for
+   * credit, and the sent ones unless it answers them soon. It may have lost its partition because
+   * it hardly runs, and then needs seconds to refuse its backlog.
+   */
+  void rerouteGroupCalls(GroupRoute route) {
     loop.execute(
-        () -> removeUnsentCalls(call -> route.equals(call.route)).forEach(router::routeCall));
+        () -> {
+          removeUnsentCalls(call -> route.equals(call.route)).forEach(router::routeCall);
+          long lastCallId = nextCallId;
+          if (!sentCalls.isEmpty() && formerRoutes.add(route)) {
+            loop.schedule(
+                () -> rerouteSentCalls(route, lastCallId), FORMER_LEADER_TIMEOUT_MS, MILLISECONDS);
+          }
+        });
+  }
+
+  private void rerouteSentCalls(GroupRoute route, long lastCallId) {
+    formerRoutes.remove(route);
+    if (equals(route.leader)) {
+      return;
+    }
+    List<Call> calls =
+        sentCalls.entrySet().stream()
+            .filter(entry -> entry.getKey() <= lastCallId && route.equals(entry.getValue().route))
+            .sorted(Map.Entry.comparingByKey())
+            .map(Map.Entry::getValue)
+            .toList();
+    for (Call call : calls) {
+      if (!equals(call.relay) && reroutedCalls.add(call)) {
+        call.addAbandonedAttempts(1);
+        call.recordFailure(createSilenceFailure());
+        router.routeCall(call);
+      }
+    }
   }
 
   /** Opens the stream, or keeps it from its idle timeout. An open stream gets no message. */

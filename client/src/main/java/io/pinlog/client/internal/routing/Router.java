@@ -244,10 +244,23 @@ public final class Router {
     }
   }
 
-  /** Sends the group's backlog without waiting for a probe's result, which needs a first step. */
+  /**
+   * Sends the group's backlog without waiting for a probe's result, which needs a first step, or
+   * for a refusal by the former leader. An outdated announcement costs a redirect.
+   */
   void handleNewLeader(int groupId, NodeConnection node) {
     loop.execute(
-        () -> table.findListedRoute(groupId).ifPresent(route -> confirmLeader(route, node)));
+        () -> table.findListedRoute(groupId).ifPresent(route -> replaceLeader(route, node)));
+  }
+
+  private void replaceLeader(GroupRoute route, NodeConnection node) {
+    NodeConnection former = route.leader;
+    if (former == null) {
+      confirmLeader(route, node);
+    } else if (!former.equals(node)) {
+      route.leader = node;
+      former.rerouteGroupCalls(route);
+    }
   }
 
   /** Thread-safe. */
@@ -349,7 +362,7 @@ public final class Router {
     }
     if (fromLeader) {
       route.leader = hint;
-      node.rerouteUnsentCalls(route);
+      node.rerouteGroupCalls(route);
     }
     if (hint != null) {
       hint.sendCall(call);

@@ -45,6 +45,9 @@ public final class ReplicaHost {
   /** Leadership is avoided for this many times the slow-disk threshold after a slow fsync. */
   private static final long SLOW_DISK_PENALTY_FACTOR = 4;
 
+  /** A shorter time between two ticks is ordinary scheduling. */
+  private static final long MIN_STALL_MS = 50;
+
   private final HostContext context;
   private final ReplicaOptions options;
   private final WriteAheadLog log;
@@ -55,6 +58,7 @@ public final class ReplicaHost {
   private final List<Runnable> syncCallbacks = new ArrayList<>();
   private final Map<Integer, RestartToken> storedTokens = new HashMap<>();
   private long lastClockMs;
+  private long stalledMs;
   private long compactionMs;
   private boolean syncing;
   private long syncStartMs;
@@ -146,6 +150,15 @@ public final class ReplicaHost {
       cachedBytes += replica.group.isClosed() ? 0 : replica.group.log.getCachedBytes();
     }
     return cachedBytes;
+  }
+
+  /** Returns the sum of the long gaps between two ticks, including the time since the last. */
+  public long getStalledMs() {
+    return sumStalls(context.environment.clockMs().getAsLong());
+  }
+
+  private long sumStalls(long clockMs) {
+    return stalledMs + (clockMs - lastClockMs >= MIN_STALL_MS ? clockMs - lastClockMs : 0);
   }
 
   /** Acts on timeouts. Call it every 10 to 20 ms. */
@@ -397,6 +410,7 @@ public final class ReplicaHost {
   private void advanceTime() {
     long clockMs = context.environment.clockMs().getAsLong();
     context.timeMs += Math.clamp(clockMs - lastClockMs, 0, options.raft().heartbeatMs());
+    stalledMs = sumStalls(clockMs);
     lastClockMs = clockMs;
     // Avoidance starts earlier and ends later, so equally slow nodes do not trade leadership.
     long syncMs = syncing ? context.timeMs - syncStartMs : 0;

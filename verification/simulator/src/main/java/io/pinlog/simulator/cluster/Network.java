@@ -41,6 +41,10 @@ final class Network {
   double faultProbability;
 
   int maxLatencyMs = 1;
+
+  /** Added to the latency of every frame that keeps its order. */
+  int minLatencyMs;
+
   @Nullable Filter filter;
 
   private final Cluster cluster;
@@ -98,7 +102,8 @@ final class Network {
       return scheduler.drawDuration(50);
     }
     long now = scheduler.getTimeMillis();
-    return lastArrivalMs.merge(link, now + 1 + scheduler.random.nextInt(maxLatencyMs), Math::max)
+    return lastArrivalMs.merge(
+            link, now + minLatencyMs + 1 + scheduler.random.nextInt(maxLatencyMs), Math::max)
         - now;
   }
 

@@ -350,6 +350,36 @@ class ReplicationTest {
   }
 
   @Test
+  void leaderThatMustLeaveNeedsNoFurtherResponse() {
+    scenario.deliverOnly((link, _) -> link.receiverId() != A);
+    scenario.proposeWrite(A);
+    scenario.runFor(0);
+    long lastIndex = scenario.getStatus(B).lastIndex() + 1;
+    scenario.getProcess(A).host.setLeadershipAvoided(true);
+    scenario.getReplica(A).transferLeadership(B);
+
+    scenario.runFor(RaftOptions.DEFAULT.minElectionMs() / 2);
+
+    assertThat(scenario.getStatus(B).leaderReady()).isTrue();
+    assertThat(scenario.getStatus(B).commitIndex()).isGreaterThan(lastIndex);
+  }
+
+  @Test
+  void busyLeaderCanLeaveOverLinksWhoseRoundTripExceedsTheCatchUpInterval() {
+    for (int round = 0; round < 100; round++) {
+      scenario.cluster.network.minLatencyMs = Math.min(10 * round, 350);
+      scenario.proposeWrite(A);
+      scenario.runFor(100);
+    }
+    scenario.getProcess(A).host.setLeadershipAvoided(true);
+    for (int round = 0; round < 20 && scenario.getStatus(A).isLeader(); round++) {
+      scenario.proposeWrite(A);
+      scenario.runFor(100);
+    }
+    assertThat(scenario.getStatus(A).isLeader()).isFalse();
+  }
+
+  @Test
   void oneWrongCrashReportDoesNotCauseAnElection() {
     scenario.getProcess(B).host.reportPeerDown(A);
     scenario.assertNever(() -> !scenario.getStatus(A).isLeader(), 5_000);
