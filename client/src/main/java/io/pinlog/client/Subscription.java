@@ -15,6 +15,7 @@ import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.SubscriptionCheckpoint;
 import io.pinlog.api.v1.SubscriptionCursor;
+import io.pinlog.client.internal.ArchivedChanges;
 import io.pinlog.client.internal.Partitions;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  * state for a subscription: to resume one, store {@link #getCheckpoint} together with the effects
  * of the records polled so far. Not thread-safe.
  *
- * <p>Partitions are read independently, so an unavailable one does not delay the others.
+ * <p>Partitions are read independently, so an unavailable one does not delay the others. The unread
+ * records of a stream that expires after the first poll come from its archive, if it has one.
  */
 public final class Subscription {
   /** Bounds the fetched pages that have not been polled. */
@@ -90,7 +92,7 @@ public final class Subscription {
   private int singleRoundRecordCount;
 
   private Subscription(RequestExecutor executor, SubscriptionCheckpoint checkpoint) {
-    store = new StoreClient(executor);
+    store = new StoreClient(new ArchivedChanges(executor));
     streamTypes = checkpoint.getStreamTypesList();
     List<GroupInfo> groups = Futures.await(new ClusterClient(executor).listPartitions());
     int coveredSlotCount = 0;
@@ -278,6 +280,7 @@ public final class Subscription {
                   .setMaxLogIndex(selectMaxLogIndex(partition))
                   .setUpcast(upcast)
                   .setSerialized(true)
+                  .setReadsArchives(true)
                   .setMaxRecordCount(singleRoundRecordCount)
                   .addAllStreamTypes(streamTypes)
                   .build());
@@ -376,7 +379,9 @@ public final class Subscription {
   }
 
   private static int countKeyBytes(SubscriptionCursor cursor) {
-    return cursor.getLastKey().size() + cursor.getDeletedStreamIdBytes().size();
+    return cursor.getLastKey().size()
+        + cursor.getDeletedStreamIdBytes().size()
+        + cursor.getArchivedStreamIdBytes().size();
   }
 
   private void splitPartition(Partition parent) {

@@ -3,6 +3,7 @@ package io.pinlog.worker;
 import static io.pinlog.client.Futures.await;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Suppliers;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.EngineVersions;
 import io.pinlog.api.PinlogException;
@@ -10,6 +11,7 @@ import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.ReadStreamRequest;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
@@ -20,17 +22,23 @@ import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.UpcastEvents;
 import io.pinlog.api.v1.VersionAssignment;
+import io.pinlog.client.StoreClient;
 import io.pinlog.engine.Inputs;
 import io.pinlog.engine.WorkflowDefinition;
+import io.pinlog.worker.archive.ArchivedReleases;
 import io.pinlog.worker.extension.RecordConverter;
+import io.pinlog.worker.extension.RecordConverter.ArchivedReleaseFinder;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.extension.WorkerExtension;
+import io.pinlog.worker.retention.RetentionExtension;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Answers history reads and subscriptions that ask for upcasting. It uses the logic version on
@@ -76,9 +84,14 @@ final class UpcastExtension implements WorkerExtension {
   public void close() {}
 
   private Response readPage(Request request, int maxRecordCount, PagePermits.Permit permit) {
+    Request storeRequest = createStoreRequest(request, maxRecordCount);
+    ReadStreamRequest streamRead = storeRequest.getStoreQuery().getReadStream();
     StoreResponse page =
-        await(context.getExecutor().execute(createStoreRequest(request, maxRecordCount)))
-            .getStore();
+        streamRead.getArchived()
+            ? StoreResponse.newBuilder()
+                .setReadStream(await(new StoreClient(context.getExecutor()).readStream(streamRead)))
+                .build()
+            : await(context.getExecutor().execute(storeRequest)).getStore();
     List<StreamChange> changes = new ArrayList<>(page.getReadChanges().getChangesList());
     for (StreamRecord record : page.getReadStream().getRecordsList()) {
       changes.add(
@@ -87,7 +100,7 @@ final class UpcastExtension implements WorkerExtension {
               .setRecord(record)
               .build());
     }
-    List<UpcastEvents> results = upcastChanges(changes, permit);
+    List<UpcastEvents> results = upcastChanges(changes, createReleaseFinder(streamRead), permit);
     if (results.size() < changes.size()) {
       // Only the store can create the cursor of a shorter page.
       return readPage(request, results.size(), permit);
@@ -128,14 +141,30 @@ final class UpcastExtension implements WorkerExtension {
     return request.toBuilder().setStoreQuery(query).build();
   }
 
+  /** The cluster may have retired the releases of an archived stream. */
+  private ArchivedReleaseFinder createReleaseFinder(ReadStreamRequest read) {
+    if (!read.getArchived()) {
+      return (_, _) -> Optional.empty();
+    }
+    Supplier<ArchivedReleases> releases =
+        Suppliers.memoize(
+            () ->
+                RetentionExtension.readArchivedReleases(context.getExecutor(), read.getStreamId()));
+    return (_, position) -> releases.get().findRelease(context.getReleaseCache(), position);
+  }
+
   /** Returns the results of the longest prefix that fits in a response. */
-  private List<UpcastEvents> upcastChanges(List<StreamChange> changes, PagePermits.Permit permit) {
+  private List<UpcastEvents> upcastChanges(
+      List<StreamChange> changes,
+      ArchivedReleaseFinder archivedReleases,
+      PagePermits.Permit permit) {
     Map<String, Function<StreamChange, List<Payload>>> upcastersByType = new HashMap<>();
     List<UpcastEvents> results = new ArrayList<>();
     long byteCount = 0;
     for (StreamChange change : changes) {
       try {
-        List<Payload> events = permit.runConversion(() -> upcastChange(change, upcastersByType));
+        List<Payload> events =
+            permit.runConversion(() -> upcastChange(change, archivedReleases, upcastersByType));
         UpcastEvents result = UpcastEvents.newBuilder().addAllEvents(events).build();
         byteCount += result.getSerializedSize();
         if (byteCount > MAX_UPCAST_BYTES && results.isEmpty()) {
@@ -155,7 +184,9 @@ final class UpcastExtension implements WorkerExtension {
   }
 
   private List<Payload> upcastChange(
-      StreamChange change, Map<String, Function<StreamChange, List<Payload>>> upcastersByType) {
+      StreamChange change,
+      ArchivedReleaseFinder archivedReleases,
+      Map<String, Function<StreamChange, List<Payload>>> upcastersByType) {
     StreamRecord record = change.getRecord();
     if (!Inputs.hasEvent(record)) {
       return List.of();
@@ -163,11 +194,13 @@ final class UpcastExtension implements WorkerExtension {
       return List.of(record.getPayload());
     }
     return upcastersByType
-        .computeIfAbsent(StreamIds.getType(change.getStreamId()), this::createUpcaster)
+        .computeIfAbsent(
+            StreamIds.getType(change.getStreamId()), type -> createUpcaster(type, archivedReleases))
         .apply(change);
   }
 
-  private Function<StreamChange, List<Payload>> createUpcaster(String streamType) {
+  private Function<StreamChange, List<Payload>> createUpcaster(
+      String streamType, ArchivedReleaseFinder archivedReleases) {
     Deployment deployment =
         RecordConverter.findDeployment(context, streamType)
             .orElseThrow(
@@ -186,7 +219,8 @@ final class UpcastExtension implements WorkerExtension {
             .getRelease(assignment.getRelease())
             .getWorkflow(streamType, assignment.getLogicVersion())
             .getLenientVariant(EngineVersions.getVersion(assignment));
-    RecordConverter converter = new RecordConverter(context, deployment, streamType);
+    RecordConverter converter =
+        new RecordConverter(context, deployment, streamType, archivedReleases);
     return change -> converter.upcastInputs(change, target);
   }
 }

@@ -6,6 +6,7 @@ import com.google.protobuf.ByteString;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RetentionPolicies;
+import io.pinlog.api.SubscriptionCursors;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.InspectionPage;
 import io.pinlog.api.v1.RecordKind;
@@ -207,9 +208,7 @@ final class DeletionNotices {
 
   /** A new subscription has no record of any deleted stream, so it misses nothing. */
   private static void checkNotTrimmed(SubscriptionCursor.Builder cursor, long trimmedIndex) {
-    if (cursor.getLowIndex() == 0
-        && cursor.getLastKey().isEmpty()
-        && cursor.getDeletionIndex() == 0) {
+    if (SubscriptionCursors.isNew(cursor)) {
       cursor.setDeletionIndex(trimmedIndex);
     } else if (getDeliveredIndex(cursor) < trimmedIndex) {
       throw new PinlogException(

@@ -5,6 +5,7 @@ import static io.pinlog.core.partition.Refusals.createRefusal;
 import io.pinlog.api.ProjectionBuilds;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
+import io.pinlog.api.SubscriptionCursors;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.LogIndexGap;
 import io.pinlog.api.v1.ReadChangesRequest;
@@ -59,12 +60,16 @@ final class Subscriptions {
     Predicate<String> streamFilter =
         streamId -> streamTypes.isEmpty() || streamTypes.contains(StreamIds.getType(streamId));
     SubscriptionCursor.Builder start = cursor.toBuilder();
+    if (request.getReadsArchives() && SubscriptionCursors.isNew(cursor)) {
+      start.setStartIndex(lastLogIndex);
+    }
     boolean hasAllNotices =
         DeletionNotices.scanNotices(
             view,
             start,
             streamTypes,
-            maxLogIndex,
+            // The scan skips every deleted stream, also one that was deleted after maxLogIndex.
+            request.getReadsArchives() ? lastLogIndex : maxLogIndex,
             MAX_NOTICE_COUNT,
             notice ->
                 changes.size() < MAX_NOTICE_COUNT && limit.tryAdd(notice) && changes.add(notice));

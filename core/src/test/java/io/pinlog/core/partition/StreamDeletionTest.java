@@ -285,6 +285,28 @@ class StreamDeletionTest extends PartitionFixture {
   }
 
   @Test
+  void readerOfArchivesGetsADeletionBeyondItsMaxLogIndex() {
+    SubscriptionCursor.Builder cursor = SubscriptionCursor.newBuilder();
+    readChanges(cursor);
+    closeWorkflow(CLAIM, 1);
+    closeWorkflow("claim/other", 1);
+    long maxLogIndex = getPartitionState().getAppliedIndex();
+    deleteStream(CLAIM);
+    deleteStream("claim/other");
+    var request = ReadChangesRequest.newBuilder().setReadsArchives(true).setMaxRecordCount(1);
+
+    ReadChangesResponse first =
+        getResult(executeQuery(StoreQuery.newBuilder().setReadChanges(request))).getReadChanges();
+    request.setCursor(cursor).setMaxLogIndex(maxLogIndex);
+    ReadChangesResponse bounded =
+        getResult(executeQuery(StoreQuery.newBuilder().setReadChanges(request))).getReadChanges();
+
+    assertThat(first.getCursor().getStartIndex()).isEqualTo(getPartitionState().getAppliedIndex());
+    assertThat(bounded.getChangesList()).map(StreamChange::getStreamId).containsExactly(CLAIM);
+    assertThat(bounded.getCursor().getStartIndex()).isZero();
+  }
+
+  @Test
   void handoffsKeepNoIdOfADeletedStream() {
     long typeEpoch = acquireEventType();
     Map<String, Request> handoffs = new HashMap<>();

@@ -14,6 +14,7 @@ import io.pinlog.api.v1.SubscriptionCheckpoint;
 import io.pinlog.api.v1.SubscriptionPage;
 import io.pinlog.client.Futures;
 import io.pinlog.client.Subscription;
+import io.pinlog.client.internal.ArchivedChanges;
 import io.pinlog.server.limits.MemoryBudget;
 import io.pinlog.server.limits.RequestBudgets;
 import java.time.Duration;
@@ -64,7 +65,8 @@ public final class SubscriptionReader implements AutoCloseable {
     }
     this.budget = budget;
     this.pacing = pacing;
-    this.executor = executor;
+    // The budget must cover the archived records, so they are added before a page is charged.
+    this.executor = new ArchivedChanges(executor);
     upcast = request.getUpcast();
     latePageCount = request.getCheckpoint().getLatePageCount();
     subscription =

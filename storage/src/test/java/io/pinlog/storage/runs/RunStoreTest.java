@@ -9,6 +9,8 @@ import com.google.common.io.MoreFiles;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.Slots;
+import io.pinlog.api.SubscriptionCursors;
+import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.SubscriptionCursor;
 import io.pinlog.core.history.HistoryStore;
@@ -263,6 +265,39 @@ class RunStoreTest {
       List<StreamRecord> found = new ArrayList<>();
       view.scanChanges(cursor, recordCount, _ -> true, change -> found.add(change.getRecord()));
       assertThat(found).isEqualTo(expected.subList(100, recordCount));
+    }
+  }
+
+  /** A subscription selects a deleted stream's archived records by its cursor alone. */
+  @Test
+  void cursorTellsWhichRecordsItsScanHasPassed() {
+    int recordCount = 300;
+    fixture.applyEntries(store, recordCount);
+    try (HistoryView view = store.openView()) {
+      SubscriptionCursor cursor = SubscriptionCursor.newBuilder().setSlots(Slots.ALL).build();
+      List<StreamChange> all = new ArrayList<>();
+      view.scanChanges(cursor, recordCount, _ -> true, all::add);
+      assertThat(all).hasSize(recordCount);
+      List<StreamChange> passed = new ArrayList<>();
+      while (passed.size() < recordCount) {
+        int endCount = passed.size() + 1;
+        SubscriptionCursor next =
+            view.scanChanges(
+                cursor,
+                recordCount,
+                _ -> true,
+                change -> passed.size() < endCount && passed.add(change));
+        assertThat(all)
+            .filteredOn(
+                change ->
+                    SubscriptionCursors.hasPassed(
+                        next,
+                        change.getStreamId(),
+                        change.getRecord().getPosition(),
+                        change.getRecord().getLogIndex()))
+            .containsExactlyInAnyOrderElementsOf(passed);
+        cursor = next;
+      }
     }
   }
 

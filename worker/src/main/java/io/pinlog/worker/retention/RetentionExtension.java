@@ -5,6 +5,7 @@ import com.google.common.collect.Multiset;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.RetentionPolicies;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ArchiveLocation;
@@ -32,6 +33,7 @@ import io.pinlog.client.Futures;
 import io.pinlog.client.internal.MetadataClient;
 import io.pinlog.worker.archive.Archive;
 import io.pinlog.worker.archive.ArchivedHistory;
+import io.pinlog.worker.archive.ArchivedReleases;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.extension.WorkerExtension;
 import io.pinlog.worker.outcome.OutcomeCommitter;
@@ -87,6 +89,10 @@ public final class RetentionExtension implements WorkerExtension {
 
   private static Archive openArchive(String url) {
     return openArchive(ArchiveLocation.newBuilder().setUrl(url).build());
+  }
+
+  private static Archive openArchive(RetentionStore store, Tombstone tombstone) {
+    return openArchive(store.readState().getArchives(tombstone.getArchiveNumber() - 1));
   }
 
   @Override
@@ -270,7 +276,7 @@ public final class RetentionExtension implements WorkerExtension {
     RetentionStore store =
         RetentionStore.forSlot(context.getExecutor(), Slots.computeSlot(streamId));
     Tombstone tombstone = readArchivedTombstone(store, streamId);
-    Archive archive = openArchive(store.readState().getArchives(tombstone.getArchiveNumber() - 1));
+    Archive archive = openArchive(store, tombstone);
     try {
       return reader.apply(new ArchivedHistory(archive, streamId, tombstone));
     } catch (PinlogException e) {
@@ -282,6 +288,13 @@ public final class RetentionExtension implements WorkerExtension {
       readArchivedTombstone(store, streamId);
       throw e;
     }
+  }
+
+  /** Returns the releases that were archived with a stream. Blocks. */
+  public static ArchivedReleases readArchivedReleases(RequestExecutor executor, String streamId) {
+    RetentionStore store = RetentionStore.forSlot(executor, Slots.computeSlot(streamId));
+    Tombstone tombstone = readArchivedTombstone(store, streamId);
+    return new ArchivedHistory(openArchive(store, tombstone), streamId, tombstone).getReleases();
   }
 
   /** Throws {@code STREAM_DELETED} if the stream is deleted, and no archive has it. */

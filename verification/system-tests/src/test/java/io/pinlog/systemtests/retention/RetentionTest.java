@@ -25,7 +25,6 @@ import io.pinlog.client.StoreClient;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.local.postgres.LocalPostgres;
 import io.pinlog.systemtests.ClusterExtension;
-import io.pinlog.systemtests.KnownIssue;
 import io.pinlog.systemtests.LocalMinio;
 import io.pinlog.worker.archive.Archive;
 import java.io.IOException;
@@ -148,7 +147,6 @@ class RetentionTest {
   }
 
   @Test
-  @KnownIssue(symptom = "the archived records")
   void cursorGetsTheRecordsOfAnArchivedStream(@TempDir Path archive) throws Exception {
     var tickets = new TicketApplication(CLUSTER, "paused");
     tickets.deployVersion(1, "");
@@ -163,6 +161,13 @@ class RetentionTest {
 
     assertThat(changes).contains("\"kind\":\"DELETED\"", "\"archived\":true");
     assertThat(changes).as("the archived records").contains("note of a");
+    assertThat(changes).containsSubsequence("\"position\":0", "\"position\":1", "DELETED");
+    assertThat(sendHttp("GET", "changes?types=paused&upcast&cursor=" + cursor, ""))
+        .containsSubsequence("note of a", "\"events\":[{", "note of a", "DELETED");
+    assertThat(sendHttp("GET", "changes?types=paused", ""))
+        .as("a subscription that starts after the expiry")
+        .contains("DELETED")
+        .doesNotContain("note of a");
   }
 
   @Test
