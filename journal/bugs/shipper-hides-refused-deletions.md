@@ -6,7 +6,7 @@
 
 **Cause.** One timer decided all reports, and each cut reset it.
 
-**Fix.** Cuts, compactions and deletions each have a `FailureReporter`. Failing deletions take at most a tenth of the time.
+**Fix.** Cuts, compactions and deletions each have a `FailureReporter`. Deletions [run in the background](final-cut-waits-for-the-bucket.md).
 
 **Cost and limits.** None.
 

@@ -23,6 +23,8 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.function.Consumer;
 
 /**
@@ -44,14 +46,12 @@ public final class CutShipper {
   private static final Duration CUT_RETRY_DELAY = Duration.ofMillis(50);
   private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(10);
 
-  /** Failing deletions take at most this share of the time, which the cuts lack. */
-  private static final int FAILED_DELETION_TIME_DIVISOR = 10;
-
   private final PinlogClient client;
   private final BackupLocation root;
   private final StandbyLocation location;
   private final BackupWriter manifests;
   private final CutCollector collector;
+  private final ExecutorService deletionThreads = Executors.newVirtualThreadPerTaskExecutor();
   private final String token;
   private final Consumer<String> progress;
   private final NodeRequests nodes;
@@ -64,7 +64,6 @@ public final class CutShipper {
   /** Stopped while a marker is due. */
   private Stopwatch tailAge = Stopwatch.createUnstarted();
 
-  private long deletionDueNanos = System.nanoTime();
   private boolean reportsNextCut = true;
   private boolean isMetadataWatching;
 
@@ -86,7 +85,7 @@ public final class CutShipper {
     this.progress = progress;
     location = new StandbyLocation(root);
     manifests = new BackupWriter(client, location.cuts);
-    collector = new CutCollector(root, fileRetention);
+    collector = new CutCollector(root, fileRetention, deletionThreads);
     nodes = new NodeRequests(client, progress);
     cutFailures = new FailureReporter("ship a cut", progress);
     compactionFailures = new FailureReporter("merge small layers", progress);
@@ -103,7 +102,8 @@ public final class CutShipper {
   public BackupManifest shipUntilFenced() throws IOException, InterruptedException {
     ClusterMap map = await(new ClusterClient(client).getClusterMap());
     FeatureLevels.requireFourthLevel(FeatureLevels.getActiveLevel(map), "A continuous backup");
-    try (Closeable _ = root.lockLocation()) {
+    try (Closeable _ = root.lockLocation();
+        Closeable _ = this::stopDeletions) {
       if (root.findLatestNumber() > 0) {
         throw createMixedLocationError(root);
       }
@@ -138,6 +138,12 @@ public final class CutShipper {
       }
       return latest;
     }
+  }
+
+  /** No deletion may outlast the lock of the location. */
+  private void stopDeletions() {
+    deletionThreads.shutdownNow();
+    deletionThreads.close();
   }
 
   /** Returns false if the next attempt is due at once. */
@@ -181,6 +187,15 @@ public final class CutShipper {
             && indexes.stream()
                 .noneMatch(index -> index.getActivation().getCatalog().getFencedBy().isEmpty()));
     BackupManifest cut = manifest.build();
+    CutCollector.DeletionResult deletion = collector.finishDeletion(cut, indexes);
+    if (deletion.failure().isPresent()) {
+      reportMaintenanceFailure(deletion.failure().get(), deletionFailures);
+    } else if (deletion.hasEnded()) {
+      deletionFailures.recordSuccess();
+    }
+    if (deletion.affectsCut()) {
+      writer.requireListing();
+    }
     if (!writer.confirmFiles(cut, indexes)) {
       tailAge.reset();
       return true;
@@ -193,32 +208,25 @@ public final class CutShipper {
     }
     if (tailAge.elapsed().plus(CUT_INTERVAL).compareTo(MARKER_INTERVAL) >= 0) {
       tailAge.reset();
-      var _ = tryMaintenance(writer::compactChains, compactionFailures);
+      compactChains(writer);
     }
-    long startNanos = System.nanoTime();
-    if (startNanos - deletionDueNanos >= 0
-        && !tryMaintenance(() -> collector.deleteUnusedFiles(latest), deletionFailures)) {
-      deletionDueNanos =
-          startNanos + FAILED_DELETION_TIME_DIVISOR * (System.nanoTime() - startNanos);
-    }
+    collector.startDeletion(latest);
     return true;
   }
 
-  private interface Maintenance {
-    void runMaintenance() throws IOException;
+  private void compactChains(LayerWriter writer) {
+    try {
+      writer.compactChains();
+      compactionFailures.recordSuccess();
+    } catch (UncheckedIOException | PinlogException e) {
+      reportMaintenanceFailure(e, compactionFailures);
+    }
   }
 
-  /** Returns whether {@code maintenance}, without which the cuts continue, has succeeded. */
-  private static boolean tryMaintenance(Maintenance maintenance, FailureReporter failures) {
-    try {
-      maintenance.runMaintenance();
-      failures.recordSuccess();
-      return true;
-    } catch (IOException | UncheckedIOException | PinlogException e) {
-      checkRepeatable(e);
-      failures.recordFailure(describeError(e));
-      return false;
-    }
+  /** The cuts continue without compactions and deletions. */
+  private static void reportMaintenanceFailure(Exception error, FailureReporter failures) {
+    checkRepeatable(error);
+    failures.recordFailure(describeError(error));
   }
 
   /** Repeats a failed write, which may have stored the manifest, until its outcome is known. */

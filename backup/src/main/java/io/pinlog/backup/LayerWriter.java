@@ -160,6 +160,11 @@ final class LayerWriter {
     return false;
   }
 
+  /** Makes the next {@link #confirmFiles} check every file. */
+  void requireListing() {
+    missingFileFinder.requireListing();
+  }
+
   /** Continues after the published manifest {@code completed}. */
   void startNextBackup(BackupManifest completed) {
     previous = completed;

@@ -73,9 +73,13 @@ final class MissingFileFinder {
       foundFiles = new HashSet<>(files);
     } else {
       // Others may be missing too.
-      listingDueNanos = System.nanoTime();
+      requireListing();
     }
     return missingFiles;
+  }
+
+  void requireListing() {
+    listingDueNanos = System.nanoTime();
   }
 
   /** Returns the file if it is damaged. */

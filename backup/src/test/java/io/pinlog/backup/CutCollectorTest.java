@@ -13,9 +13,13 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class CutCollectorTest {
@@ -27,7 +31,7 @@ class CutCollectorTest {
   @BeforeEach
   void openLocation() {
     root = new BackupLocation(directory);
-    collector = new CutCollector(root, Duration.ZERO);
+    collector = new CutCollector(root, Duration.ZERO, Runnable::run);
   }
 
   @Test
@@ -59,7 +63,28 @@ class CutCollectorTest {
     assertThat(getPath(repeated)).exists();
   }
 
-  private void publishCut(BackupPiece chain, BackupPiece tail) throws IOException {
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void stalledDeletionDelaysOnlyACutThatRepeatsItsFile() throws IOException {
+    List<Runnable> deletions = new ArrayList<>();
+    collector = new CutCollector(root, Duration.ZERO, deletions::add);
+    BackupPiece chain = writePiece("chain");
+    BackupPiece repeated = writePiece("repeated");
+    publishCut(chain, repeated);
+    deletions.removeFirst().run();
+    publishCut(chain, chain);
+
+    assertThat(publishCut(chain, writePiece("other")).hasEnded()).isFalse();
+    assertThat(deletions).hasSize(1);
+
+    writePiece("repeated");
+    CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS).execute(deletions.removeFirst());
+    assertThat(publishCut(chain, repeated).affectsCut()).isTrue();
+    assertThat(getPath(repeated)).as("the deletion precedes the check of the cut").doesNotExist();
+  }
+
+  private CutCollector.DeletionResult publishCut(BackupPiece chain, BackupPiece tail)
+      throws IOException {
     BackupManifest cut =
         BackupManifest.newBuilder()
             .setNumber(++cutNumber)
@@ -69,8 +94,10 @@ class CutCollectorTest {
     PartitionIndex.Builder index = PartitionIndex.newBuilder();
     index.getChainBuilder().addLayersBuilder().addPieces(chain);
     index.addTailLayersBuilder().addPieces(tail);
+    CutCollector.DeletionResult result = collector.finishDeletion(cut, List.of(index.build()));
     collector.addCut(cut, List.of(index.build()));
-    collector.deleteUnusedFiles(cut);
+    collector.startDeletion(cut);
+    return result;
   }
 
   private BackupPiece writePiece(String content) throws IOException {

@@ -48,6 +48,9 @@ final class LayerUploader {
   /** A change of the leader repeats at most this much work. */
   private static final Duration REQUEST_DURATION = Duration.ofSeconds(2);
 
+  /** Below the timeout of a connection to a bucket, so that such a failure counts as slow. */
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(2);
+
   /** While the node applies entries, its uploads use at most this share of its cores. */
   private static final double BUSY_CORE_SHARE = 1.0 / 3;
 
@@ -68,6 +71,9 @@ final class LayerUploader {
   private final ExecutorService writers =
       Executors.newCachedThreadPool(
           Thread.ofPlatform().daemon().name("backup-write-", 0).factory());
+
+  private final LocationProbes probes =
+      new LocationProbes(LayerUploader::probeLocation, writers, PROBE_TIMEOUT);
 
   private final int pieceBytes;
   private final GroupTable groups;
@@ -96,7 +102,9 @@ final class LayerUploader {
     if (reader == null || !reader.hasNextPiece()) {
       return response.setIsBoundaryLost(reader == null).build();
     }
-    ObjectStore store = openStore(upload, System.getenv(), response);
+    LocationProbes.Result probe = probes.probeLocation(upload);
+    ObjectStore store = probe.store();
+    response.setRelayReason(probe.relayReason());
     int targetBytes = store == null ? Math.min(pieceBytes, MAX_RELAYED_PIECE_BYTES) : pieceBytes;
     long deadlineNanos = System.nanoTime() + REQUEST_DURATION.toNanos();
     long startIndexSum = sumLogIndexes();
@@ -211,6 +219,12 @@ final class LayerUploader {
         .map(GroupRuntime::getStatus)
         .mapToLong(status -> status.lastIndex())
         .sum();
+  }
+
+  private static LocationProbes.Result probeLocation(UploadRequest upload) {
+    UploadResponse.Builder response = UploadResponse.newBuilder();
+    ObjectStore store = openStore(upload, System.getenv(), response);
+    return new LocationProbes.Result(store, response.getRelayReason());
   }
 
   /** Returns null, and sets the relay reason, unless the command could read this node's objects. */
