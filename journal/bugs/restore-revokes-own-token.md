@@ -8,6 +8,6 @@ Found by a model tester of backups.
 
 **Fix.** The entries of the caller's token are written last, in one command. The token list names its caller.
 
-**Cost and limits.** If the restore is interrupted just before that command, the token stays valid.
+**Cost and limits.** If the restore is interrupted just before that command, [the nodes revoke the token](interrupted-restore-revived-token.md).
 
 **Test.** `RestoredTokenTest.restoreRevokesItsOwnTokenLast`.

@@ -49,6 +49,12 @@ public final class Protocol {
   /** Exists from before a restore's activation until that restore has written all token entries. */
   public static final String PENDING_TOKEN_RESTORE_KEY = "restore/pending-tokens";
 
+  /**
+   * A {@code MetadataCommand} with the revocation of the token that runs a restore, until that is
+   * written after the activation.
+   */
+  public static final String DEFERRED_REVOCATION_KEY = "restore/deferred-revocation";
+
   /** Exists in a standby until its promotion has restored the metadata. The value is its URL. */
   public static final String STANDBY_KEY = "restore/standby";
 

@@ -363,7 +363,32 @@ public final class BackupRestorer {
     Parallel.runAll(
         entries.stream().filter(isCaller.negate()).toList(),
         entry -> writeMetadataEntry(entry, /* requiresStandby= */ false));
+    deferRevocations(entries.stream().filter(isCaller).toList());
     TokenRevocations.listCaller(client);
+  }
+
+  /** The nodes write {@code revocations} if this command ends during the activation. */
+  private void deferRevocations(List<MetadataEntry> revocations) {
+    if (revocations.isEmpty() || !isAtFifthLevel()) {
+      return;
+    }
+    MetadataCommand.Builder command = MetadataCommand.newBuilder();
+    revocations.forEach(entry -> command.addEntries(entry.toBuilder().clearRevision()));
+    writeMetadata(
+        List.of(
+            MetadataEntry.newBuilder()
+                .setKey(Protocol.DEFERRED_REVOCATION_KEY)
+                .setRevision(
+                    findEntry(Protocol.DEFERRED_REVOCATION_KEY)
+                        .map(MetadataEntry::getRevision)
+                        .orElse(0L))
+                .setValue(command.build().toByteString())
+                .build()),
+        /* requiresStandby= */ false);
+  }
+
+  private Optional<MetadataEntry> findEntry(String key) {
+    return reader.readMetadata().stream().filter(entry -> entry.getKey().equals(key)).findAny();
   }
 
   /** Writes those of {@code entries} that the cluster lacks, in order. */
@@ -392,10 +417,7 @@ public final class BackupRestorer {
    * unable to send a second.
    */
   boolean restoreCallerToken(Consumer<String> progress) {
-    Optional<MetadataEntry> marker =
-        reader.readMetadata().stream()
-            .filter(entry -> entry.getKey().equals(Protocol.PENDING_TOKEN_RESTORE_KEY))
-            .findAny();
+    Optional<MetadataEntry> marker = findEntry(Protocol.PENDING_TOKEN_RESTORE_KEY);
     if (marker.isEmpty()) {
       return false;
     }
@@ -406,6 +428,8 @@ public final class BackupRestorer {
       progress.accept("Restoring the remaining token");
     }
     entries.add(marker.get().toBuilder().clearValue().build());
+    findEntry(Protocol.DEFERRED_REVOCATION_KEY)
+        .ifPresent(deferred -> entries.add(deferred.toBuilder().clearValue().build()));
     writeMetadata(entries, /* requiresStandby= */ false);
     return true;
   }
@@ -426,6 +450,7 @@ public final class BackupRestorer {
         entry ->
             entry.getKey().equals(Protocol.RESTORE_ID_KEY)
                 || entry.getKey().equals(Protocol.PROMOTION_KEY)
+                || entry.getKey().equals(Protocol.DEFERRED_REVOCATION_KEY)
                 || entry.getKey().equals(Protocol.PENDING_TOKEN_RESTORE_KEY));
     entries.add(
         MetadataEntry.newBuilder()

@@ -70,6 +70,13 @@ public final class MetadataStateMachine extends HistoryStateMachine {
     }
   }
 
+  /** Reads this replica, which may be behind. */
+  public boolean hasEntry(String key) {
+    try (HistoryView view = openView()) {
+      return view.getValue(Table.METADATA_ENTRIES, ByteString.copyFromUtf8(key)) != null;
+    }
+  }
+
   @Override
   protected Supplier<Response> applyDecodedCommand(
       HistoryTransaction transaction, long index, Command decoded) {

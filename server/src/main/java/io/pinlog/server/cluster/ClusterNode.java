@@ -79,6 +79,11 @@ public interface ClusterNode extends AutoCloseable {
   /** Returns the catalogs of the led partitions that await an activation, by group ID. */
   Map<Integer, StoredCatalog> getPreparedCatalogs();
 
+  /**
+   * Returns whether this node leads the metadata group, and a restore has deferred a revocation.
+   */
+  boolean hasDeferredRevocation();
+
   /** Returns the configuration index of every local replica, by group ID. */
   Map<Integer, Long> getConfigurationIndexes();
 

@@ -347,6 +347,11 @@ final class NodeRuntime implements ClusterNode, PeerListener {
   }
 
   @Override
+  public boolean hasDeferredRevocation() {
+    return RestoreActivator.hasDeferredRevocation(groups);
+  }
+
+  @Override
   public void addLedGroupsListener(Consumer<List<LedGroup>> listener) {
     groups.addListener(listener);
   }

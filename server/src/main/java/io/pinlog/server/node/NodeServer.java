@@ -261,7 +261,8 @@ public final class NodeServer implements AutoCloseable {
     }
     addResource(listener::closePort);
     releases.startTasks();
-    addResource(new RestoreActivator(client, node::getPreparedCatalogs));
+    addResource(
+        new RestoreActivator(client, node::getPreparedCatalogs, node::hasDeferredRevocation));
   }
 
   /**

@@ -104,12 +104,12 @@ final class AccessCache implements AutoCloseable {
 
   /**
    * A restored cluster, and its standby, may share their key with tokens that the backup did not
-   * list.
+   * list. The primary's records count only until a promotion, which may choose an earlier cut.
    */
   boolean isUnlisted(Identity token) {
     return (values.containsKey(Protocol.RESTORE_ID_KEY)
-            || values.containsKey(Protocol.LISTED_TOKENS_ONLY_KEY))
-        && !primaryIdentities.contains(token)
+            || (values.containsKey(Protocol.LISTED_TOKENS_ONLY_KEY)
+                && !primaryIdentities.contains(token)))
         && !token.equals(Identities.FIRST_ADMIN)
         && !token.equals(identitiesByName.get(token.getName()));
   }

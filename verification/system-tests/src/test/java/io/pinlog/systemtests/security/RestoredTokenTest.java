@@ -169,6 +169,31 @@ class RestoredTokenTest {
         .hasMessageContaining("Expected an empty cluster");
   }
 
+  @Test
+  void nodesRevokeTheTokenOfARestoreThatIsNotRepeated(@TempDir Path directory) throws Exception {
+    String token = cluster.createToken("restorer", TokenRole.ROLE_ADMIN);
+    runCommand("token", "revoke", "restorer");
+    runCommand("backup", "create", directory.toString());
+    replaceDataDirectory();
+    BackupLocation backup = new BackupLocation(directory);
+    BackupManifest manifest = backup.readManifest(0);
+
+    try (PinlogClient client = cluster.connectClient(token)) {
+      Consumer<String> interruption =
+          message -> {
+            if (message.equals("Restoring the remaining token")) {
+              throw new CancellationException();
+            }
+          };
+      assertThatThrownBy(
+              () -> new BackupRestorer(client, backup, manifest).restoreBackup(interruption))
+          .isInstanceOf(CancellationException.class);
+    }
+
+    AccountClient.waitUntil(() -> listTokens(token).equals("UNAUTHENTICATED"));
+    new BackupRestorer(extension.getClient(), backup, manifest).restoreBackup(_ -> {});
+  }
+
   private static void editManifest(Path directory, Consumer<BackupManifest.Builder> editor)
       throws IOException {
     ChecksummedFile file = new ChecksummedFile(DiskDirectory.open(directory), "000001.manifest", 3);
