@@ -39,7 +39,8 @@ abstract class ThroughputScenario extends PinnedScenario {
   @Option(
       names = "--rate",
       split = ",",
-      description = "Measure only these rates per second, in an open loop.")
+      description =
+          "Measure only these rates per second in an open loop, after the peak if --peak-only is set.")
   private List<Long> fixedRates = new ArrayList<>();
 
   @Option(
@@ -130,17 +131,25 @@ abstract class ThroughputScenario extends PinnedScenario {
       Function<Supplier<Trial>, Trial> trialRunner) {
     target.createStreams();
     runWarmUp(target);
-    if (!fixedRates.isEmpty()) {
-      double diskShare = 2 * PEAK_DISK_SHARE / fixedRates.size();
-      for (long rate : fixedRates) {
-        Backlog.drainBacklog(target.servers());
-        trialRunner
-            .apply(() -> runOpenLoop(target, rate, getTrialDuration(), diskShare))
-            .putResults(results, "rate" + rate);
-      }
-      return;
+    if (fixedRates.isEmpty() || peakOnly) {
+      measurePeak(target, rateUnit, peakDuration, results, trialRunner);
     }
-    double diskShare = peakOnly ? 2 * PEAK_DISK_SHARE : PEAK_DISK_SHARE;
+    for (long rate : fixedRates) {
+      Backlog.drainBacklog(target.servers());
+      double diskShare = (peakOnly ? 1 : 2) * PEAK_DISK_SHARE / fixedRates.size();
+      trialRunner
+          .apply(() -> runOpenLoop(target, rate, getTrialDuration(), diskShare))
+          .putResults(results, "rate" + rate);
+    }
+  }
+
+  private void measurePeak(
+      Target target,
+      String rateUnit,
+      Duration peakDuration,
+      Map<String, Object> results,
+      Function<Supplier<Trial>, Trial> trialRunner) {
+    double diskShare = peakOnly && fixedRates.isEmpty() ? 2 * PEAK_DISK_SHARE : PEAK_DISK_SHARE;
     Trial peak = trialRunner.apply(() -> runClosedLoop("Peak", target, peakDuration, diskShare));
     results.put(rateUnit + "PerSecond", peak.getRatePerSecond());
     peak.putResults(results, "peak");
