@@ -31,6 +31,8 @@ final class ClassHierarchy {
   /** A method that the release declares. */
   record MethodBody(ClassNode owner, MethodNode node) {}
 
+  record MethodSignature(String name, String descriptor) {}
+
   private final Function<String, byte @Nullable []> fileReader;
   private final Predicate<String> isOwnFile;
   private final Map<String, Optional<ClassNode>> classes = new HashMap<>();
@@ -105,6 +107,26 @@ final class ClassHierarchy {
       }
     }
     return callbacks;
+  }
+
+  /** Returns the overridable methods that {@code name} has from libraries, the JDK or the SDK. */
+  List<MethodSignature> listForeignMethods(String name) {
+    List<MethodSignature> methods = new ArrayList<>();
+    int mask = Opcodes.ACC_STATIC | Opcodes.ACC_PRIVATE | Opcodes.ACC_FINAL;
+    for (String supertype : getSupertypes(name)) {
+      ClassNode node = findClass(supertype);
+      if (node == null) {
+        listOverridableMethods(supertype).stream()
+            .filter(method -> !Modifier.isFinal(method.getModifiers()))
+            .map(method -> new MethodSignature(method.getName(), Type.getMethodDescriptor(method)))
+            .forEach(methods::add);
+      } else if (isLibraryClass(supertype)) {
+        node.methods.stream()
+            .filter(method -> (method.access & mask) == 0 && !method.name.startsWith("<"))
+            .forEach(method -> methods.add(new MethodSignature(method.name, method.desc)));
+      }
+    }
+    return methods;
   }
 
   boolean isLibraryClass(String name) {

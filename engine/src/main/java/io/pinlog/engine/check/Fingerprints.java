@@ -11,24 +11,16 @@ import io.pinlog.sdk.TimeZones;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
-import org.objectweb.asm.Handle;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
-import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
-import org.objectweb.asm.tree.MethodNode;
 
 /**
  * Hashes the bytecode and resources that a logic version can reach. Debug information, member
@@ -36,15 +28,6 @@ import org.objectweb.asm.tree.MethodNode;
  * another version to it keeps the fingerprint.
  */
 final class Fingerprints {
-  /** The compiler numbers lambdas and anonymous classes, so other changes rename them. */
-  private static final Pattern LAMBDA_NAME = Pattern.compile("lambda\\$(.*)\\$\\d+");
-
-  private static final Pattern NUMBERED_CLASS = Pattern.compile("\\$\\d");
-
-  /** These change with a record's components, which the schema checks cover. */
-  private static final Set<String> RECORD_METHODS =
-      Set.of("<init>", "equals", "hashCode", "toString");
-
   private Fingerprints() {}
 
   static ByteString computeFingerprint(Reachability reachability, ReleaseArchive archive) {
@@ -60,63 +43,6 @@ final class Fingerprints {
     return completeDigest(digest, reachability, archive);
   }
 
-  /** Hashes each resource, and each method together with its overloads and its lambdas. */
-  static Map<String, Long> computeMemberFingerprints(
-      Reachability reachability, ReleaseArchive archive) {
-    Map<String, Long> fingerprints = new TreeMap<>();
-    for (ClassNode original : reachability.getClasses()) {
-      if (NUMBERED_CLASS.matcher(original.name).find()) {
-        continue;
-      }
-      boolean isRecord = "java/lang/Record".equals(original.superName);
-      for (MethodNode method :
-          normalizeClass(original, reachability, /* includesPermits= */ false).methods) {
-        if (!(isRecord && RECORD_METHODS.contains(method.name))) {
-          removeLambdaNumbers(method);
-          ClassNode holder = new ClassNode();
-          holder.visit(Opcodes.V17, 0, "Method", null, "java/lang/Object", null);
-          holder.methods.add(method);
-          fingerprints.merge(
-              original.name.replace('/', '.') + "." + method.name,
-              shortenHash(writeClass(holder)),
-              Long::sum);
-        }
-      }
-    }
-    for (String resource : listResources(reachability, archive)) {
-      fingerprints.put(resource, shortenHash(requireNonNull(archive.readEntry(resource))));
-    }
-    return fingerprints;
-  }
-
-  private static void removeLambdaNumbers(MethodNode method) {
-    method.name = getEnclosingName(method.name);
-    for (AbstractInsnNode instruction : method.instructions) {
-      if (instruction instanceof InvokeDynamicInsnNode call) {
-        Arrays.setAll(
-            call.bsmArgs,
-            index ->
-                call.bsmArgs[index] instanceof Handle handle
-                    ? new Handle(
-                        handle.getTag(),
-                        handle.getOwner(),
-                        getEnclosingName(handle.getName()),
-                        handle.getDesc(),
-                        handle.isInterface())
-                    : call.bsmArgs[index]);
-      }
-    }
-  }
-
-  private static String getEnclosingName(String methodName) {
-    Matcher lambda = LAMBDA_NAME.matcher(methodName);
-    return lambda.matches() ? lambda.group(1) : methodName;
-  }
-
-  private static long shortenHash(byte[] bytes) {
-    return ByteBuffer.wrap(Hashes.createSha256().digest(bytes)).getLong();
-  }
-
   private static ByteString completeDigest(
       MessageDigest digest, Reachability reachability, ReleaseArchive archive) {
     for (String resource : listResources(reachability, archive)) {
@@ -126,21 +52,22 @@ final class Fingerprints {
     return ByteString.copyFrom(digest.digest());
   }
 
-  /**
-   * Hashes what {@code converter} can execute. Class declarations do not count, because that of the
-   * logic differs in every version.
-   */
-  static ByteString computeConverterFingerprint(
-      Converter converter,
-      List<Class<?>> receiverClasses,
-      ClassHierarchy hierarchy,
-      ReleaseArchive archive) {
+  static Reachability analyzeConverter(
+      Converter converter, List<Class<?>> receiverClasses, ClassHierarchy hierarchy) {
     Reachability reachability = new Reachability(hierarchy, List.of());
     reachability.deferInitializers();
     reachability.addDecodedClasses(List.of(converter.getSourceClass()));
     reachability.addReceiverClasses(receiverClasses);
     reachability.addCall(converter.method());
     reachability.addObservableInitializers();
+    return reachability;
+  }
+
+  /**
+   * Hashes what a converter can execute. Class declarations do not count, because that of the logic
+   * differs in every version.
+   */
+  static ByteString computeConverterFingerprint(Reachability reachability, ReleaseArchive archive) {
     MessageDigest digest = Hashes.createSha256();
     for (ClassNode original : reachability.getClasses()) {
       ClassNode methods = new ClassNode();
@@ -186,7 +113,7 @@ final class Fingerprints {
   }
 
   /** A lookup by a literal name reaches the matching resources; any other reaches all of them. */
-  private static List<String> listResources(Reachability reachability, ReleaseArchive archive) {
+  static List<String> listResources(Reachability reachability, ReleaseArchive archive) {
     Set<String> suffixes = new HashSet<>();
     boolean usesTimeZones = false;
     for (CallPath path : reachability.getPaths()) {

@@ -1,6 +1,7 @@
 package io.pinlog.engine.check;
 
 import io.pinlog.engine.check.ClassHierarchy.MethodBody;
+import io.pinlog.engine.check.ClassHierarchy.MethodSignature;
 import java.lang.reflect.Method;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -116,6 +117,29 @@ final class Reachability {
   }
 
   /**
+   * Reaches the overrides of libraries' methods, which a hierarchy without libraries does not show.
+   * Returns whether that has added code.
+   */
+  boolean addLibraryCallbacks(ClassHierarchy withLibraries) {
+    int pathCount = paths.size();
+    Set<String> visited = new HashSet<>();
+    for (int count = -1; count < instantiations.size(); ) {
+      count = instantiations.size();
+      for (String name : instantiations.stream().map(Visit::target).sorted().toList()) {
+        if (visited.add(name)) {
+          for (MethodSignature method : withLibraries.listForeignMethods(name)) {
+            reachMethod(
+                hierarchy.resolveMethod(name, method.name(), method.descriptor()),
+                new CallSite(null, 0));
+          }
+        }
+      }
+      traversePending();
+    }
+    return paths.size() > pathCount;
+  }
+
+  /**
    * Leaves static initializers to {@link #addObservableInitializers}, except those of enums, whose
    * constants a codec can supply, and of synthetic classes, which hold the tables of enum switches.
    */
@@ -134,6 +158,15 @@ final class Reachability {
       deferredInitializers.forEach(method -> reachMethod(method, new CallSite(null, 0)));
       traversePending();
     }
+  }
+
+  ClassHierarchy getHierarchy() {
+    return hierarchy;
+  }
+
+  boolean isInstantiated(String name) {
+    return instantiations.contains(new Visit<>(name, false))
+        || instantiations.contains(new Visit<>(name, true));
   }
 
   Collection<CallPath> getPaths() {

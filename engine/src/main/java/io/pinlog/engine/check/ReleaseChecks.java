@@ -27,9 +27,11 @@ import java.net.URL;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.ToIntFunction;
@@ -53,34 +55,44 @@ public final class ReleaseChecks {
   /**
    * Like {@link #createManifest(Release)}, but the fingerprints of handlers and projectors cover
    * {@code permits} lists only if {@code includesPermits}. A stored manifest must include them. Any
-   * other also has the fingerprints of their members.
+   * other also has the fingerprints of their members, and of those of converters.
    */
   public static ReleaseManifest createManifest(Release release, boolean includesPermits) {
     ClassHierarchy hierarchy = new ClassHierarchy(release.getArchive());
+    ReleaseArchive archive = release.getArchive();
+    Function<Reachability, Map<String, Long>> members =
+        code ->
+            includesPermits
+                ? Map.of()
+                : MemberFingerprints.computeFingerprints(code, hierarchy, archive);
     ReleaseManifest.Builder manifest = release.getManifest().toBuilder();
     for (LogicManifest.Builder logic : manifest.getLogicBuilderList()) {
       WorkflowDefinition workflow =
           release.getWorkflow(logic.getStreamType(), logic.getLogicVersion());
       List<Class<?>> roots = workflow.getRootClasses();
       for (UpcasterManifest.Builder upcaster : logic.getUpcastersBuilderList()) {
-        upcaster.setFingerprint(
-            Fingerprints.computeConverterFingerprint(
+        Reachability code =
+            Fingerprints.analyzeConverter(
                 workflow
                     .findConverter(true, ConversionRoutes.getSchema(upcaster.getSource()))
                     .orElseThrow(),
                 roots,
-                hierarchy,
-                release.getArchive()));
+                hierarchy);
+        upcaster
+            .setFingerprint(Fingerprints.computeConverterFingerprint(code, archive))
+            .putAllMemberFingerprints(members.apply(code));
       }
       for (DowncasterManifest.Builder downcaster : logic.getDowncastersBuilderList()) {
-        downcaster.setFingerprint(
-            Fingerprints.computeConverterFingerprint(
+        Reachability code =
+            Fingerprints.analyzeConverter(
                 workflow
                     .findConverter(false, ConversionRoutes.getSchema(downcaster.getSource()))
                     .orElseThrow(),
                 roots,
-                hierarchy,
-                release.getArchive()));
+                hierarchy);
+        downcaster
+            .setFingerprint(Fingerprints.computeConverterFingerprint(code, archive))
+            .putAllMemberFingerprints(members.apply(code));
       }
       Reachability reachability = new Reachability(hierarchy, roots);
       logic.setFingerprint(Fingerprints.computeFingerprint(reachability, release.getArchive()));
@@ -101,15 +113,16 @@ public final class ReleaseChecks {
           reachability.addDecodedClasses(decodedClasses);
           return reachability;
         };
-    ReleaseArchive archive = release.getArchive();
     for (EffectManifest.Builder effect : manifest.getEffectsBuilderList()) {
       EffectDefinition definition = release.findEffect(effect.getName()).orElseThrow();
       Reachability code =
           analysis.apply(definition.getHandlerClass(), definition.listDecodedClasses());
       effect.setFingerprint(Fingerprints.computeFingerprint(code, archive, includesPermits));
-      if (!includesPermits) {
-        effect.putAllMemberFingerprints(Fingerprints.computeMemberFingerprints(code, archive));
+      if (code.addLibraryCallbacks(hierarchy)) {
+        effect.setCallbackFingerprint(
+            Fingerprints.computeFingerprint(code, archive, /* includesPermits= */ false));
       }
+      effect.putAllMemberFingerprints(members.apply(code));
     }
     for (ProjectorManifest.Builder projector : manifest.getProjectorsBuilderList()) {
       ProjectionDefinition definition =
@@ -117,9 +130,11 @@ public final class ReleaseChecks {
       Reachability code =
           analysis.apply(definition.getRootClasses().get(0), definition.listDecodedClasses());
       projector.setFingerprint(Fingerprints.computeFingerprint(code, archive, includesPermits));
-      if (!includesPermits) {
-        projector.putAllMemberFingerprints(Fingerprints.computeMemberFingerprints(code, archive));
+      if (code.addLibraryCallbacks(hierarchy)) {
+        projector.setCallbackFingerprint(
+            Fingerprints.computeFingerprint(code, archive, /* includesPermits= */ false));
       }
+      projector.putAllMemberFingerprints(members.apply(code));
     }
     return manifest.setLibraryFingerprint(release.getArchive().computeLibraryHash()).build();
   }

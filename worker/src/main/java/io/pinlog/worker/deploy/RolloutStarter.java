@@ -304,6 +304,7 @@ final class RolloutStarter {
         request.hasRollback()
                 || request.hasShadowMismatch()
                 || request.hasRetirement()
+                || request.getDeploy().getBindsCount() > 0
                 || DeployRecall.isRequired(state, request)
                 || !state.getDeployment().hasBindingTable()
             ? repository.listGenerations(request.getApplication())

@@ -227,9 +227,9 @@ class BlockedRebuildTest {
             () -> await(projections.awaitRecord(name, streamId, 0, Duration.ofMillis(200))))
         .hasMessageContaining("Timed out");
 
-    deployRelease(name, "version = 2", "1");
+    deployRelease(name, "version = 2", "2");
     await(projections.awaitRecord(name, streamId, 0, TIMEOUT));
-    assertThat(readTotal()).isEqualTo(1);
+    assertThat(readTotal()).isEqualTo(2);
   }
 
   @Test

@@ -85,7 +85,8 @@ final class BindingPlanner {
         TableConversion.replaceSuppliers(plannedVersions, current.getBindingTable());
     Deployment bound;
     if (request.hasDeploy()) {
-      DeployDraft draft = new DeployDraft(current, planned, request.getDeploy(), code, histories);
+      DeployDraft draft =
+          new DeployDraft(current, planned, request.getDeploy(), code, histories, conversion);
       new LibraryCheck(draft).checkLibraries(flags);
       DeployBinder binder = new DeployBinder(draft);
       bound = binder.bindRelease(flags);
@@ -149,7 +150,12 @@ final class BindingPlanner {
     DeployBinder binder =
         new DeployBinder(
             new DeployDraft(
-                next, plan.deployment(), options, code, new CodeHistories(List.of(), code)));
+                next,
+                plan.deployment(),
+                options,
+                code,
+                new CodeHistories(List.of(), code),
+                conversion));
     return ProjectorBindings.declareProjections(
         next, binder.predictDeployment(), Retention.IF_WITHDRAWN, code);
   }

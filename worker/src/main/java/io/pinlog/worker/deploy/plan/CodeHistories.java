@@ -20,7 +20,7 @@ import java.util.regex.Pattern;
 /**
  * Which code has succeeded which. New code is taken to include what it replaces. Code that was
  * deployed before includes only what it replaced then, so it reveals a branch that lacks a fix. So
- * does any one method of new code.
+ * does any one member of new code.
  */
 final class CodeHistories {
   /**
@@ -33,6 +33,7 @@ final class CodeHistories {
       ByteString release, boolean isReplaced, boolean isConcurrent, boolean isChecked) {}
 
   private static final int MAX_SUCCESSION_COUNT = 64;
+  private static final int MAX_MEMBER_SUCCESSION_COUNT = 256;
   private static final int MAX_PATCH_COUNT = 1_024;
 
   /** The fingerprints of all libraries together. */
@@ -41,13 +42,8 @@ final class CodeHistories {
   /** Followed by a file's name without its version: the content hashes of that library. */
   private static final String LIBRARY_PREFIX = "library/";
 
-  /** Followed by the name of a handler's or projector's history: its methods and resources. */
+  /** Followed by the name of another history: the members of that code. */
   private static final String MEMBERS_PREFIX = "members/";
-
-  /**
-   * Followed by a projector's: the members whose last replacement raised its projection version.
-   */
-  private static final String PREVIOUS_MEMBERS_PREFIX = "previous-members/";
 
   /** The content hashes that patches have replaced. No number of deploys displaces them. */
   private static final String PATCHED_LIBRARIES = "patched-libraries";
@@ -96,21 +92,17 @@ final class CodeHistories {
   }
 
   /**
-   * Finds a method or resource of new code that was deployed before, and either has not succeeded
-   * the one in {@code bound}, or was replaced by it.
+   * Finds a member of new code that was deployed before, and either has not succeeded the one in
+   * {@code bound}, or was replaced by it.
    */
   Optional<String> findStaleMember(ByteString release, ByteString bound, BindingKey key) {
     List<Succession> history = getHistory(MEMBERS_PREFIX + getName(key));
-    if (history.isEmpty() || code.haveSameClasses(release, bound, key) || isKnown(release, key)) {
+    if (history.isEmpty()
+        || code.haveSameMembers(release, bound, key)
+        || (isKnown(release, key) && !code.haveSameClasses(release, bound, key))) {
       return Optional.empty();
     }
-    List<MemberChange> changes = listMemberChanges(bound, release, key);
-    // The repair of a new projection version may restore previous members, and change no others.
-    if (code.getProjectionVersion(release, key) >= code.getProjectionVersion(bound, key)
-        && changes.stream().allMatch(change -> isPreviousMember(change.later(), key))) {
-      return Optional.empty();
-    }
-    return changes.stream()
+    return listMemberChanges(bound, release, key).stream()
         .filter(change -> isKnown(history, change.earlier()) && isKnown(history, change.later()))
         .filter(
             change ->
@@ -122,11 +114,6 @@ final class CodeHistories {
                         true))
         .map(MemberChange::name)
         .findFirst();
-  }
-
-  private boolean isPreviousMember(long fingerprint, BindingKey key) {
-    return getHistory(PREVIOUS_MEMBERS_PREFIX + getName(key)).stream()
-        .anyMatch(step -> step.getEarlier() == fingerprint);
   }
 
   private List<MemberChange> listMemberChanges(
@@ -149,19 +136,11 @@ final class CodeHistories {
   /** A known member succeeds another only by a checked replacement, which may be a revert. */
   private void recordMembers(ByteString release, BindingKey key, List<Predecessor> predecessors) {
     String name = MEMBERS_PREFIX + getName(key);
-    String previousName = PREVIOUS_MEMBERS_PREFIX + getName(key);
     List<Succession> before = List.copyOf(getHistory(name));
     for (Predecessor other : predecessors) {
-      boolean raisesVersion =
-          code.getProjectionVersion(release, key) > code.getProjectionVersion(other.release(), key);
       for (MemberChange change : listMemberChanges(other.release(), release, key)) {
         if (other.isChecked() || !isKnown(before, change.later())) {
           append(name, change.earlier(), change.later(), false);
-          if (raisesVersion) {
-            append(previousName, change.earlier(), change.later(), false);
-          } else if (histories.containsKey(previousName)) {
-            getHistory(previousName).removeIf(step -> step.getEarlier() == change.earlier());
-          }
         }
       }
     }
@@ -288,7 +267,8 @@ final class CodeHistories {
     recordMembers(
         release,
         key,
-        changed.stream()
+        predecessors.stream()
+            .filter(other -> !code.haveSameMembers(other.release(), release, key))
             .filter(other -> other.isChecked() || (!isKnown && !other.isConcurrent()))
             .toList());
     predecessors.stream()
@@ -321,7 +301,9 @@ final class CodeHistories {
     if (!precedes(history, earlier, later, isForced)) {
       history.add(
           Succession.newBuilder().setEarlier(earlier).setLater(later).setForced(isForced).build());
-      history.subList(0, Math.max(0, history.size() - MAX_SUCCESSION_COUNT)).clear();
+      int maxCount =
+          name.startsWith(MEMBERS_PREFIX) ? MAX_MEMBER_SUCCESSION_COUNT : MAX_SUCCESSION_COUNT;
+      history.subList(0, Math.max(0, history.size() - maxCount)).clear();
     }
   }
 

@@ -23,6 +23,9 @@ final class Conflicts {
     STALE(
         "the JAR has code of an earlier deploy, which lacks the change in release %s, as in a branch that lacks a fix",
         "revert to the JAR's code"),
+    OTHER_BRANCH(
+        "the JAR has code of an earlier deploy, which lacks the change in release %s unless its branch had merged that, as in a branch that lacks a fix",
+        "run the JAR's code, if it includes that change"),
     STALE_MEMBER(
         "the JAR has it as in an earlier deploy, without the change in release %s, as in a branch that lacks a fix",
         "run the JAR's code"),
@@ -65,7 +68,7 @@ final class Conflicts {
     }
   }
 
-  /** {@code member} is empty unless the conflict is about one method or resource. */
+  /** {@code member} is empty unless the conflict is about one member of the code. */
   private record Conflict(Reason reason, ByteString other, String member) {}
 
   private record Line(String code, Conflict conflict) {}

@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /** The edits and the conflicts of one deploy, and the checks that all kinds of code share. */
 final class DeployDraft {
@@ -47,17 +48,24 @@ final class DeployDraft {
   /** By {@link BindingKeys#formatCode}: the projectors of the version that a projection leaves. */
   final Map<String, List<Predecessor>> otherPredecessors = new HashMap<>();
 
+  private final TableConversion deploys;
+
+  /** By stream type: the last deployed release with the JAR's logic version. */
+  private final Map<String, Optional<ByteString>> lastReleases = new HashMap<>();
+
   /** {@code planned} has the versions after the deploy, and the table of {@code current}. */
   DeployDraft(
       Deployment current,
       Deployment planned,
       DeployOptions options,
       ReleaseCode code,
-      CodeHistories histories) {
+      CodeHistories histories,
+      TableConversion deploys) {
     this.current = current;
     this.planned = planned;
     this.code = code;
     this.histories = histories;
+    this.deploys = deploys;
     release = options.getRelease();
     table = new BindingEditor(planned, current.getBindingTable());
     if (DeployPlanner.isRamp(options)) {
@@ -91,7 +99,8 @@ final class DeployDraft {
 
   void checkStaleness(Cell cell, Entry entry) {
     if (histories.hasStaleClasses(release, entry.release(), cell.key())) {
-      conflicts.addConflict(cell, Reason.STALE, entry.release());
+      boolean isRevert = histories.hasOlderClasses(release, entry.release(), cell.key());
+      conflicts.addConflict(cell, isRevert ? Reason.STALE : Reason.OTHER_BRANCH, entry.release());
     } else if (histories.hasOlderLibraries(release, entry.release(), cell.key())) {
       conflicts.addConflict(cell, Reason.STALE_LIBRARIES, entry.release());
     } else {
@@ -209,14 +218,22 @@ final class DeployDraft {
         .forEach(other -> histories.recordLibraries(other.release(), release));
   }
 
-  /** Returns whether {@code entry} has the code of the release of the JAR's own logic version. */
+  /**
+   * Returns whether {@code entry} has the code on which the branch of the JAR's logic version is
+   * based: that of the version's own release, or of the branch's last deploy.
+   */
   private boolean hasBaseCode(Cell cell, Entry entry) {
     String streamType = cell.key().getStreamType();
     int version = getJarVersion(cell.key());
-    VersionAssignment base = Deployments.findReplayAssignment(current, streamType, version);
-    return base != null
-        && code.getHighestVersion(base.getRelease(), streamType) == version
-        && code.haveSameCode(base.getRelease(), entry.release(), cell.key());
+    Predicate<ByteString> hasCode = base -> code.haveSameCode(base, entry.release(), cell.key());
+    VersionAssignment own = Deployments.findReplayAssignment(current, streamType, version);
+    return own != null
+        && ((code.getHighestVersion(own.getRelease(), streamType) == version
+                && hasCode.test(own.getRelease()))
+            || lastReleases
+                .computeIfAbsent(streamType, _ -> deploys.findLastRelease(streamType, version))
+                .filter(hasCode)
+                .isPresent());
   }
 
   private boolean isBoundToJar(Cell cell) {

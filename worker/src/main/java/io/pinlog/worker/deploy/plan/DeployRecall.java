@@ -28,7 +28,13 @@ public final class DeployRecall {
   /** Returns the retained releases of the unrecalled deploys and patches, latest first. */
   public static List<ByteString> listReleases(
       ApplicationState state, List<GenerationRecord> generations) {
-    return TableConversion.listDeploys(generations, getUnrecalledGeneration(state))
+    return listReleases(state, generations, getUnrecalledGeneration(state));
+  }
+
+  /** Returns those of the deploys and patches in effect at {@code generation}, latest first. */
+  static List<ByteString> listReleases(
+      ApplicationState state, List<GenerationRecord> generations, long generation) {
+    return TableConversion.listDeploys(generations, generation)
         .map(
             deploy ->
                 deploy.getRequest().hasDeploy()

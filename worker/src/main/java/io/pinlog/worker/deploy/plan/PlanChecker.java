@@ -97,8 +97,9 @@ public final class PlanChecker {
   /**
    * Completes {@code plan}, or throws a {@link PinlogException} that lists what is sure to fail.
    *
-   * @param generations every generation from 1, if {@code request} restores one of them or {@link
-   *     DeployRecall recalls} them, or the deployment has no binding table
+   * @param generations every generation from 1, if {@code request} restores one of them, {@link
+   *     DeployRecall recalls} them or is a deploy with flags that bind, or the deployment has no
+   *     binding table
    * @param analyzer computes the manifest of a release again, with the fingerprints of this build
    */
   public static CheckedPlan checkPlan(

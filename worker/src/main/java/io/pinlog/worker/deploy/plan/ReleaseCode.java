@@ -89,7 +89,16 @@ final class ReleaseCode {
   /** Compares the classes and the libraries behind {@code key}. Use it only to refuse a plan. */
   boolean haveSameCode(ByteString left, ByteString right, BindingKey key) {
     return getLibraryFingerprint(left, key).equals(getLibraryFingerprint(right, key))
-        && haveSameClasses(left, right, key);
+        && haveSameMembers(left, right, key);
+  }
+
+  /** Unlike {@link #haveSameClasses}, it also compares the overrides of libraries' methods. */
+  boolean haveSameMembers(ByteString left, ByteString right, BindingKey key) {
+    return haveSameClasses(left, right, key)
+        && (findCallbackFingerprint(getManifest(left), key)
+                .equals(findCallbackFingerprint(getManifest(right), key))
+            || findCallbackFingerprint(getAnalyzedManifest(left), key)
+                .equals(findCallbackFingerprint(getAnalyzedManifest(right), key)));
   }
 
   boolean haveSameClasses(ByteString left, ByteString right, BindingKey key) {
@@ -100,32 +109,34 @@ final class ReleaseCode {
   /** Returns a fingerprint that is comparable across releases; empty if there is no such code. */
   ByteString getFingerprint(ByteString release, BindingKey key) {
     return findFingerprint(
-        isConverter(key)
-            ? getManifest(release)
-            : analyzedManifests.computeIfAbsent(release, analyzer),
-        key);
+        isConverter(key) ? getManifest(release) : getAnalyzedManifest(release), key);
   }
 
-  /** Returns those of the methods and resources of a handler or projector. It loads the JAR. */
+  /** Returns the fingerprint of each member of the code of {@code key}. It loads the JAR. */
   Map<String, Long> getMemberFingerprints(ByteString release, BindingKey key) {
-    if (isConverter(key)) {
-      return Map.of();
+    ReleaseManifest analyzed = getAnalyzedManifest(release);
+    if (!isConverter(key)) {
+      return (key.getKind() == BindingKind.BINDING_HANDLER
+              ? SchemaCheck.findEffect(analyzed, key.getName())
+                  .map(EffectManifest::getMemberFingerprintsMap)
+              : SchemaCheck.findProjector(analyzed, key.getName())
+                  .map(ProjectorManifest::getMemberFingerprintsMap))
+          .orElse(Map.of());
     }
-    ReleaseManifest analyzed = analyzedManifests.computeIfAbsent(release, analyzer);
-    return (key.getKind() == BindingKind.BINDING_HANDLER
-            ? SchemaCheck.findEffect(analyzed, key.getName())
-                .map(EffectManifest::getMemberFingerprintsMap)
-            : SchemaCheck.findProjector(analyzed, key.getName())
-                .map(ProjectorManifest::getMemberFingerprintsMap))
-        .orElse(Map.of());
+    Map<String, Long> members = new HashMap<>();
+    for (LogicManifest logic : analyzed.getLogicList()) {
+      logic.getUpcastersList().stream()
+          .filter(found -> createConverterKey(true, logic, found.getSource()).equals(key))
+          .forEach(found -> members.putAll(found.getMemberFingerprintsMap()));
+      logic.getDowncastersList().stream()
+          .filter(found -> createConverterKey(false, logic, found.getSource()).equals(key))
+          .forEach(found -> members.putAll(found.getMemberFingerprintsMap()));
+    }
+    return members;
   }
 
-  /** Returns 0 unless {@code key} is a projector's. */
-  int getProjectionVersion(ByteString release, BindingKey key) {
-    return SchemaCheck.findProjector(getManifest(release), key.getName())
-        .filter(_ -> key.getKind() == BindingKind.BINDING_PROJECTOR)
-        .map(projector -> projector.getProjection().getVersion())
-        .orElse(0);
+  private ReleaseManifest getAnalyzedManifest(ByteString release) {
+    return analyzedManifests.computeIfAbsent(release, analyzer);
   }
 
   /** Is empty for a converter, whose own fingerprint covers the library code that it calls. */
@@ -225,6 +236,20 @@ final class ReleaseCode {
     };
   }
 
+  private static ByteString findCallbackFingerprint(ReleaseManifest release, BindingKey key) {
+    return switch (key.getKind()) {
+      case BINDING_HANDLER ->
+          SchemaCheck.findEffect(release, key.getName())
+              .map(EffectManifest::getCallbackFingerprint)
+              .orElse(ByteString.EMPTY);
+      case BINDING_PROJECTOR ->
+          SchemaCheck.findProjector(release, key.getName())
+              .map(ProjectorManifest::getCallbackFingerprint)
+              .orElse(ByteString.EMPTY);
+      case BINDING_UPCASTER, BINDING_DOWNCASTER, UNRECOGNIZED -> ByteString.EMPTY;
+    };
+  }
+
   private Map<BindingKey, ByteString> getDeclarations(ByteString release) {
     return release.isEmpty()
         ? Map.of()
@@ -272,9 +297,14 @@ final class ReleaseCode {
       EventSchema source,
       ByteString fingerprint) {
     keys.merge(
-        BindingKeys.createConverterKey(
-            isUpcaster, logic.getStreamType(), source.getType(), source.getSchemaVersion()),
+        createConverterKey(isUpcaster, logic, source),
         fingerprint,
         (known, other) -> known.endsWith(other) ? known : known.concat(other));
+  }
+
+  private static BindingKey createConverterKey(
+      boolean isUpcaster, LogicManifest logic, EventSchema source) {
+    return BindingKeys.createConverterKey(
+        isUpcaster, logic.getStreamType(), source.getType(), source.getSchemaVersion());
   }
 }

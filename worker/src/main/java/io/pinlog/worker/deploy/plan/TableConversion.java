@@ -90,6 +90,22 @@ final class TableConversion {
     }
   }
 
+  /**
+   * Finds the last deployed release whose highest logic version is {@code version}. Only a plan
+   * that has the generations finds one.
+   */
+  Optional<ByteString> findLastRelease(String streamType, int version) {
+    if (generations.isEmpty()) {
+      return Optional.empty();
+    }
+    return DeployRecall.listReleases(state, generations, state.getDeployment().getGeneration())
+        .stream()
+        .filter(
+            release ->
+                hasManifest(release) && code.getHighestVersion(release, streamType) == version)
+        .findFirst();
+  }
+
   /** An old JAR that this build refuses must not block the conversion. */
   private boolean hasManifest(ByteString release) {
     try {

@@ -152,15 +152,47 @@ class StaleMethodTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {2, 3})
-  void newProjectionVersionCanReturnToAMethodOfThePreviousOne(int repairVersion) {
+  @ValueSource(ints = {1, 2, 3})
+  void returnToAMethodOfThePreviousProjectionVersionNeedsAFlag(int branchVersion) {
     deployRelease(PROJECTOR, NO_DISCOUNT, createFee(1, false));
     deployRelease(createProjector(2), DISCOUNT, createFee(2, false));
-    assertRefused(compileRelease(PROJECTOR, DISCOUNT, createFee(1, false)));
-    deployRelease(createProjector(repairVersion), DISCOUNT, createFee(1, false));
+    ReleaseManifest.Builder branch =
+        compileRelease(createProjector(branchVersion), DISCOUNT, createFee(1, false));
+    assertRefused(branch);
+    bindRelease(branch, "all");
 
-    deployRelease(createProjector(repairVersion), DISCOUNT, createFee(3, false));
+    deployRelease(createProjector(branchVersion), DISCOUNT, createFee(3, false));
     assertRefused(compileRelease(createProjector(4), DISCOUNT, createFee(1, false)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"all", "handler/claim/pay"})
+  void hotfixOfAHandlerThatHadChangedOnItsOwnBranchIsMergedWithoutAFlag(String target) {
+    deployRelease(HANDLER, NO_DISCOUNT, createFee(1, false));
+    deployRelease(HANDLER, "return 1;", createFee(1, false));
+    logicVersion = 2;
+    deployRelease(HANDLER, "return 1;", createFee(1, false));
+    logicVersion = 1;
+    bindRelease(compileRelease(HANDLER, "return 1;", createFee(2, false)), target);
+    logicVersion = 2;
+    deployRelease(HANDLER, "return 1;", createFee(2, false));
+
+    assertRefused(compileRelease(HANDLER, DISCOUNT, createFee(1, false)));
+  }
+
+  @Test
+  void hotfixThatLacksAHigherVersionsChangeIsNotCalledARevert() {
+    deployRelease(HANDLER, NO_DISCOUNT, createFee(1, false));
+    logicVersion = 2;
+    deployRelease(HANDLER, "return 1;", createFee(1, false));
+    logicVersion = 1;
+    bindRelease(compileRelease(HANDLER, NO_DISCOUNT, createFee(2, false)), "all");
+    logicVersion = 2;
+
+    ReleaseManifest.Builder merge = compileRelease(HANDLER, NO_DISCOUNT, createFee(2, false));
+    assertThatThrownBy(() -> model.startDeploy(merge))
+        .hasMessageContaining("if it includes that change")
+        .hasMessageNotContaining("revert");
   }
 
   private static String createProjector(int projectionVersion) {
