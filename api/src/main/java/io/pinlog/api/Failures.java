@@ -8,6 +8,9 @@ import io.pinlog.api.v1.Response;
 public final class Failures {
   public static final String FENCED_MESSAGE = "The cluster is fenced";
 
+  /** The reason in the failure of an abandoned call. Repeating such a call costs a restart. */
+  public static final String ABANDONED_REASON = "CALL_ABANDONED";
+
   private Failures() {}
 
   /**

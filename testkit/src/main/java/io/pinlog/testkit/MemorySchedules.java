@@ -92,6 +92,12 @@ final class MemorySchedules implements ScheduleMachine.Host {
     return streams.getInstance(streamId).getStatus() == StreamStatus.STREAM_OPEN;
   }
 
+  /** The tester abandons no call, so no generation matters. */
+  @Override
+  public long getGeneration(String streamId) {
+    return 0;
+  }
+
   @Override
   public boolean hasOutcome(SignalRequest signal) {
     return hasRequest(signal.getStreamId(), signal.getRequestId());

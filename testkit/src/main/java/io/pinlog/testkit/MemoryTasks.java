@@ -518,6 +518,13 @@ final class MemoryTasks {
         delivery.setChildDepth(
             Links.computeChildDepths(parent.get(0), parent.get((int) task.getPosition()))
                 .applyAsInt(signal.getDeliveryId().getDecisionIndex()));
+        WorkflowInstance sender = streams.getInstance(task.getStreamId());
+        String linkId = Links.getStartedLinkId(signal.getDeliveryId());
+        if (sender.getStatus() != StreamStatus.STREAM_OPEN
+            && (sender.getTasks().findTask(linkId) != null
+                || listTerminatedLinks().contains(linkId))) {
+          delivery.addTerminatedLinks(linkId);
+        }
         Links.checkDepth(delivery.build());
       }
       StreamRecord input = Inputs.createSignal(delivery.build(), timeMs);

@@ -49,6 +49,7 @@ import io.pinlog.worker.stream.StreamListener;
 import io.pinlog.worker.stream.StreamService;
 import io.pinlog.worker.task.DeliveryReceiver;
 import io.pinlog.worker.task.EffectRunner;
+import io.pinlog.worker.task.AncestorTerminations;
 import io.pinlog.worker.task.LargeTaskBudget;
 import io.pinlog.worker.task.StreamSweeper;
 import io.pinlog.worker.task.TaskRepair;
@@ -81,6 +82,7 @@ public final class WorkerRuntime implements AutoCloseable {
   private final HandlerExecutors handlers;
   private final EffectRunner effects;
   private final LargeTaskBudget largeTaskBudget;
+  private final AncestorTerminations ancestorTerminations;
   private final StreamService streams;
   private final StandbyService standbys;
   private final WorkflowRequestHandler workflowHandler;
@@ -124,6 +126,7 @@ public final class WorkerRuntime implements AutoCloseable {
         new StoreLink(
             cluster.linkSender(), cluster.executor(), watchdog.getStepExecutor(), new LinkEvents());
     StoreClient store = new StoreClient(cluster.executor());
+    ancestorTerminations = new AncestorTerminations(store, environment);
     StoreClient linkedStore = new StoreClient(link::executeRequest);
     waiters = new Waiters(linkedStore);
     int maxPageCount = Math.clamp(config.memoryBytes() / HEAP_BYTES_PER_REPLAY_PAGE, 2, 64);
@@ -297,7 +300,7 @@ public final class WorkerRuntime implements AutoCloseable {
     return new AssignedPartitions.Entry(
         partition,
         new TaskScanner(
-            partition, cluster.executor(), link::executeLocally, streams, effects, largeTaskBudget),
+            partition, cluster.executor(), link::executeLocally, streams, effects, largeTaskBudget, ancestorTerminations),
         new StreamSweeper(partition, cluster.executor(), streams),
         new ScheduleRunner(
             partition,

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.v1.CancelTaskRequest;
+import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.Request;
@@ -181,6 +182,57 @@ class ChildTest extends FamilyTestBase {
             lastLevel == 1000
                 ? List.of("account/1001 START_FAILED TOO_MANY_ANCESTORS")
                 : List.of());
+  }
+
+  /** A recursion in which each child starts several would otherwise outgrow its termination. */
+  @ParameterizedTest
+  @ValueSource(strings = {STREAM, "account/first", "account/second"})
+  void nestedStartWaitsForAnAncestorsTerminationAndIsThenRefused(String cancelledId) {
+    String parentId = startChain(STREAM, "first", "second", "third");
+    // The new worker has not cached the ancestors as running.
+    restartWorker();
+    CompletableFuture<Boolean> release = new CompletableFuture<>();
+    worker.interceptNext(
+        request ->
+            request.getWorkflow().getSignal().getDecisionKind() == DecisionKind.TERMINATE_CHILD,
+        request -> release.thenCompose(_ -> partition.execute(request)));
+    await(worker.client.cancelWorkflow(cancelledId, "cancel", ""));
+    runActions(parentId, "start %s TERMINATE note_running".formatted(CHILD));
+    waitUntil(
+        () ->
+            listTasks(parentId).stream()
+                .anyMatch(
+                    task -> task.getAttempts().getLastFailure().getMessage().contains(cancelledId)));
+
+    release.complete(true);
+
+    waitForTasks(parentId);
+    assertThat(getStatus(parentId)).isEqualTo(StreamStatus.STREAM_CANCELLED);
+    assertThat(partition.getHead(CHILD).getNextPosition()).isZero();
+  }
+
+  /** Returns the ID of the last of the nested children. */
+  private String startChain(String rootId, String... keys) {
+    String parentId = rootId;
+    for (String key : keys) {
+      runActions(parentId, "start account/%s TERMINATE note_%1$s".formatted(key));
+      parentId = "account/" + key;
+      waitForLog(parentId, key);
+    }
+    return parentId;
+  }
+
+  @ParameterizedTest
+  @CsvSource({"ABANDON, false", "TERMINATE, true"})
+  void closedAncestorDelaysNoStartThatItsTerminationCannotReach(String policy, boolean detaches) {
+    runActions(STREAM, "start %s %s note_running".formatted(CHILD, policy));
+    waitForLog(CHILD, "running");
+    if (detaches) {
+      await(cancelTask(STREAM, "child:0:0"));
+    }
+    await(worker.client.cancelWorkflow(STREAM, "cancel", ""));
+
+    startChain(CHILD, "first", "second", "third");
   }
 
   private void deployActions(String cases) {

@@ -52,6 +52,9 @@ final class CanonicalCode {
   private static final Pattern CLASS_NUMBER = Pattern.compile("\\$\\d+");
   private static final String SWITCH_MAP_PREFIX = "$SwitchMap$";
 
+  /** The plan's other checks cover the SDK's interfaces and annotations. */
+  private static final String SDK_PACKAGE = "io/pinlog/sdk/";
+
   private final ClassHierarchy hierarchy;
   private final Map<MethodNode, String> methodHashes = new HashMap<>();
   private final Map<String, String> localClassHashes = new HashMap<>();
@@ -70,8 +73,9 @@ final class CanonicalCode {
   }
 
   static String formatDeclaration(ClassNode node) {
-    return removeNumbers(node.superName + node.interfaces.stream().sorted().toList())
-        + formatAnnotations(node.visibleAnnotations);
+    List<String> interfaces =
+        node.interfaces.stream().filter(name -> !name.startsWith(SDK_PACKAGE)).sorted().toList();
+    return removeNumbers(node.superName + interfaces) + formatAnnotations(node.visibleAnnotations);
   }
 
   static String formatField(FieldNode field) {
@@ -282,14 +286,13 @@ final class CanonicalCode {
     return indexes;
   }
 
-  /** The plan's other checks cover the SDK's annotations, whose versions differ by branch. */
   private static String formatAnnotations(@Nullable List<AnnotationNode> annotations) {
     return annotations == null
         ? ""
         : String.join(
             "",
             annotations.stream()
-                .filter(annotation -> !annotation.desc.startsWith("Lio/pinlog/sdk/"))
+                .filter(annotation -> !annotation.desc.startsWith("L" + SDK_PACKAGE))
                 .map(CanonicalCode::formatValue)
                 .sorted()
                 .toList());

@@ -41,7 +41,7 @@ public final class ScheduleEdits {
     } else if (request.hasTrigger()) {
       triggerRun(next, request.getTrigger().getTimeMs() / 1_000 * 1_000, timeMs);
     } else if (stored.getStatus().getPaused()) {
-      next.setActiveSinceMs(Math.max(stored.getActiveSinceMs(), timeMs));
+      next.setActiveSinceMs(Math.max(stored.getActiveSinceMs(), timeMs)).clearAbandonedCall();
       next.getStatusBuilder().setPaused(false).clearPauseReason();
     }
     return new ScheduleTimes(next).buildSchedule(next);
@@ -106,6 +106,9 @@ public final class ScheduleEdits {
     }
     if (schedule.getOverlap() != previous.getOverlap()) {
       next.clearOverlapSinceMs();
+    }
+    if (!schedule.equals(previous)) {
+      next.clearAbandonedCall();
     }
     next.getStatusBuilder().setSchedule(schedule);
     return new ScheduleTimes(next).buildSchedule(next);

@@ -3,7 +3,9 @@ package io.pinlog.engine.schedule;
 import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Schedules;
+import io.pinlog.api.v1.AbandonedCall;
 import io.pinlog.api.v1.CancelWorkflowRequest;
+import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.MissedRunRule;
 import io.pinlog.api.v1.OverlapRule;
@@ -16,6 +18,7 @@ import io.pinlog.api.v1.StoredSchedule;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /**
  * Takes a schedule one step further, for the worker and the test kit alike. The caller stores the
@@ -52,6 +55,9 @@ public final class ScheduleMachine {
     long getTimeMs();
 
     boolean isOpen(String streamId);
+
+    /** Returns the generation of the deployment that would execute a step of the workflow. */
+    long getGeneration(String streamId);
 
     /**
      * Returns whether the workflow has accepted or finally refused {@code signal}, or is deleted.
@@ -249,7 +255,8 @@ public final class ScheduleMachine {
 
   private void cancelPreviousRun(long timeMs) {
     if (cancelsRuns(schedule)) {
-      cancelRun(schedule, stored.getOpenStreamId(), timeMs, host)
+      String streamId = stored.getOpenStreamId();
+      callWorkflow(streamId, () -> cancelRun(schedule, streamId, timeMs, host))
           .filter(failure -> !failure.getReason().equals("WORKFLOW_CLOSED"))
           .ifPresent(failure -> setProblem("Cannot cancel the previous run", failure));
     }
@@ -281,7 +288,7 @@ public final class ScheduleMachine {
   private void startRun() {
     long timeMs = status.getWaitingTimesMs(0);
     SignalRequest signal = ScheduleEdits.createSignal(schedule, timeMs);
-    Failure failure = host.sendSignal(signal).orElse(null);
+    Failure failure = callWorkflow(signal.getStreamId(), () -> host.sendSignal(signal)).orElse(null);
     if (failure != null && !failure.getFinal()) {
       setProblem("Cannot start " + signal.getStreamId(), failure);
       return;
@@ -305,6 +312,41 @@ public final class ScheduleMachine {
     status.clearProblem();
     stored.setStarting(false);
     removeWaitingRun(timeMs);
+  }
+
+  /** Returns the failure of {@code call}. An abandoned one is made once in each generation. */
+  private Optional<Failure> callWorkflow(String streamId, Supplier<Optional<Failure>> call) {
+    long generation;
+    try {
+      generation = host.getGeneration(streamId);
+    } catch (PinlogException e) {
+      return Optional.of(e.getFailure());
+    }
+    AbandonedCall earlier = stored.getAbandonedCall();
+    if (earlier.getStreamId().equals(streamId) && earlier.getGeneration() == generation) {
+      return Optional.of(earlier.getFailure());
+    }
+    stored.clearAbandonedCall();
+    Optional<Failure> failure = call.get();
+    if (failure.filter(ScheduleMachine::isAbandonment).isEmpty()) {
+      return failure;
+    }
+    Failure abandonment =
+        Failures.createFailure(
+            ErrorCode.LOGIC_FAILED,
+            "It is repeated only after a deploy, a rollback, or a pause and a resume, because it restarts a worker: "
+                + truncateMessage(failure.get()));
+    stored
+        .getAbandonedCallBuilder()
+        .setStreamId(streamId)
+        .setGeneration(generation)
+        .setFailure(abandonment);
+    return Optional.of(abandonment);
+  }
+
+  private static boolean isAbandonment(Failure failure) {
+    return failure.getCode() == ErrorCode.LOGIC_FAILED
+        && failure.getReason().equals(Failures.ABANDONED_REASON);
   }
 
   private void removeWaitingRun(long timeMs) {

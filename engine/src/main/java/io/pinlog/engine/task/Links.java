@@ -15,6 +15,7 @@ import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.PendingTask;
 import io.pinlog.api.v1.SignalRequest;
+import io.pinlog.api.v1.SignalRequestOrBuilder;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.Task;
@@ -39,6 +40,9 @@ public final class Links {
   private static final int MAX_STATE_BYTES = 1 << 20;
 
   private static final int MAX_ANCESTOR_COUNT = 1_000;
+
+  /** From this {@code child_depth}, a termination stops the starts of a recursion. */
+  private static final int MIN_RECURSION_DEPTH = 2;
 
   private static final String DEPTH_FIELD = "depth";
   private static final String LINK_FIELD = "link";
@@ -68,8 +72,7 @@ public final class Links {
   /** Returns the first decision of the child that {@code delivery} starts. */
   public static Decision createParentLink(SignalRequest delivery) {
     DeliveryId start = delivery.getDeliveryId();
-    String linkId =
-        TaskKind.CHILD.createTaskId(start.getPosition(), start.getDecisionIndex() - 1, "");
+    String linkId = getStartedLinkId(start);
     Map<String, JsonValue> fields = new HashMap<>(Map.of(LINK_FIELD, JsonValue.of(linkId)));
     if (delivery.getChildDepth() > 0) {
       fields.put(DEPTH_FIELD, JsonValue.of(delivery.getChildDepth()));
@@ -105,11 +108,37 @@ public final class Links {
     return startIndex -> terminatedStarts.get(startIndex) ? depth + 1 : 0;
   }
 
+  /** Returns whether {@code delivery} starts a child so deep that a termination prevents it. */
+  public static boolean isRecursiveStart(SignalRequestOrBuilder delivery) {
+    return delivery.getChildDepth() >= MIN_RECURSION_DEPTH;
+  }
+
+  /** Returns the ID of the sender's link to the child that {@code start} starts. */
+  public static String getStartedLinkId(DeliveryId start) {
+    return TaskKind.CHILD.createTaskId(start.getPosition(), start.getDecisionIndex() - 1, "");
+  }
+
+  /** Returns whether the close of the parent that has decided {@code link} terminates a child. */
+  public static boolean terminatesChild(Decision link, String childId) {
+    return link.getName().equals(childId) && getPolicy(link) == ParentClosePolicy.TERMINATE;
+  }
+
   /**
-   * Throws {@code REJECTED} if {@code delivery} starts a child too deep in a chain. A termination
-   * passes a level slower than a start, so it could never end a chain that keeps growing.
+   * Throws {@code REJECTED} if {@code delivery} starts a child of a recursion that must end. The
+   * child's first step would decide the next starts before its termination could arrive.
    */
   public static void checkDepth(SignalRequest delivery) {
+    if (isRecursiveStart(delivery)
+        && delivery.getTerminatedLinksList().contains(getStartedLinkId(delivery.getDeliveryId()))) {
+      throw new PinlogException(
+          Failure.newBuilder()
+              .setCode(ErrorCode.REJECTED)
+              .setReason("PARENT_CLOSED")
+              .setMessage(
+                  "Stream %s: expected a running parent for a nested child with the policy TERMINATE, found that it has closed"
+                      .formatted(delivery.getStreamId()))
+              .build());
+    }
     if (delivery.getChildDepth() >= MAX_ANCESTOR_COUNT) {
       throw new PinlogException(
           Failure.newBuilder()

@@ -83,7 +83,7 @@ public interface TaskHost {
   Handler findHandler();
 
   /** Returns the receiver's failure, or nothing if it has applied {@code signal}. */
-  Optional<Failure> sendSignal(SignalRequest signal);
+  Optional<Failure> sendSignal(SignalRequest signal) throws InterruptedException;
 
   /** Returns whether an operator's refusal is final, and withdraws that of an interrupted reset. */
   boolean confirmRefusal();

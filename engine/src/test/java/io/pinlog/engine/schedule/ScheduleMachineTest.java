@@ -43,6 +43,9 @@ class ScheduleMachineTest implements ScheduleMachine.Host {
   private long timeMs = START_MS;
   private long runDurationMs;
   private @Nullable Failure failure;
+  private @Nullable Failure cancellationFailure;
+  private long generation = 1;
+  private int callCount;
 
   @ParameterizedTest
   @CsvSource({
@@ -221,6 +224,48 @@ class ScheduleMachineTest implements ScheduleMachine.Host {
   }
 
   @ParameterizedTest
+  @CsvSource({"start, deploy", "start, resume", "start, replace", "cancel, deploy", "cancel, resume"})
+  void abandonedCallIsRepeatedOnlyAfterAChange(String call, String change) {
+    runDurationMs = 100 * HOUR_MS;
+    createSchedule(call.equals("start") ? "ALLOW" : "REQUEST_CANCEL", "LATEST");
+    runUntil(1.5);
+    callCount = 0;
+    failure =
+        Failures.createFailure(ErrorCode.LOGIC_FAILED, "a regular expression").toBuilder()
+            .setReason("CALL_ABANDONED")
+            .build();
+    cancellationFailure = failure;
+    runUntil(3.5);
+    assertThat(callCount).isOne();
+    assertThat(stored.getStatus().getProblem()).contains("after a deploy", "a regular expression");
+
+    ScheduleName name = Schedules.createName("job", "hourly");
+    switch (change) {
+      case "deploy" -> generation++;
+      case "resume" -> {
+        var pause = PauseScheduleRequest.newBuilder().setSchedule(name);
+        applyRequest(ScheduleRequest.newBuilder().setPause(pause));
+        applyRequest(ScheduleRequest.newBuilder().setResume(name));
+      }
+      default -> {
+        var request = PutScheduleRequest.newBuilder().setReplace(true);
+        request.setSchedule(stored.getStatus().getSchedule());
+        request.getScheduleBuilder().getSignalBuilder().setType("Fixed");
+        applyRequest(ScheduleRequest.newBuilder().setPut(request));
+      }
+    }
+    runUntil(3.6);
+    assertThat(callCount).isEqualTo(2);
+
+    failure = null;
+    closeTimesMs.clear();
+    generation++;
+    runUntil(3.7);
+    assertThat(startedHours).hasSizeGreaterThan(1);
+    assertThat(stored.hasAbandonedCall()).isFalse();
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"", "x"})
   void storedProblemEqualsTheComputedOne(String prefix) throws Exception {
     createSchedule("SKIP", "LATEST");
@@ -328,12 +373,18 @@ class ScheduleMachineTest implements ScheduleMachine.Host {
   }
 
   @Override
+  public long getGeneration(String streamId) {
+    return generation;
+  }
+
+  @Override
   public boolean hasOutcome(SignalRequest signal) {
     return closeTimesMs.containsKey(signal.getStreamId());
   }
 
   @Override
   public Optional<Failure> sendSignal(SignalRequest signal) {
+    callCount++;
     if (failure == null) {
       Instant time = Instant.parse(signal.getStreamId().substring("job/hourly-".length()));
       startedHours.add((time.toEpochMilli() - START_MS) / HOUR_MS);
@@ -345,9 +396,10 @@ class ScheduleMachineTest implements ScheduleMachine.Host {
   /** The logic ignores a request. */
   @Override
   public Optional<Failure> cancelWorkflow(CancelWorkflowRequest request, boolean terminates) {
+    callCount++;
     if (terminates) {
       closeTimesMs.put(request.getStreamId(), timeMs);
     }
-    return Optional.empty();
+    return Optional.ofNullable(cancellationFailure);
   }
 }

@@ -52,6 +52,19 @@ final class ScheduleHost implements ScheduleMachine.Host {
     }
   }
 
+  /** Returns 0 for a deleted workflow, whose calls run no logic. */
+  @Override
+  public long getGeneration(String streamId) {
+    try {
+      return Futures.await(store.loadHead(streamId)).getOwnership().getGeneration();
+    } catch (PinlogException e) {
+      if (e.getCode() != ErrorCode.STREAM_DELETED) {
+        throw e;
+      }
+      return 0;
+    }
+  }
+
   /** Reads the whole history. */
   boolean hasReset(String streamId) {
     return store.scanRecords(streamId, 0).anyMatch(record -> record.getKind() == RecordKind.RESET);

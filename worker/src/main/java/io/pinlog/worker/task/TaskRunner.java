@@ -7,6 +7,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import io.pinlog.api.ClockLimits;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.Failures;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
@@ -70,6 +71,7 @@ final class TaskRunner {
   private final RemoteTasks remoteTasks;
   private final WorkflowClient workflows;
   private final StoreClient store;
+  private final AncestorTerminations ancestors;
   private final Cache<DeliveryId, Failure> lastFailures =
       Caffeine.newBuilder()
           .maximumWeight(MAX_FAILURE_BYTES)
@@ -104,7 +106,9 @@ final class TaskRunner {
       TimerRunner timers,
       RemoteTasks remoteTasks,
       WorkflowClient workflows,
-      StoreClient store) {
+      StoreClient store,
+      AncestorTerminations ancestors) {
+    this.ancestors = ancestors;
     this.store = store;
     this.partition = partition;
     this.streams = streams;
@@ -313,7 +317,7 @@ final class TaskRunner {
     }
 
     @Override
-    public Optional<Failure> sendSignal(SignalRequest signal) {
+    public Optional<Failure> sendSignal(SignalRequest signal) throws InterruptedException {
       SignalRequest.Builder request = signal.toBuilder();
       String receiverType = StreamIds.getType(signal.getStreamId());
       if (Deployments.findStreamType(getDeployment(), receiverType) != null) {
@@ -323,6 +327,13 @@ final class TaskRunner {
           && requireNonNull(context).mayHaveParent()
           && partition.getFeatureLevel() >= FeatureLevels.FIFTH_LEVEL) {
         request.setChildDepth(getChildDepth(signal.getDeliveryId()));
+      }
+      if (Links.isRecursiveStart(request)) {
+        Optional<Failure> delay = checkTermination(request);
+        if (delay.isPresent()) {
+          recordFailure(signal, delay.get());
+          return delay;
+        }
       }
       try {
         Futures.await(workflows.sendSignal(request.build()));
@@ -337,6 +348,31 @@ final class TaskRunner {
         }
         return Optional.of(e.getFailure());
       }
+    }
+
+    /**
+     * Returns why {@code start} must wait for an ancestor's termination. Once that has closed the
+     * sender, it marks {@code start} instead, so that its receiver refuses it.
+     */
+    private Optional<Failure> checkTermination(SignalRequest.Builder start)
+        throws InterruptedException {
+      if (!isWorkflowClosed()) {
+        return ancestors
+            .findClosedAncestor(task.getStreamId())
+            .map(
+                ancestorId ->
+                    Failures.createFailure(
+                        ErrorCode.UNAVAILABLE,
+                        "The start waits for the termination that the close of %s has begun"
+                            .formatted(ancestorId)));
+      }
+      String linkId = Links.getStartedLinkId(start.getDeliveryId());
+      // An operator may have detached the child.
+      if (requireNonNull(context).pendingTasks().findTask(linkId) != null
+          || listTerminatedLinks().contains(linkId)) {
+        start.addTerminatedLinks(linkId);
+      }
+      return Optional.empty();
     }
 
     private void recordFailure(SignalRequest signal, Failure failure) {

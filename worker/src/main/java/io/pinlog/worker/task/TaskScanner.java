@@ -82,7 +82,8 @@ public final class TaskScanner {
       RequestExecutor localExecutor,
       StreamService streams,
       EffectRunner effects,
-      LargeTaskBudget budget) {
+      LargeTaskBudget budget,
+      AncestorTerminations ancestors) {
     this.partition = partition;
     this.environment = partition.getEnvironment();
     this.scanRequests = new WakeupSignal(environment);
@@ -94,7 +95,7 @@ public final class TaskScanner {
     leases = new LeaseService(remoteTasks, streams, store);
     this.runner =
         new TaskRunner(
-            partition, streams, effects, timers, remoteTasks, new WorkflowClient(executor), store);
+            partition, streams, effects, timers, remoteTasks, new WorkflowClient(executor), store, ancestors);
     this.dispatcher = new TaskDispatcher(partition, runner, timers, budget, this::resumeScan);
   }
 
