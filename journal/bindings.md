@@ -56,9 +56,17 @@ Its handler has a new fingerprint, so the history of whole fingerprints cannot p
 | Look for the fix's instructions in the new method | Rejected. A refactoring of the fixed method looks like its loss |
 | A history of each method and resource | Chosen. A branch that has not touched the fixed method has exactly its replaced code |
 
-The compiler numbers lambdas within a class, so a lambda in another method renames them. They are therefore hashed under their enclosing method's name, and anonymous classes are left out. A converter is mostly one method, and has no such history.
+The first history hashed each declared method, and left out what the compiler numbers or generates. It [missed seven kinds of fixes](bugs/stale-branch-drops-fix-outside-methods.md).
+
+| Option for code that only one side has | Result |
+|---|---|
+| Absence is a value like any other | Rejected by reasoning. Inlining an extracted method, or removing an added class or constant, would count as a revert |
+| Absence counts if the deploy changed nothing else | Rejected by reasoning. A later removal of the whole class would still count |
+| Hash the code that a call runs, and never compare what one side lacks | Chosen. Code that takes effect without a changed caller is an override, an initializer or a setting, and each of those has a value while it is undeclared |
+
+The SDK's interfaces first counted as a class's declaration, which refused a projection that went from JDBC to keyed rows and back.
 The first rule refused only a method that the bound one had replaced, and recorded neither reverts nor hotfixes. It [lost three kinds of fixes](bugs/stale-method-after-rollback-or-hotfix.md). Now a known method must have succeeded the bound one, and not the reverse. Only a replacement that passed this check or had a flag can make a known method a successor: a withdrawn entry, a ramp's pending projector or the conversion from 0.3.0 would record a revert that nobody chose.
-Recording a change that comes with a new projection version refused the ordinary repair of that version in `BlockedRebuildTest`, and not recording it lost such a fix. It is now recorded, and a JAR that only restores what a new version replaced is exempt, unless it lowers the version. An exemption for higher versions alone would refuse that test's repair, which keeps the version.
-The history costs up to 64 more successions, about 1.3 kB, for each handler, and twice that for each projector.
+Recording a change that comes with a new projection version refused the ordinary repair of that version in `BlockedRebuildTest`, and not recording it lost such a fix. An exemption for a JAR that only restores what a new version replaced admitted the same JAR from a stale branch. That repair is now a revert like any other, and needs `--bind`.
+The history costs up to 256 more successions, about 5 kB, for each handler, converter and projector.
 
 The rest has no fix. Let a fix replace method `m0` by `m1`, and let the next JAR have `m2`. One author wrote `m2` from `m0`, and lacks the fix. Another wrote the same `m2` from `m1`, because the fix is no longer needed or is made elsewhere. The cluster gets the same JARs and commands in both cases, so it either admits the first or refuses the second. The second is every ordinary change of a method that has changed before.

@@ -12,7 +12,7 @@ The history of methods omitted reverts, hotfixes and changes of the projection v
 
 ## Fix
 
-Every checked replacement is recorded, and a known method must have succeeded the bound one, and not the reverse. A hotfix succeeds a handler that equals the one in its own logic version's release. [Bindings](../bindings.md#a-stale-branch-that-was-never-deployed) has the exemption for the repair of a projection version.
+Every checked replacement is recorded, and a known method must have succeeded the bound one, and not the reverse. A hotfix succeeds a handler that equals the one in its own logic version's release.
 
 ## Cost
 

@@ -10,6 +10,6 @@ Found by a model tester of field reports.
 
 **Rejected.** Looking for a closed ancestor before each start costs a read for each level, in other partitions. A limit for all policies would refuse a workflow that hands over to a successor for years.
 
-**Cost and limits.** A child that starts children reads up to two of its records for each such step. The limit does not bound a recursion in which each child starts several.
+**Cost and limits.** A child that starts children reads up to two of its records for each such step. A recursion in which each child starts several [needed that search after all](branching-recursion-outgrows-termination.md).
 
 **Tests.** `ChildTest.terminationEndsAFailingSignalButNotTheStart` and `onlyAChainOfTerminatedChildrenHasALimit`.

@@ -47,9 +47,9 @@ import io.pinlog.worker.stream.ShadowMismatch;
 import io.pinlog.worker.stream.SnapshotAdvancer;
 import io.pinlog.worker.stream.StreamListener;
 import io.pinlog.worker.stream.StreamService;
+import io.pinlog.worker.task.AncestorTerminations;
 import io.pinlog.worker.task.DeliveryReceiver;
 import io.pinlog.worker.task.EffectRunner;
-import io.pinlog.worker.task.AncestorTerminations;
 import io.pinlog.worker.task.LargeTaskBudget;
 import io.pinlog.worker.task.StreamSweeper;
 import io.pinlog.worker.task.TaskRepair;
@@ -300,7 +300,13 @@ public final class WorkerRuntime implements AutoCloseable {
     return new AssignedPartitions.Entry(
         partition,
         new TaskScanner(
-            partition, cluster.executor(), link::executeLocally, streams, effects, largeTaskBudget, ancestorTerminations),
+            partition,
+            cluster.executor(),
+            link::executeLocally,
+            streams,
+            effects,
+            largeTaskBudget,
+            ancestorTerminations),
         new StreamSweeper(partition, cluster.executor(), streams),
         new ScheduleRunner(
             partition,

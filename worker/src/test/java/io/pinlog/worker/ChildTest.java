@@ -202,7 +202,8 @@ class ChildTest extends FamilyTestBase {
         () ->
             listTasks(parentId).stream()
                 .anyMatch(
-                    task -> task.getAttempts().getLastFailure().getMessage().contains(cancelledId)));
+                    task ->
+                        task.getAttempts().getLastFailure().getMessage().contains(cancelledId)));
 
     release.complete(true);
 

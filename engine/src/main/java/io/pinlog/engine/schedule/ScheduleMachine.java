@@ -288,7 +288,8 @@ public final class ScheduleMachine {
   private void startRun() {
     long timeMs = status.getWaitingTimesMs(0);
     SignalRequest signal = ScheduleEdits.createSignal(schedule, timeMs);
-    Failure failure = callWorkflow(signal.getStreamId(), () -> host.sendSignal(signal)).orElse(null);
+    Failure failure =
+        callWorkflow(signal.getStreamId(), () -> host.sendSignal(signal)).orElse(null);
     if (failure != null && !failure.getFinal()) {
       setProblem("Cannot start " + signal.getStreamId(), failure);
       return;

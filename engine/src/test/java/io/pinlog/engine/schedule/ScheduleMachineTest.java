@@ -224,7 +224,13 @@ class ScheduleMachineTest implements ScheduleMachine.Host {
   }
 
   @ParameterizedTest
-  @CsvSource({"start, deploy", "start, resume", "start, replace", "cancel, deploy", "cancel, resume"})
+  @CsvSource({
+    "start, deploy",
+    "start, resume",
+    "start, replace",
+    "cancel, deploy",
+    "cancel, resume"
+  })
   void abandonedCallIsRepeatedOnlyAfterAChange(String call, String change) {
     runDurationMs = 100 * HOUR_MS;
     createSchedule(call.equals("start") ? "ALLOW" : "REQUEST_CANCEL", "LATEST");

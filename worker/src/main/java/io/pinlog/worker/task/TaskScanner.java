@@ -95,7 +95,14 @@ public final class TaskScanner {
     leases = new LeaseService(remoteTasks, streams, store);
     this.runner =
         new TaskRunner(
-            partition, streams, effects, timers, remoteTasks, new WorkflowClient(executor), store, ancestors);
+            partition,
+            streams,
+            effects,
+            timers,
+            remoteTasks,
+            new WorkflowClient(executor),
+            store,
+            ancestors);
     this.dispatcher = new TaskDispatcher(partition, runner, timers, budget, this::resumeScan);
   }
 
