@@ -226,9 +226,10 @@ public final class Leader implements Requester {
       return;
     }
     followers.forEach(follower -> follower.heartbeatDue = true);
-    // No follower can report a commit index sooner than a round trip after it was sent.
+    // One heartbeat announces a commit index, and the response to the next shows it as applied.
+    catchUpRotationSequence = Math.min(catchUpRotationSequence, lastSentSequence + 1);
     if (now >= catchUpRotationMs && getConfirmedSequence() >= catchUpRotationSequence) {
-      catchUpRotationSequence = lastSentSequence + 1;
+      catchUpRotationSequence = Long.MAX_VALUE;
       catchUpRotationMs = now + options.minElectionMs() / 2;
       catchUpIndex = nextCatchUpIndex;
       nextCatchUpIndex = log.getCommitIndex();

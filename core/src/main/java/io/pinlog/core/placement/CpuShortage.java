@@ -5,8 +5,8 @@ package io.pinlog.core.placement;
  * CPU time of its store and its worker, so its own load raises neither. No stall spans two
  * intervals.
  *
- * @param stalledPercent its event loop did not run, as in a stopped process, a throttled container
- *     or a descheduled virtual machine
+ * @param stalledPercent its event loop did not run, and not for other threads: as in a stopped
+ *     process, a throttled container or a descheduled virtual machine
  * @param foreignPercent the hypervisor had the cores, or other processes at the default priority
  * @param idlePercent nothing ran on the cores, which is no shortage
  */

@@ -53,6 +53,9 @@ public final class LeadershipPolicy {
   /** Peers that shed partitions need to learn of a burst at once. */
   private static final int URGENT_CPU_INCREASE_PERCENT = 10;
 
+  /** A node that stalls needs to learn at once whether its peers do too. */
+  private static final int URGENT_SHORTAGE_CHANGE_PERCENT = 25;
+
   /** How long a node that was elected without a worker waits for a ready peer. */
   private static final long RETENTION_MS = 5_000;
 
@@ -127,8 +130,8 @@ public final class LeadershipPolicy {
             .setCpuPercent(node.cpuPercent())
             .setRequiredCpuPercent(cpu.getRequiredPercent())
             .setStolenPercent(node.stolenPercent())
-            .setStalledPercent(starvation.getShortage().stalledPercent())
-            .setForeignPercent(starvation.getShortage().foreignPercent())
+            .setStalledPercent(starvation.getPeakStalledPercent())
+            .setForeignPercent(starvation.getForeignPercent())
             .setSlowMachine(machine.isSlow())
             .setCanServe(observed.canServe());
     Map<Integer, Transfer> transfers = offers.offerGroups(node, ledGroupIds, report, nowMs);
@@ -171,8 +174,8 @@ public final class LeadershipPolicy {
     return previous.getState() != current.getState()
         || previous.getCanServe() != current.getCanServe()
         || previous.getSlowMachine() != current.getSlowMachine()
-        || isNewShortage(previous.getStalledPercent(), current.getStalledPercent())
-        || isNewShortage(previous.getForeignPercent(), current.getForeignPercent())
+        || hasShortageChanged(previous.getStalledPercent(), current.getStalledPercent())
+        || hasShortageChanged(previous.getForeignPercent(), current.getForeignPercent())
         || (previous.getDelayMs() < MAX_READY_DELAY_MS)
             != (current.getDelayMs() < MAX_READY_DELAY_MS)
         || current.getRequiredCpuPercent()
@@ -188,9 +191,8 @@ public final class LeadershipPolicy {
                 });
   }
 
-  private static boolean isNewShortage(int previousPercent, int currentPercent) {
-    return previousPercent < StarvationDetector.MAX_PEER_SHORTAGE_PERCENT
-        && currentPercent >= StarvationDetector.MAX_PEER_SHORTAGE_PERCENT;
+  private static boolean hasShortageChanged(int previousPercent, int currentPercent) {
+    return Math.abs(currentPercent - previousPercent) >= URGENT_SHORTAGE_CHANGE_PERCENT;
   }
 
   /** Raft would start these transfers at its next heartbeat, by which the node may have stalled. */

@@ -14,10 +14,13 @@ import java.util.function.Predicate;
  * does not move with a partition. Not thread-safe.
  */
 final class StarvationDetector {
-  /** A peer is a better leader only below this shortage. */
-  static final int MAX_PEER_SHORTAGE_PERCENT = 35;
-
   private static final int MIN_SHORTAGE_PERCENT = 55;
+
+  /** A better peer has at most this part of the node's shortage. Some machines always lose 30%. */
+  private static final double MAX_PEER_SHORTAGE_RATIO = 0.6;
+
+  /** For each sample. Nodes that stall for a common cause do not all stall in the same sample. */
+  private static final int PEAK_DECAY_PERCENT = 8;
 
   /** Other processes take no time from a node whose cores are often idle. */
   private static final int MAX_IDLE_PERCENT = 15;
@@ -35,6 +38,7 @@ final class StarvationDetector {
   private static final long LINK_OBSERVATION_MS = 300;
 
   private CpuShortage shortage = CpuShortage.NONE;
+  private int peakStalledPercent;
   private int stalledSampleCount;
   private int foreignSampleCount;
   private boolean linksSlow;
@@ -48,6 +52,7 @@ final class StarvationDetector {
 
   void recordShortage(CpuShortage sample) {
     shortage = sample;
+    peakStalledPercent = Math.max(sample.stalledPercent(), peakStalledPercent - PEAK_DECAY_PERCENT);
     stalledSampleCount =
         sample.stalledPercent() >= MIN_SHORTAGE_PERCENT ? stalledSampleCount + 1 : 0;
     foreignSampleCount =
@@ -56,8 +61,12 @@ final class StarvationDetector {
             : 0;
   }
 
-  CpuShortage getShortage() {
-    return shortage;
+  int getPeakStalledPercent() {
+    return peakStalledPercent;
+  }
+
+  int getForeignPercent() {
+    return shortage.foreignPercent();
   }
 
   /** Returns whether the last call of {@link #assessNode} needs new round trips. */
@@ -91,17 +100,22 @@ final class StarvationDetector {
       nextProbeMs = nowMs + OBSERVATION_MS;
     }
     return (linksSlow && nowMs - slowLinksStartMs >= LINK_OBSERVATION_MS)
-        || (stalledSampleCount >= MIN_SAMPLE_COUNT
+        || lacksCpuTime(node, peers);
+  }
+
+  private boolean lacksCpuTime(NodeObservation node, List<LeadershipReport> peers) {
+    // Nodes that share cores count each other's CPU time. One can have most of it, but not two.
+    double ratio = peers.size() > 1 ? MAX_PEER_SHORTAGE_RATIO : MAX_PEER_SHORTAGE_RATIO / 2;
+    return (stalledSampleCount >= MIN_SAMPLE_COUNT
             && hasMostlyBetterPeers(
-                node, peers, peer -> peer.getStalledPercent() < MAX_PEER_SHORTAGE_PERCENT))
-        // Nodes that share their cores count each other's CPU time, so none of them is better.
+                node, peers, peer -> peer.getStalledPercent() <= ratio * shortage.stalledPercent()))
         || (foreignSampleCount >= MIN_SAMPLE_COUNT
             && hasMostlyBetterPeers(
                 node,
                 peers,
                 peer ->
                     peer.hasForeignPercent()
-                        && peer.getForeignPercent() < MAX_PEER_SHORTAGE_PERCENT));
+                        && peer.getForeignPercent() <= ratio * shortage.foreignPercent()));
   }
 
   /** Returns whether the callers of a starved node wait so long that it must stop leading. */

@@ -69,6 +69,38 @@ final class StarvationTest extends LeadershipPolicyFixture {
   }
 
   @Test
+  void peersMayLoseAThirdOfTheirCpuTimeToo() {
+    CpuShortage ordinary = new CpuShortage(10, 40, 10);
+    delays.put(A, 500L);
+    runSamples(2, Map.of(A, CONTENDED, B, ordinary, C, ordinary));
+    assertThat(leaderIds).doesNotContainValue(A);
+  }
+
+  @Test
+  void onlyPeerThatUsesMostOfTheSharedCoresIsNoBetter() {
+    ineligibleIds.add(C);
+    runFor(1_000);
+    moves.clear();
+    delays.put(A, 500L);
+    runSamples(100, Map.of(A, CONTENDED, B, new CpuShortage(0, 30, 0)));
+    assertNoNodeIsDegraded();
+  }
+
+  @Test
+  void probationEndsIfHalfOfThePeersAreStarved() {
+    delays.put(A, 500L);
+    runSamples(2, Map.of(A, STALLED));
+    delays.clear();
+    runSamples(15, Map.of());
+
+    delays.put(B, 500L);
+    runSamples(3, Map.of(B, STALLED));
+
+    assertThat(leaderIds).doesNotContainValue(B);
+    assertThat(getDecision(A).report().getDegradation()).isEqualTo(Degradation.DEGRADATION_NONE);
+  }
+
+  @Test
   void otherProcessesOnCoresThatAreOftenIdleMoveNothing() {
     delays.put(A, 500L);
     runSamples(100, Map.of(A, new CpuShortage(0, 60, 30)));

@@ -35,6 +35,9 @@ final class CpuSampler {
   /** Interrupts, which mostly process the node's own packets. */
   private static final Set<Integer> INTERRUPT_COLUMNS = Set.of(6, 7);
 
+  /** Below this idle time, threads wait for each other. */
+  private static final int MIN_SPARE_PERCENT = 40;
+
   // The times after which a sample's weight in the mean has halved.
   private static final double USE_HALF_LIFE_MS = 500;
   private static final double STEAL_HALF_LIFE_MS = 1_000;
@@ -61,6 +64,7 @@ final class CpuSampler {
   private @Nullable Long sampleMs;
   private @Nullable Ticks sampledTicks;
   private long sampledWorkerId;
+  private long sampledRunnableMs;
   private long stalledMs;
   private double percent;
   private double stolenPercent;
@@ -84,7 +88,8 @@ final class CpuSampler {
   }
 
   /**
-   * Returns the shortage since the previous sample, unless it is too early for another.
+   * Returns the shortage since the previous sample, unless it is too early for another. Call it on
+   * the event loop.
    *
    * @param workerId the worker's process ID, or 0
    */
@@ -94,7 +99,10 @@ final class CpuSampler {
       return Optional.empty();
     }
     sampleMs = nowMs;
+    long runnableMs = readRunnableMs();
+    int runnablePercent = computePercent(runnableMs - sampledRunnableMs, elapsedMs);
     int stalledPercent = computePercent(stalledMs, elapsedMs);
+    sampledRunnableMs = runnableMs;
     stalledMs = 0;
     Ticks previous = sampledTicks;
     Ticks current;
@@ -124,11 +132,13 @@ final class CpuSampler {
     }
     int foreignPercent =
         computePercent(busy - own - (current.interrupt() - previous.interrupt()), total);
+    int idlePercent = computePercent(current.idle() - previous.idle(), total);
+    // Beside idle cores, a runnable loop waits for a container's quota, and not for other threads.
+    int explainedPercent =
+        Math.max(computePercent(own, total), idlePercent < MIN_SPARE_PERCENT ? runnablePercent : 0);
     return Optional.of(
         new CpuShortage(
-            Math.min(stalledPercent, 100 - computePercent(own, total)),
-            foreignPercent,
-            computePercent(current.idle() - previous.idle(), total)));
+            Math.min(stalledPercent, 100 - explainedPercent), foreignPercent, idlePercent));
   }
 
   private static double updateMean(double mean, int sample, double halfLifeCount) {
@@ -166,6 +176,18 @@ final class CpuSampler {
     List<String> store = readStat(procDirectory.resolve("self"));
     long own = getTicks(store) + readWorkerTicks(workerId);
     return new Ticks(total, idle, busy + readOwnNiceTicks(store), steal, interrupt, own);
+  }
+
+  /** Returns for how long this thread has run, or has waited for a core. */
+  private long readRunnableMs() {
+    try {
+      List<String> fields =
+          Splitter.on(' ')
+              .splitToList(Files.readString(procDirectory.resolve("thread-self/schedstat")));
+      return (Long.parseLong(fields.get(0)) + Long.parseLong(fields.get(1))) / 1_000_000;
+    } catch (IOException e) {
+      return 0;
+    }
   }
 
   private long readWorkerTicks(long workerId) {

@@ -10,6 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CpuSamplerTest {
   @TempDir Path directory;
@@ -59,6 +61,27 @@ class CpuSamplerTest {
       assertThat(sampler.sampleCounters(42, 1_000L * second + 100)).isEmpty();
     }
     assertThat(samples).containsExactly(CpuShortage.NONE, new CpuShortage(70, 55, 5));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 10", "80, 80"})
+  void runnableLoopHasStalledOnlyBesideIdleCores(int idlePercent, int expectedPercent)
+      throws IOException {
+    Path schedstat = Files.createDirectory(directory.resolve("thread-self")).resolve("schedstat");
+    writeStat("self", 0, 0);
+    Files.writeString(directory.resolve("self/status"), "");
+    Files.writeString(directory.resolve("stat"), "cpu0 0 0 0 0 0 0 0 0 0 0\n");
+    CpuSampler sampler = new CpuSampler(directory);
+    sampler.sampleCounters(0, 0);
+
+    Files.writeString(schedstat, "200000000 700000000 9\n");
+    Files.writeString(
+        directory.resolve("stat"),
+        "cpu0 %d 0 0 %d 0 0 0 0 0 0\n".formatted(100 - idlePercent, idlePercent));
+    sampler.recordStall(800);
+
+    assertThat(sampler.sampleCounters(0, 1_000).map(CpuShortage::stalledPercent))
+        .contains(expectedPercent);
   }
 
   private void writeStat(String name, int userTicks, int niceness) throws IOException {

@@ -49,7 +49,7 @@ public final class NodeConnection {
   private static final int UNRESPONSIVE_TICKS = 10;
   private static final int RECONNECT_TICKS = 200;
   private static final int EXPIRY_TICKS = 4;
-  private static final int FORMER_LEADER_TIMEOUT_MS = 200;
+  private static final int FORMER_LEADER_TIMEOUT_MS = 100;
   private static final long LEADER_REPORT_GAP_NANOS = 1_000_000_000;
 
   /** With this many calls in flight, a short wait for larger batches saves both sides much CPU. */
