@@ -67,11 +67,15 @@ public enum VoterState {
       return reportsByGroupId.getOrDefault(groupId, Map.of());
     }
 
-    /** A deposed leader may still report that it is serving, in a lower term. */
+    /**
+     * A deposed leader may still report that it is serving, in a lower term. An empty replica, such
+     * as the target of a move, can have the highest term, but knows nothing else of the group.
+     */
     Optional<ReplicaReport> findLatestReport(int groupId) {
       return getReports(groupId).values().stream()
           .max(
-              Comparator.comparingLong(ReplicaReport::getTerm)
+              Comparator.comparing((ReplicaReport report) -> report.getVoterNodeIdsCount() > 0)
+                  .thenComparingLong(ReplicaReport::getTerm)
                   .thenComparing(ReplicaReport::getServing)
                   .thenComparingLong(ReplicaReport::getCommitIndex));
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ClusterMap;
+import io.pinlog.api.v1.ClusterStatus;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.NodeStatus;
@@ -12,6 +13,7 @@ import io.pinlog.api.v1.PermitStop;
 import io.pinlog.api.v1.ReplicaReport;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -56,6 +58,27 @@ final class VoterStateTest {
           .isEqualTo(
               third == VoterState.HEALTHY || (third == VoterState.DISK_FULL && second == third));
     }
+  }
+
+  @Test
+  void emptyTargetOfAMoveIsNotAwaited() {
+    ClusterMap.Builder map = MAP.toBuilder();
+    map.getGroupsBuilder(0).setReplicaNodeIds(2, 4).addRetiringNodeIds(3);
+    NodeStatus.Builder target = NodeStatus.newBuilder().setReachable(true);
+    target.getNodeBuilder().setNodeId(4);
+    target.addReplicasBuilder().setTerm(1);
+
+    ClusterStatus status =
+        ClusterHealth.summarizeStatus(
+            map.addNodes(target.getNode()).build(),
+            List.of(
+                createStatus(1, VoterState.RECOVERING),
+                createStatus(2, VoterState.RECOVERING),
+                createStatus(3, VoterState.UNREACHABLE),
+                target.build()));
+
+    assertThat(ClusterHealth.describeRemedy(status, 4)).isEmpty();
+    assertThat(status.getGroups(0).getAwaitedNodeIdsList()).containsExactly(3L);
   }
 
   private static NodeStatus createStatus(int nodeId, VoterState state) {
