@@ -187,6 +187,7 @@ public final class CutShipper {
             && indexes.stream()
                 .noneMatch(index -> index.getActivation().getCatalog().getFencedBy().isEmpty()));
     BackupManifest cut = manifest.build();
+    TokenRevocations.checkNotBehind(location.cuts, latest, cut);
     CutCollector.DeletionResult deletion = collector.finishDeletion(cut, indexes);
     if (deletion.failure().isPresent()) {
       reportMaintenanceFailure(deletion.failure().get(), deletionFailures);

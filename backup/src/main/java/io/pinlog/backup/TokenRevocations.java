@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /**
  * Copies tokens and revocations by name, through the token requests that the nodes of every release
@@ -96,6 +97,25 @@ final class TokenRevocations {
       merged.clearTokenEntries().addAllTokenEntries(entries.values());
     }
     return merged.build();
+  }
+
+  /**
+   * Throws {@code CONFLICT} if {@code cut} lacks a token or a revocation of {@code previous}.
+   * Neither is ever deleted, and a new one changes no partition that could show the older history.
+   */
+  static void checkNotBehind(BackupLocation location, BackupManifest previous, BackupManifest cut) {
+    Set<String> keys =
+        cut.getTokenEntriesList().stream().map(MetadataEntry::getKey).collect(Collectors.toSet());
+    for (MetadataEntry entry : previous.getTokenEntriesList()) {
+      // A shipper of release 0.4.0 does not omit a standby's keys.
+      if (!keys.contains(entry.getKey()) && !StandbyTokens.isStandbyKey(entry.getKey())) {
+        throw new PinlogException(
+            ErrorCode.CONFLICT,
+            ("The cluster lacks the entry %s of the latest cut, as after a return to disk snapshots. %s may have"
+                    + " the only copy of it: create or revoke that token again, promote the standby, or ship to a new location")
+                .formatted(entry.getKey(), location));
+      }
+    }
   }
 
   /** An earlier release's node does not name its key, but has accepted {@code token}. */

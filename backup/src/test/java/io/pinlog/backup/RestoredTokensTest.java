@@ -1,6 +1,7 @@
 package io.pinlog.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Protocol;
@@ -87,6 +88,17 @@ class RestoredTokensTest {
                     "token/primary/token/0a/issued/kept",
                     Protocol.LISTED_TOKENS_ONLY_KEY)
                 : List.of(REVOCATION.getKey()));
+  }
+
+  @Test
+  void cutMustNotLoseARevocationOfThePreviousOne() {
+    BackupLocation location = new BackupLocation(directory);
+    BackupManifest before = createManifest(1, createRecord("old", "")).build();
+    BackupManifest after = createManifest(2, createRecord("old", "admin"), REVOCATION).build();
+
+    TokenRevocations.checkNotBehind(location, before, after);
+    assertThatThrownBy(() -> TokenRevocations.checkNotBehind(location, after, before))
+        .hasMessageContaining("lacks the entry " + REVOCATION.getKey());
   }
 
   private static BackupManifest.Builder createManifest(int number, MetadataEntry... entries) {
