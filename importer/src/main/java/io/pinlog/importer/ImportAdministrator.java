@@ -27,8 +27,10 @@ import io.pinlog.importer.state.BucketPlacement;
 import io.pinlog.importer.state.ImportRegistry;
 import io.pinlog.importer.state.VerificationStore;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -228,18 +230,29 @@ public final class ImportAdministrator {
   /**
    * Stops the cutover and returns the live buckets to the source. Throws {@code CONFLICT}, and
    * changes nothing, if a workflow has appended. An append during the call keeps its bucket live.
+   * So does a restore or a promotion, which is reported after the other buckets have been returned.
    */
   public void rollBackCutover() {
     List<BucketState> states = buckets.listBuckets();
     boolean hasLiveBucket = states.stream().anyMatch(state -> Imports.isLive(state.getPhase()));
+    Set<Integer> restoredBuckets = new HashSet<>();
     if (hasLiveBucket) {
       try (ChangeSource source = environment.createSource(namespace)) {
         source.requireOwner(buckets.readSourceOwner());
+        // An importer completes no bucket until all are live.
+        if (source.getFence() instanceof Fence.Automatic
+            && !states.stream().allMatch(state -> Imports.isLive(state.getPhase()))) {
+          states.stream()
+              .filter(state -> state.getPhase() == BucketPhase.BUCKET_COMPLETED)
+              .forEach(state -> restoredBuckets.add(state.getBucket()));
+        }
       }
     }
+    Predicate<BucketState> isReturnable = state -> !restoredBuckets.contains(state.getBucket());
     try {
       BucketClient.awaitAll(
           states.stream()
+              .filter(isReturnable)
               .map(
                   state ->
                       buckets.sendCommand(
@@ -252,9 +265,15 @@ public final class ImportAdministrator {
     }
     stopCutover("rollback");
     List<BucketState> live =
-        buckets.listBuckets().stream().filter(state -> Imports.isLive(state.getPhase())).toList();
-    // A completed bucket of a change log has no totals, so no later marker would match.
-    if (live.stream().anyMatch(state -> state.getPhase() == BucketPhase.BUCKET_COMPLETED)) {
+        buckets.listBuckets().stream()
+            .filter(state -> Imports.isLive(state.getPhase()))
+            .filter(isReturnable)
+            .toList();
+    // A completed bucket of a change log has no totals, so no later marker would match. If all are
+    // live now, the first listing may have seen an importer's completion.
+    if (live.stream().anyMatch(state -> state.getPhase() == BucketPhase.BUCKET_COMPLETED)
+        || (!restoredBuckets.isEmpty()
+            && live.size() + restoredBuckets.size() == namespace.getBucketCount())) {
       throw createConflict(
           "began to complete during the rollback, so no bucket was returned; pinlog import cutover finishes it");
     }
@@ -275,6 +294,12 @@ public final class ImportAdministrator {
               "The rollback failed for %d buckets; the others take legacy writes again. %s"
                   .formatted(refusals.size(), first.getMessage()),
               first));
+    }
+    if (!restoredBuckets.isEmpty()) {
+      throw replicateReopeningsAfter(
+          createConflict(
+              "keeps %d buckets that a restore or a promotion has completed, and whose streams workflows own; the others take legacy writes again"
+                  .formatted(restoredBuckets.size())));
     }
     replicateReopenings();
   }

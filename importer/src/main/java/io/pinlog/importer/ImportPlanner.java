@@ -150,6 +150,10 @@ public final class ImportPlanner {
             .build();
     try (ChangeSource source = environment.createSource(mapping)) {
       source.checkPreconditions(setup).requireNoErrors();
+      // Only the streams of an abandoned bucket can be deleted and then copied again.
+      if (phase == ImportPhase.IMPORT_PHASE_ABANDONED) {
+        new DeletedStreamCheck(buckets).requireNoDeletedStreams(source, setup);
+      }
       long fencedEpoch = source.getFence() instanceof Fence.Manual ? fenceMarkers(buckets) : 0;
       source.removeFeed(setup.getOwner());
       ImportDefinition next =

@@ -6,11 +6,13 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
 import io.pinlog.api.Imports;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ImportCommand;
 import io.pinlog.api.v1.ImportPhase;
+import io.pinlog.api.v1.Request;
 import io.pinlog.client.Futures;
 import io.pinlog.importer.cutover.FenceWatchdog;
 import io.pinlog.importer.environment.ImportEnvironment;
@@ -256,6 +258,79 @@ final class SourceFailoverTest extends PostgresTestBase {
       startImporter();
       assertThat(administrator.cutOverImport(_ -> {}).verified()).isTrue();
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 8})
+  void promotedClusterReopensTheFencesThatClosedAfterItsCut(int liveCount) throws Exception {
+    RunningImporter importer = startStreaming();
+    if (liveCount > 0) {
+      administrator.cutOverBuckets(liveCount, _ -> {});
+    }
+    importer.stopImporter();
+    String closing = "SELECT pinlog_test.close_fences('{8,9}', '{%1$d,%1$d}')";
+    executeSql(closing.formatted(5));
+    promoteCluster();
+
+    try (FenceWatchdog _ = startWatchdog()) {
+      awaitCondition(CLOSED_FENCE_COUNT + " = " + liveCount);
+    }
+
+    executeSql(closing.formatted(6));
+    assertThat(queryLong("SELECT " + CLOSED_FENCE_COUNT))
+        .as("after another attempt of the primary's importer")
+        .isEqualTo(liveCount);
+    executeSql(formatUpdate(findClaim(index -> index >= 8), "legacy"));
+    assertThat(administrator.getStatus().lostFenceCount()).isZero();
+  }
+
+  @Test
+  void rollbackAfterAPromotionReturnsTheBucketsThatWereCutOverSince() throws Exception {
+    RunningImporter importer = startStreaming();
+    administrator.cutOverBuckets(8, _ -> {});
+    importer.stopImporter();
+    promoteCluster();
+    executeSql("DROP SCHEMA pinlog_test CASCADE");
+    resynchronizeImport();
+    startImporter();
+    administrator.cutOverBuckets(32, _ -> {});
+
+    assertFails(
+        ErrorCode.CONFLICT,
+        "keeps 8 buckets that a restore or a promotion has completed",
+        administrator::rollBackCutover);
+
+    assertThat(queryLong("SELECT " + CLOSED_FENCE_COUNT)).isEqualTo(8);
+    assertThat(administrator.getStatus().liveBucketCount()).isEqualTo(8);
+    executeSql(formatUpdate(findClaim(index -> index >= 8 && index < 32), "legacy"));
+    assertThat(administrator.cutOverImport(_ -> {}).verified()).isTrue();
+  }
+
+  @Test
+  void resynchronizationRefusesTheRowsOfADeletedStreamBeforeItChangesAnything() throws Exception {
+    RunningImporter importer = startStreaming();
+    importer.stopImporter();
+    administrator.abandonImport();
+    String streamId = PREFIX + 7;
+    Request.Builder deletion = Request.newBuilder().setSlot(Slots.computeSlot(streamId));
+    deletion
+        .getStoreCommandBuilder()
+        .getRetentionBuilder()
+        .getDeleteStreamsBuilder()
+        .addTargetsBuilder()
+        .setStreamId(streamId)
+        .setRecordCount(1);
+    cluster.execute(deletion.build()).join();
+
+    assertFails(ErrorCode.STREAM_DELETED, streamId, this::resynchronizeImport);
+
+    assertThat(administrator.getStatus().phase()).isEqualTo(ImportStatus.Phase.ABANDONED);
+    assertThat(queryLong("SELECT count(*) FROM pg_namespace WHERE nspname = 'pinlog_test'"))
+        .isZero();
+    executeSql("DELETE FROM claims WHERE id = 7; DELETE FROM items WHERE claim_id = 7");
+    resynchronizeImport();
+    startImporter();
+    assertThat(administrator.cutOverImport(_ -> {}).verified()).isTrue();
   }
 
   /** Ends the import as a promotion does: it completes the live buckets and abandons the others. */

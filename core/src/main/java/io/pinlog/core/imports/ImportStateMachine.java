@@ -16,6 +16,7 @@ import io.pinlog.api.v1.ReadQuarantineRequest;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.core.history.HistoryView;
+import io.pinlog.core.history.StreamKey;
 import java.util.List;
 
 /** Dispatches a partition's import commands and queries. It keeps no state in memory. */
@@ -126,6 +127,10 @@ public final class ImportStateMachine implements ImportHandler {
           response.setTotals(
               BucketTotals.sumTotals(
                   view, partitionSlots, Namespaces.getNamespace(view, query.getImportName())));
+      case FIND_DELETED_STREAMS ->
+          query.getFindDeletedStreams().getStreamIdsList().stream()
+              .filter(streamId -> view.getTombstone(new StreamKey(streamId)) != null)
+              .forEach(response::addDeletedStreamIds);
       case CHECK_NAMESPACE ->
           Namespaces.checkDeclaration(view, partitionSlots, query.getCheckNamespace());
       case OPERATION_NOT_SET -> throw createUnknownOperationError(query.getImportName());

@@ -30,6 +30,9 @@ import org.slf4j.LoggerFactory;
 final class SourceWatcher {
   private static final Logger LOG = LoggerFactory.getLogger(SourceWatcher.class);
 
+  /** Above every attempt of a former primary, whose importer then cannot close the fence again. */
+  private static final long FINAL_ATTEMPT = 1L << 62;
+
   private final RequestExecutor executor;
   private final ImportRegistry registry;
   private final String importName;
@@ -50,9 +53,8 @@ final class SourceWatcher {
     ImportDefinition definition = registry.getDefinition(importName);
     ImportNamespace namespace = definition.getNamespace();
     BucketClient buckets = new BucketClient(SystemImportEnvironment.INSTANCE, executor, namespace);
-    // Only an import that a promotion has abandoned has live buckets.
     boolean isAbandoned = progress.getPhase() == ImportPhase.IMPORT_PHASE_ABANDONED;
-    if (isAbandoned && countLiveBuckets(buckets) == 0) {
+    if (isAbandoned && isAbandonedByCommand(progress)) {
       return false;
     }
     String warning;
@@ -62,12 +64,20 @@ final class SourceWatcher {
           Imports.hasEnded(progress)
               ? buckets.readCompletedOwner(fence)
               : buckets.readSourceOwner();
-      String fenceWarning = repairFences(buckets, fence, owner, Imports.hasEnded(progress));
-      warning =
-          checkTriggers(buckets, source, definition.getSource())
-              .map(
-                  text -> isAbandoned ? text + ", once you have dropped the import's schema" : text)
-              .orElse(fenceWarning);
+      if (isAbandoned && !owner.equals(buckets.readSourceOwner())) {
+        reopenAbandonedBuckets(buckets, fence, owner);
+      }
+      if (isAbandoned && countLiveBuckets(buckets) == 0) {
+        warning = "";
+      } else {
+        String fenceWarning = repairFences(buckets, fence, owner, Imports.hasEnded(progress));
+        warning =
+            checkTriggers(buckets, source, definition.getSource())
+                .map(
+                    text ->
+                        isAbandoned ? text + ", once you have dropped the import's schema" : text)
+                .orElse(fenceWarning);
+      }
     } catch (PinlogException e) {
       warning = e.getFailure().getMessage();
     }
@@ -82,6 +92,31 @@ final class SourceWatcher {
           });
     }
     return true;
+  }
+
+  /**
+   * Reopens the fences that the primary had closed for buckets that the promoted cut does not have
+   * as live. {@code origin} must not be this cluster, whose resynchronization closes them again.
+   */
+  private void reopenAbandonedBuckets(
+      BucketClient buckets, Fence.Automatic fence, SourceOwner origin) {
+    Map<Integer, Long> openFences = fence.readOpenFences(origin).orElse(null);
+    if (openFences == null || openFences.size() == origin.bucketCount()) {
+      return;
+    }
+    List<BucketState> closed =
+        buckets.listBuckets().stream()
+            .filter(state -> state.getPhase() == BucketPhase.BUCKET_ABANDONED)
+            .filter(state -> !openFences.containsKey(state.getBucket()))
+            .map(state -> state.toBuilder().setAttempt(FINAL_ATTEMPT).build())
+            .toList();
+    if (!closed.isEmpty()) {
+      LOG.warn(
+          "Import {}: reopening the fences of {} buckets that were not live in the promoted cut",
+          importName,
+          closed.size());
+      fence.reopenBuckets(origin, closed);
+    }
   }
 
   /**
@@ -105,6 +140,12 @@ final class SourceWatcher {
     return Optional.of(
         "table %s lacks the fence's trigger, so it accepts legacy writes; pinlog import resync installs it again"
             .formatted(tables.getFirst()));
+  }
+
+  /** That command removes the fence. A promotion abandons an import without an action. */
+  private static boolean isAbandonedByCommand(ImportProgress progress) {
+    return progress.getActionsCount() > 0
+        && progress.getActionsList().getLast().getAction().equals("abandon");
   }
 
   private static int countLiveBuckets(BucketClient buckets) {

@@ -5,6 +5,7 @@ import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.api.v1.SourceDescription;
 import java.util.List;
+import java.util.function.Consumer;
 
 /**
  * A legacy system's existing rows, ordered changes and write fence.
@@ -15,6 +16,12 @@ import java.util.List;
 public interface ChangeSource extends AutoCloseable {
   /** Inspects the source without changing it. */
   CheckReport checkPreconditions(SourceSetup setup);
+
+  /**
+   * Passes the stream ID of each existing row, possibly several times, without changing the source.
+   * A source that has no rows apart from its feed passes none.
+   */
+  default void scanStreamIds(SourceSetup setup, Consumer<String> consumer) {}
 
   /** Makes the source retain its changes from now on. Safe to repeat after a crash. */
   SourceDescription prepareImport(SourceSetup setup);

@@ -154,6 +154,25 @@ public final class BucketClient {
     queryPartitions(ImportQuery.newBuilder().setCheckNamespace(namespace));
   }
 
+  /**
+   * Yields those of the bucket's {@code streamIds} that are deleted, or none if a node of release
+   * 0.4.0 answers.
+   */
+  public CompletableFuture<List<String>> findDeletedStreams(int bucket, List<String> streamIds) {
+    ImportQuery.Builder query = ImportQuery.newBuilder().setImportName(namespace.getImportName());
+    query.getFindDeletedStreamsBuilder().addAllStreamIds(streamIds);
+    return sendToBucket(bucket, Request.newBuilder().setImportQuery(query))
+        .handle(
+            (response, error) -> {
+              if (error == null) {
+                return response.getDeletedStreamIdsList();
+              } else if (PinlogException.from(error).getCode() == ErrorCode.INVALID_ARGUMENT) {
+                return List.of();
+              }
+              throw PinlogException.from(error);
+            });
+  }
+
   public CompletableFuture<FeedRecord> readQuarantinedChange(int bucket, long index) {
     ImportQuery.Builder query =
         ImportQuery.newBuilder()

@@ -5,6 +5,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.BucketPhase;
 import io.pinlog.api.v1.BucketState;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ImportDefinition;
@@ -231,9 +232,16 @@ public final class ChecksumComparison {
   }
 
   private PinlogException createMismatchError(BucketState state, String detail) {
+    // A restore or a promotion has completed such a bucket, and no rollback returns it.
+    String adoption =
+        state.getPhase() == BucketPhase.BUCKET_COMPLETED
+            ? ""
+            : "To adopt the source's rows, run pinlog import rollback and pinlog import resync. ";
     String remedy =
         Imports.isLive(state.getPhase())
-            ? "The bucket is live, so the source has lost changes, has taken writes without its fence, or has had values rewritten by DDL. To adopt the source's rows, run pinlog import rollback and pinlog import resync. If DDL has rewritten a column, name it in verification.excludeColumns and run pinlog import resync. Otherwise, to keep the streams, correct those that pinlog import verify lists, and complete the import with verification.enabled set to false"
+            ? "The bucket is live, so the source has lost changes, has taken writes without its fence, or has had values rewritten by DDL. "
+                + adoption
+                + "If DDL has rewritten a column, name it in verification.excludeColumns and run pinlog import resync. Otherwise, to keep the streams, correct those that pinlog import verify lists, and complete the import with verification.enabled set to false"
             : "To copy the rows again, run pinlog import resync";
     return new PinlogException(
         ErrorCode.IMPORT_GAP,

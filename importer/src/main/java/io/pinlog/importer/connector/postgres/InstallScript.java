@@ -187,7 +187,7 @@ final class InstallScript {
   }
 
   /** The SQL equivalent of {@link StreamKeys#formatKey}. */
-  private static String formatStreamId(String streamPrefix, SourceTable table, String row) {
+  static String formatStreamId(String streamPrefix, SourceTable table, String row) {
     return Database.quoteLiteral(streamPrefix)
         + " || "
         + table.getStreamKeyList().stream()

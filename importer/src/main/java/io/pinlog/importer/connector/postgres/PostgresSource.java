@@ -12,6 +12,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.ImportDefinition;
 import io.pinlog.api.v1.ImportProgress;
 import io.pinlog.api.v1.SourceDescription;
+import io.pinlog.api.v1.SourceTable;
 import io.pinlog.importer.config.ImportMapping;
 import io.pinlog.importer.source.ChangeSource;
 import io.pinlog.importer.source.CheckReport;
@@ -24,8 +25,10 @@ import io.pinlog.importer.source.SourceSetup;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.postgresql.replication.LogSequenceNumber;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -72,6 +75,27 @@ public final class PostgresSource implements ChangeSource {
             isInstalled(setup)
                 ? ""
                 : generateInstallSql(preconditions, setup) + slot.formatCreateSql());
+  }
+
+  @Override
+  public void scanStreamIds(SourceSetup setup, Consumer<String> consumer) {
+    // The server ends the transaction, and so releases the table, if this process stalls.
+    try (Database.Session reader =
+        database.createSession("idle_in_transaction_session_timeout = 60000")) {
+      for (SourceTable table : inspectSource(setup).getTables()) {
+        reader.executeScript(
+            "BEGIN READ ONLY; DECLARE stream_ids NO SCROLL CURSOR FOR SELECT %s FROM %s source_row"
+                .formatted(
+                    InstallScript.formatStreamId(mapping.streamPrefix(), table, "source_row"),
+                    table.getSqlName()));
+        List<String> streamIds;
+        do {
+          streamIds = reader.queryTexts("FETCH 10000 FROM stream_ids");
+          streamIds.stream().filter(Objects::nonNull).forEach(consumer);
+        } while (!streamIds.isEmpty());
+        reader.executeScript("COMMIT");
+      }
+    }
   }
 
   @Override

@@ -110,7 +110,7 @@ class OperationRulesTest {
       READ        SERVED  REFUSED REFUSED REFUSED store_query.search search list_indexes get_work
       READ        SERVED  REFUSED REFUSED REFUSED store_query.consumer_group list probe_wait_ms
       READ        SERVED  REFUSED REFUSED REFUSED store_query.schedule get list
-      READ        SERVED  REFUSED REFUSED REFUSED import_query list_namespaces list_buckets read_quarantine check_namespace sum_totals
+      READ        SERVED  REFUSED REFUSED REFUSED import_query list_namespaces list_buckets read_quarantine check_namespace sum_totals find_deleted_streams
       READ        SERVED  REFUSED SERVED  SERVED  metadata_query key key_prefix
       READ        SERVED  REFUSED SERVED  SERVED  backup_query get_catalog read_import_entries read_metadata read_deletion_entries
       READ        SERVED  REFUSED REFUSED REFUSED - upcast_query check_mapping await
