@@ -10,8 +10,6 @@ The scripts and harnesses that older entries cite under `verification/known-issu
 | Import | With several hosts in `source.url`, a frozen standby that is listed first may delay the first reopening of a fence by 10 s |
 | Import | Exchanged enum labels, or a column's `GRANT` before `VACUUM FULL`, may give a false gap |
 | Import | The marker SQL's key checks have not run on MariaDB |
-| Import | After a promotion and a resynchronization, `import rollback` failed with "bucket 0: the import is completed", also for buckets that were cut over since. The `IMPORT_GAP` message advises that command |
-| Import | After a promotion, the buckets that the primary had cut over after the last cut were once writable in neither system, and the status said "0 buckets fenced" |
 | Retention | A deletion that waited for a stopped standby once timed out with "Node did not respond" instead of its cause |
 | Resets | `workflow reset --type` of 100 states of 17 MB once timed out after one workflow, on loaded cores |
 | Projections | A JDBC page ends at 8 MiB of statements, but one record's statements, or the pages of many partitions at once, may exhaust the heap of the process that runs the application's effects |
@@ -22,10 +20,6 @@ The scripts and harnesses that older entries cite under `verification/known-issu
 | JVM cache | The cache holds machine code for method adapters. One made with AVX-512 loaded on a processor without it, and a command ran; a node was not tried |
 | Workers | On one core, handler processes run at niceness 5 and the store at 6, so eight of them that start together may starve the store. A restarted node once had 65% of its core outside its store and worker, and steps took 29 s |
 | Replicas | A running node records a corrupt log only at its next control interval. A crash before that may lose the mark, if the next start skips that segment |
-| Restores | If a command dies after its first activation, the nodes complete the restore but not the revocation of the caller's own token, which works until the command is repeated. No status reports `restore/pending-tokens` |
-| Standby | A restored primary's standby copies tokens to `token/primary/` from the latest cut. After a promotion that chose an earlier cut, such a token may work without being listed |
-| Standby | Deletions that get 503 block the shipper's only thread for 5 s, a tenth of the time. That can take half of a promotion's default `--wait` |
-| Standby | A node whose packets to the bucket are dropped waits 3 s in each upload request before it asks for a relay. The final cut may then miss a promotion's default `--wait`. Remembering the failed probe would avoid that |
 | Limits | A wait is charged 2 KiB, but held 11 to 15 kB of heap in one measurement |
 | Clients | The effect loops may resend a result without end if it exceeds 32 MiB and takes over 5 s to send |
 | Clients | The Python package `pinlog` hides a generated gRPC package `pinlog.v1` in the same environment |
