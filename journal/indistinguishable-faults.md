@@ -25,8 +25,19 @@ Of voters X, Y and Z, X is down, and Y restarts. In run A, Y has crashed. In run
 Resuming loses the write in B, with only one damaged disk, which P1 forbids. So A waits too. Z cannot vouch for Y either: it never heard of the write.
 
 That holds even if Z leads, because X and Y may have elected X in a later term, which Y's old disk has forgotten.
-One case has more evidence, and is not built.
-If only Y's process has crashed, a record of its last synced position in shared memory would survive, and differ between the runs. That needs a write on every fsync, a place outside the data directory that containers keep, and a change to the restart rule. It would not cover a reboot.
+
+One case has more evidence. If only Y's process has crashed, a record in shared memory would survive, and differ between the runs. That was tried in the simulator, and not kept.
+Every replica held a [restart token](../docs/internals/replication.md#the-restart-rule) at all times, and the machine's memory kept it with the log's position, until a power failure or the next start.
+
+| Variant | Result |
+|---|---|
+| The record is exact at the crash | 200 seeds pass. With one node down, a killed follower resumes in 40 of 40 runs, and a killed leader in 20 of 40: not if its witness is the node that is down |
+| The record is updated only at each tick, which is unsafe | 200 seeds pass too, so they do not check the one ordering on which safety depends: the record before each acknowledgement |
+| An old image of the machine includes the record | 3 of 200 seeds trust a replica that has forgotten acknowledged entries, such as one with index 160 after it acknowledged 167 |
+
+The last row decides. A snapshot of a virtual machine with its memory, or a container's checkpoint, returns the disk and the record together, and they match. The witness cannot object, because it has seen no other incarnation.
+A graceful stop is safe from this: its token exists only once its holder has acknowledged its last entry. Today a restart after such a return makes the node untrusted, so the record would exchange an outage for a loss with one damaged node.
+The proof above therefore extends to a crash of the process, unless the operator promises never to restore a machine's memory. With that promise, the design would still need a write before each acknowledgement, a leader that changes its witness, and leadership transfers that ignore a standing token.
 
 ## The permit of a node that did not answer
 
