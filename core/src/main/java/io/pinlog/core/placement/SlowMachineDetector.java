@@ -46,13 +46,18 @@ final class SlowMachineDetector {
   /** An older backlog has come from another node, and serving it costs CPU time of its own. */
   static final long MAX_OWN_DELAY_MS = 5_000;
 
-  /** On 400 machines, this preceded nine in ten of the seconds in which 68% or more was stolen. */
-  private static final int MIN_STOLEN_PERCENT = 45;
+  /**
+   * On 400 machines, these thresholds mark 2% of them, and precede most seconds in which 68% or
+   * more is stolen. The {@link StarvationDetector} handles the others.
+   */
+  private static final int MIN_STOLEN_PERCENT = 55;
 
-  /** A machine is a safe target below this, and a machine with more has not recovered. */
+  private static final int MAX_RECOVERED_STOLEN_PERCENT = 45;
+
+  /** A machine is a safe target below this. */
   static final int MAX_SAFE_STOLEN_PERCENT = 25;
 
-  private static final long STEAL_RETENTION_MS = 60_000;
+  private static final long STEAL_RETENTION_MS = 15_000;
 
   private long previousMs;
   private long delayedMs;
@@ -135,7 +140,7 @@ final class SlowMachineDetector {
     }
     slow = nowMs < expiryMs;
     if (nowMs - neededStartMs < NEED_OBSERVATION_MS
-        && node.stolenPercent() >= (stolen ? MAX_SAFE_STOLEN_PERCENT : MIN_STOLEN_PERCENT)
+        && node.stolenPercent() >= (stolen ? MAX_RECOVERED_STOLEN_PERCENT : MIN_STOLEN_PERCENT)
         && hasMostlySafePeers(node)) {
       stealExpiryMs = nowMs + STEAL_RETENTION_MS;
     }

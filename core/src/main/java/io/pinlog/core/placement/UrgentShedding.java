@@ -81,11 +81,13 @@ final class UrgentShedding {
       return Map.of();
     }
     boolean slower = machine.isSlow() || cpu.isLoadProven() || LeaderLoads.isOutpaced(node);
+    // A delay that begins with a new partition is not that of a burst.
+    boolean followsGain = backlogStartMs - gainMs < OBSERVATION_MS;
     boolean growing =
         delayMillis >= MIN_GROWING_DELAY_MS
             && delayMillis == maxDelayMs
             && nowMs - backlogStartMs
-                >= (machine.isSlow() || cpu.isLoadProven() || hasShed
+                >= (machine.isSlow() || cpu.isLoadProven() || hasShed || followsGain
                     ? GROWTH_OBSERVATION_MS
                     : PEER_OBSERVATION_MS);
     boolean permitted =
@@ -169,7 +171,12 @@ final class UrgentShedding {
   private boolean acceptsLoad(NodeObservation node, long load, LeadershipReport peer) {
     long peerLoad = LeaderLoads.sumLoads(peer.getLedPartitionsList());
     boolean warm = NodeObservation.isWarm(peer.getState());
-    if (peer.getSlowMachine() || LeaderLoads.saturatesNode(peerLoad + load, peer)) {
+    if (peer.getSlowMachine()) {
+      // One that may stall later is better than this node, which has a delay now.
+      return warm
+          && CpuDemand.getRequiredPercent(peer) < SlowMachineDetector.MIN_BUSY_CPU_PERCENT
+          && LeaderLoads.estimateTargetPercent(node, load, peer) < 100;
+    } else if (LeaderLoads.saturatesNode(peerLoad + load, peer)) {
       return false;
     }
     // Even a cold or busy peer serves as much as a slow machine.

@@ -32,6 +32,9 @@ final class AdmissionQueue {
   /** An application with this fraction of the window has enough work to keep the worker busy. */
   private static final int BACKLOG_DIVISOR = 8;
 
+  /** Fewer streams without an answer may be blocked for reasons of their own. */
+  private static final int MIN_UNANSWERED_STREAM_COUNT = 16;
+
   private static final int AVERAGED_CALL_COUNT = 256;
 
   /** One stream's waiting and dispatched requests. It exists while it has any. */
@@ -77,6 +80,9 @@ final class AdmissionQueue {
   private long windowBytes;
   private long maxStreamBytes;
 
+  /** No call that arrived after this time has had an answer. */
+  private long unansweredSinceNanos;
+
   AdmissionQueue(long capacityBytes, long maxWindowBytes) {
     this.capacityBytes = capacityBytes;
     this.maxWindowBytes = maxWindowBytes;
@@ -99,6 +105,9 @@ final class AdmissionQueue {
   void addCall(WorkerCall call, String application, Consumer<WorkerCall> refusalHandler) {
     Flow flow = flowsByStreamId.get(call.streamId);
     if (flow == null) {
+      if (flowsByStreamId.size() < MIN_UNANSWERED_STREAM_COUNT) {
+        unansweredSinceNanos = call.arrivalNanos;
+      }
       flow =
           new Flow(
               sharesByApplication.computeIfAbsent(application, _ -> new Share()),
@@ -166,6 +175,9 @@ final class AdmissionQueue {
     Share share = requireNonNull(call.flow).share;
     long serviceNanos = Math.min(nowNanos - call.dispatchNanos, 2 * WINDOW_TIMEOUT_NANOS);
     share.serviceNanos += (serviceNanos - share.serviceNanos) / AVERAGED_CALL_COUNT;
+    if (call.arrivalNanos - unansweredSinceNanos > 0) {
+      unansweredSinceNanos = call.arrivalNanos;
+    }
   }
 
   /** Reports that the answer to {@code call} is no failure, before {@link #finishCall}. */
@@ -209,6 +221,10 @@ final class AdmissionQueue {
   long getDelayNanos(long nowNanos) {
     expireWindow(nowNanos);
     long delayNanos = windowCalls.isEmpty() ? 0 : nowNanos - windowCalls.element().dispatchNanos;
+    if (flowsByStreamId.size() >= MIN_UNANSWERED_STREAM_COUNT) {
+      // The answers' delays would show a worker that answers nothing only afterwards.
+      delayNanos = Math.max(delayNanos, nowNanos - unansweredSinceNanos);
+    }
     for (Share share : sharesByApplication.values()) {
       if (share.admittedBytes > 0) {
         delayNanos = Math.max(delayNanos, share.answerDelays.computeMedianNanos(nowNanos));

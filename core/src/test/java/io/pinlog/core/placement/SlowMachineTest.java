@@ -152,8 +152,10 @@ final class SlowMachineTest extends LeadershipPolicyFixture {
   }
 
   @Test
-  void machineWhoseCpuTimeIsStolenHandsOverAfterStandbysAndLeadsAMinuteAfterItsRecovery() {
+  void machineWhoseCpuTimeIsStolenHandsOverAfterStandbysAndLeads15SecondsAfterItsRecovery() {
     stolenPercents.put(A, 50);
+    runFor(60_000);
+    stolenPercents.put(A, 55);
     runFor(500);
     assertThat(moves).isEmpty();
     runFor(4_000);
@@ -161,10 +163,10 @@ final class SlowMachineTest extends LeadershipPolicyFixture {
     assertThat(moves).extracting(Move::targetId).contains(B, C);
     assertThat(listSuccessorIds(B)).containsOnly(C);
 
-    stolenPercents.put(A, 30);
+    stolenPercents.put(A, 45);
     runFor(300_000);
-    stolenPercents.clear();
-    runFor(59_000);
+    stolenPercents.put(A, 40);
+    runFor(14_000);
     assertThat(moves).hasSize(3);
     runFor(10_000);
     assertThat(leaderIds).containsAllEntriesOf(Map.of(3, A, 6, A, 9, A));
@@ -181,11 +183,30 @@ final class SlowMachineTest extends LeadershipPolicyFixture {
 
   @Test
   void slowMachineTakesBackAPartitionThatKeepsOverloadingAPeer() {
-    stolenPercents.put(A, 50);
+    stolenPercents.put(A, 55);
     runFor(10_000);
+    assertThat(leaderIds).doesNotContainValue(A);
     delays.putAll(Map.of(B, 2_000L, C, 2_000L));
     runFor(15_000);
     assertThat(leaderIds).containsValue(A);
+  }
+
+  @Test
+  void idleMachineWhoseCpuTimeWasStolenRelievesASaturatedLeaderIfNoOtherCan() {
+    hasFourthNode = true;
+    stolenPercents.put(A, 55);
+    runFor(10_000);
+    stolenPercents.clear();
+    cpuPercents.putAll(Map.of(A, 30, B, 99, C, 99));
+    slowStandbyIds.addAll(NODE_IDS);
+    leaderIds.replaceAll((groupId, _) -> groupId == 2 ? C : B);
+    policies.remove(C);
+    runFor(3_000);
+    moves.clear();
+
+    growBacklog(B, 1_800);
+
+    assertThat(moves).extracting(Move::targetId).containsOnly(A);
   }
 
   private void setAllLoads(long bytesPerSecond) {

@@ -105,6 +105,19 @@ class AdmissionQueueTest {
   }
 
   @Test
+  void manyUnansweredStreamsAreADelayUntilALaterCallHasAnAnswer() {
+    IntStream.range(0, 20).forEach(index -> addCall("a/%04d".formatted(index), 0));
+    pollCalls(0);
+    long nowNanos = 4 * AdmissionQueue.WINDOW_TIMEOUT_NANOS;
+    assertThat(queue.getDelayNanos(nowNanos)).isEqualTo(nowNanos);
+
+    addCall("b/0001", nowNanos);
+    answerCalls(pollCalls(nowNanos), nowNanos);
+
+    assertThat(queue.getDelayNanos(nowNanos)).isZero();
+  }
+
+  @Test
   void everyCallIsRefusedOrServedExactlyOnce() {
     SplittableRandom random = new SplittableRandom(1);
     List<WorkerCall> dispatched = new ArrayList<>();
@@ -156,6 +169,7 @@ class AdmissionQueueTest {
 
   private void answerCalls(List<WorkerCall> calls, long nowNanos) {
     for (WorkerCall call : calls) {
+      queue.recordAnswer(call, nowNanos);
       queue.recordSuccess(call, nowNanos);
       queue.finishCall(call);
     }
