@@ -20,6 +20,7 @@ import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.check.ClassPathCheck;
 import io.pinlog.engine.check.ReleaseChecks;
+import io.pinlog.worker.deploy.plan.DeployRecall;
 import io.pinlog.worker.deploy.plan.EngineSelection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -85,9 +86,7 @@ final class ManifestCatalog {
         hashes =
             libraryInterner.intern(releases.apply(release).getArchive().computeLibraryHashes());
       } catch (PinlogException e) {
-        if (e.isRetryable()
-            && !(e.getCause() instanceof PinlogException cause
-                && cause.getCode() == ErrorCode.NOT_FOUND)) {
+        if (!DeployRecall.isPermanentFailure(e)) {
           throw e;
         }
         return Map.of();
@@ -139,7 +138,7 @@ final class ManifestCatalog {
       }
       return manifest;
     } catch (PinlogException e) {
-      if (e.isRetryable()) {
+      if (!DeployRecall.isPermanentFailure(e)) {
         throw e;
       }
       return getManifest(release);
@@ -218,7 +217,7 @@ final class ManifestCatalog {
       analyzeRelease(release);
       getLibraryHashes(release);
     } catch (PinlogException e) {
-      if (e.isRetryable()) {
+      if (!DeployRecall.isPermanentFailure(e)) {
         throw e;
       }
     }

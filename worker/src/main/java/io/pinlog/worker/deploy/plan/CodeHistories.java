@@ -282,6 +282,21 @@ final class CodeHistories {
         release, key, List.of(new Predecessor(replaced, true, false, /* isChecked= */ false)));
   }
 
+  /** Adds the members and single libraries of a succession that only has whole fingerprints. */
+  void recordDetails(ByteString replaced, ByteString release, BindingKey key) {
+    if (isIncluded(replaced, release, key)) {
+      recordMembers(
+          release, key, List.of(new Predecessor(replaced, true, false, /* isChecked= */ false)));
+    }
+    long earlier = getLibraries(replaced, key);
+    long later = getLibraries(release, key);
+    if (earlier != later
+        && precedes(getHistory(LIBRARIES), earlier, later, true)
+        && !hasOlderLibraries(release, replaced, key)) {
+      recordLibraries(replaced, release);
+    }
+  }
+
   List<CodeHistory> listHistories() {
     return histories.entrySet().stream()
         .map(

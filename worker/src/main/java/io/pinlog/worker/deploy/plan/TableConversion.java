@@ -74,17 +74,31 @@ final class TableConversion {
    * Each costs the analysis of a JAR.
    */
   void recallDeploys(CodeHistories histories) {
-    List<ByteString> releases =
-        DeployRecall.listReleases(state, generations).stream().filter(this::hasManifest).toList();
+    visitReplacements(
+        DeployRecall.listUnrecalledReleases(state, generations),
+        (replaced, release, key) -> {
+          // A hotfix of other code does not replace what a ramp has changed.
+          if (!histories.hasOlderClasses(release, replaced, key)
+              && !histories.hasOlderLibraries(release, replaced, key)) {
+            histories.recordReplacement(replaced, release, key);
+          }
+        });
+    visitReplacements(
+        DeployRecall.listReleasesWithoutMembers(state, generations), histories::recordDetails);
+  }
+
+  private interface ReplacementVisitor {
+    void visitReplacement(ByteString replaced, ByteString release, BindingKey key);
+  }
+
+  /** {@code releases} has the latest first. */
+  private void visitReplacements(List<ByteString> releases, ReplacementVisitor visitor) {
     Map<BindingKey, ByteString> lastReleases = new HashMap<>();
-    for (ByteString release : releases.reversed()) {
+    for (ByteString release : releases.reversed().stream().filter(this::hasManifest).toList()) {
       for (BindingKey key : code.listKeys(release)) {
         ByteString replaced = lastReleases.put(key, release);
-        // A hotfix of other code does not replace what a ramp has changed.
-        if (replaced != null
-            && !histories.hasOlderClasses(release, replaced, key)
-            && !histories.hasOlderLibraries(release, replaced, key)) {
-          histories.recordReplacement(replaced, release, key);
+        if (replaced != null) {
+          visitor.visitReplacement(replaced, release, key);
         }
       }
     }
@@ -106,13 +120,13 @@ final class TableConversion {
         .findFirst();
   }
 
-  /** An old JAR that this build refuses must not block the conversion. */
+  /** An old JAR that is lost, or that this build refuses, must not block the conversion. */
   private boolean hasManifest(ByteString release) {
     try {
       code.getManifest(release);
       return true;
     } catch (PinlogException e) {
-      if (e.isRetryable()) {
+      if (!DeployRecall.isPermanentFailure(e)) {
         throw e;
       }
       return false;

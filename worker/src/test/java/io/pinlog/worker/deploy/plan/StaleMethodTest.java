@@ -9,6 +9,7 @@ import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.check.ReleaseChecks;
 import io.pinlog.testkit.ReleaseCompiler;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -74,6 +75,31 @@ class StaleMethodTest {
         .hasMessageContainingAll("Fees.computeFee", "as in a branch that lacks a fix", "--bind");
 
     deployRelease(code, DISCOUNT, createFee(3, isFeeInLambda));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fixThatThePreviousBuildDeployedIsProtected(boolean rollsBackFirst) {
+    deployRelease(HANDLER, NO_DISCOUNT, createFee(1, false));
+    deployRelease(HANDLER, NO_DISCOUNT, createFee(2, false));
+    deployRelease(HANDLER, "return 1;", createFee(2, false));
+    // Release 0.4.0 has only the histories of whole fingerprints.
+    model.state =
+        model.state.toBuilder()
+            .clearCodeHistories()
+            .addAllCodeHistories(
+                model.state.getCodeHistoriesList().stream()
+                    .filter(history -> !history.getName().contains("members"))
+                    .toList())
+            .build();
+    if (rollsBackFirst) {
+      model.startRollback(0, false).completeJobs();
+    }
+
+    assertRefused(compileRelease(HANDLER, DISCOUNT, createFee(1, false)));
+    deployRelease(HANDLER, DISCOUNT, createFee(2, false));
+    assertThat(DeployRecall.listReleases(model.state, List.of())).isEmpty();
+    assertRefused(compileRelease(HANDLER, "return 2;", createFee(1, false)));
   }
 
   @Test
