@@ -1,13 +1,18 @@
 package io.pinlog.worker.stream;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.BindingKeys;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.WorkflowRequests;
+import io.pinlog.api.v1.Binding;
+import io.pinlog.api.v1.BindingKey;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.EventSchema;
+import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.MigrationCheck;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
@@ -29,6 +34,8 @@ import io.pinlog.engine.reset.ResetTarget;
 import io.pinlog.worker.logic.Baselines;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -153,18 +160,84 @@ final class StoredStates {
     Check check = new Check(start.getPosition(), release, writer);
     Boolean outcome = outcomes.get(check);
     if (outcome == null) {
-      outcome = compareState(streamId, start, release, writer);
+      outcome =
+          compareState(streamId, start, release, writer, deployment)
+              || (writer != null
+                  && start.getKind() == RecordKind.RESET
+                  && listRestoredConverters(streamId, start, writer)
+                      .anyMatch(
+                          converters ->
+                              compareState(streamId, start, release, writer, converters)));
       outcomes.put(check, outcome);
     }
     return outcome;
   }
 
+  /**
+   * Returns the deployment with the converters of each release that the rollback left to the
+   * highest version, or to a version of the stream. A later deploy may have replaced or unbound
+   * those with which the reset has converted its inputs.
+   */
+  private Stream<Deployment> listRestoredConverters(
+      String streamId, StreamRecord start, WithdrawnWriter writer) {
+    return Stream.concat(
+            writer.getSourceReleasesList().stream()
+                .map(VersionRelease::getLogicVersion)
+                .max(Integer::compare)
+                .stream(),
+            scanPrefix(streamId, start.getPosition())
+                .filter(StreamRecord::hasPin)
+                .map(record -> record.getPin().getLogicVersion()))
+        .map(version -> getSourceRelease(streamId, version, writer))
+        .distinct()
+        .map(source -> bindConverters(StreamIds.getType(streamId), source))
+        .filter(converters -> !converters.equals(deployment));
+  }
+
+  private Deployment bindConverters(String streamType, ByteString release) {
+    List<BindingKey> keys = new ArrayList<>();
+    for (LogicManifest logic :
+        services.releases().getRelease(release).getManifest().getLogicList()) {
+      if (logic.getStreamType().equals(streamType)) {
+        logic
+            .getUpcastersList()
+            .forEach(found -> keys.add(createKey(true, logic, found.getSource())));
+        logic
+            .getDowncastersList()
+            .forEach(found -> keys.add(createKey(false, logic, found.getSource())));
+      }
+    }
+    List<Binding> bindings = new ArrayList<>(deployment.getBindingTable().getBindingsList());
+    bindings.removeIf(
+        binding ->
+            binding.getMaxVersion() == BindingKeys.ALL_VERSIONS && keys.contains(binding.getKey()));
+    keys.stream()
+        .distinct()
+        .forEach(key -> bindings.add(Binding.newBuilder().setKey(key).setRelease(release).build()));
+    bindings.sort(
+        Comparator.comparing(Binding::getKey, BindingKeys.ORDER)
+            .thenComparingInt(Binding::getMinVersion));
+    Deployment.Builder result = deployment.toBuilder();
+    result.getBindingTableBuilder().clearBindings().addAllBindings(bindings);
+    return result.build();
+  }
+
+  private static BindingKey createKey(boolean isUpcaster, LogicManifest logic, EventSchema source) {
+    return BindingKeys.createConverterKey(
+        isUpcaster, logic.getStreamType(), source.getType(), source.getSchemaVersion());
+  }
+
+  /** A reset converts its inputs with the bindings of {@code converters}. */
   private boolean compareState(
-      String streamId, StreamRecord start, ByteString release, @Nullable WithdrawnWriter writer) {
+      String streamId,
+      StreamRecord start,
+      ByteString release,
+      @Nullable WithdrawnWriter writer,
+      Deployment converters) {
     try {
       Payload expected =
           start.getKind() == RecordKind.RESET
-              ? computeReset(streamId, start, release)
+              ? computeReset(streamId, start, release, converters)
               : computeMigration(streamId, start, release, writer);
       if (expected == null || expected.equals(start.getPayload())) {
         return expected != null;
@@ -190,7 +263,8 @@ final class StoredStates {
   }
 
   /** Returns null if the record does not say how to repeat the reset. */
-  private @Nullable Payload computeReset(String streamId, StreamRecord start, ByteString release) {
+  private @Nullable Payload computeReset(
+      String streamId, StreamRecord start, ByteString release, Deployment converters) {
     ResetWorkflowRequest.Builder operation =
         WorkflowRequests.parseReset(start.getReset().getOperation());
     if (operation == null) {
@@ -212,7 +286,7 @@ final class StoredStates {
             request,
             target,
             replaySource(createHead(streamId, target), release),
-            new ResetInputs(services, streamId, deployment));
+            new ResetInputs(services, streamId, converters));
     planner.setFirstConcurrentPosition(startPosition);
     scanPrefix(streamId, start.getPosition()).forEach(planner::addRecord);
     return services
