@@ -25,8 +25,6 @@ The scripts and harnesses that older entries cite under `verification/known-issu
 | Clients | The Python package `pinlog` hides a generated gRPC package `pinlog.v1` in the same environment |
 | Console | It once showed "Healthy" for a standby that could not follow |
 | Standby | `cluster init --standby-of` on one node once failed until `--partitions` matched the primary's |
-| Rollbacks | The check of an undone migration converts its inputs with the converters that are bound now, so a harmless undo may park |
-| Takeovers | A takeover reads a state that its predecessor stored without comparing the fields outside the view |
 
 ## Refuted
 
@@ -34,6 +32,8 @@ The scripts and harnesses that older entries cite under `verification/known-issu
 |---|---|
 | A consumer group that is created between two partitions' `begin` blocks a restore, and cannot be deleted | By reading: `putGroup` and the restore both start at slot 0, which refuses the later one before anything else changes |
 | `projection wait` succeeds for a stream type that the projection does not read | `ProjectionTest#waitReturnsOnlyAfterTheRecordIsApplied`. A JDBC status without a stream type is stale, and confirms nothing |
+| An invalid result, a final failure or a `FAILED_BEFORE_TERMINATION` refusal from feature level 4 breaks a return to 0.4.0 | A node with all three returned to 0.4.0 and replayed every history. The invalid result parks its workflow there too, until `--discard-result`. By reading, each uses only commands and fields of level 4 |
+| 0.4.0 cannot replay the undo of an import's cancellation | Its engine replayed that history, with a snapshot after each record |
 | `retention remove` resets the notice period | `RetentionTest#removedPolicyKeepsItsNoticePeriod` |
 | An aborted takeover stores the stream ID of its cursor | `JobPoller` sums no cursor. Its failure did [keep IDs](bugs/purge-misses-unnamed-streams.md) |
 | A quarantined change meets a deleted stream | `ImportStateMachineTest#streamIsDeletedOnlyAfterItsImportAndLosesItsQuarantinedChanges` |

@@ -60,3 +60,9 @@ The check replays the history before the record, and a step waited 13 s for that
 | Store a snapshot of the source in the migration's record | Chosen. Replaced code runs only after a rollback has restored it. The snapshot exists only if the restored source release served or shadowed at the migration |
 
 A reset has no such record yet: the previous release would have to replay the whole history, as the reset does.
+
+## A takeover that misreads a stored state
+
+A takeover compares only the views of a state that its predecessor stored. If it changes the unit of a field outside the view without a new schema version, a workflow with a reset pays 10 cents instead of 100 after the finalization. This is open.
+
+The finalization could compute each open stream's reset or migration again, and refuse a field that differs until `--accept-change` names it. It is not built. That check cannot tell a new unit from a fix of the migration or of a private field, nor from a state that stores its unit beside the value. Each of those needs no flag today, and the finalization would also have to replay the source of every migration.
