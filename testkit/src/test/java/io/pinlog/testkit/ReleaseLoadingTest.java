@@ -64,6 +64,28 @@ class ReleaseLoadingTest {
     assertThat(manifest.getProjections(0).getName()).isEqualTo("balances");
   }
 
+  @Test
+  void handlerProcessLoadsWorkflowsOnlyForAJdbcProjector() {
+    Release effects =
+        Release.loadHandlers(
+            ReleaseArchive.parseJar(ReleaseCompiler.compileRelease(Ledgers.readSource())));
+    assertThat(effects.findEffect("double")).isPresent();
+    assertThat(effects.listWorkflows("ledger")).isEmpty();
+
+    String projector =
+        """
+        @Projection(type = "probe", name = "table", jdbcSecret = "db", ignoresStateChanges = true)
+        class Table implements JdbcProjector<State> {
+          public void createTables(SqlBatch sql) {}
+          public void applyEvent(State event, RecordInfo record, SqlBatch sql) {}
+        }
+        """;
+    Release projections =
+        Release.loadHandlers(
+            ReleaseArchive.parseJar(ReleaseCompiler.compileRelease(SOURCE + projector)));
+    assertThat(projections.findProjection("table")).isPresent();
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',

@@ -14,6 +14,7 @@ import io.pinlog.client.Addresses;
 import io.pinlog.client.Credentials;
 import io.pinlog.importer.cutover.FenceWatchdog;
 import io.pinlog.importer.cutover.SourceProber;
+import io.pinlog.server.leadership.WarmUp;
 import io.pinlog.server.membership.ClusterIdFile;
 import io.pinlog.server.membership.DataDirectory;
 import io.pinlog.server.node.NodeConfig;
@@ -198,7 +199,11 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
             : new WorkerSupervisor(
                 () ->
                     WorkerCommand.createCommand(
-                        listenAddress, workerHeap, stepTimeoutMs, securityDirectory),
+                        listenAddress,
+                        dataDirectory.resolve("releases"),
+                        workerHeap,
+                        stepTimeoutMs,
+                        securityDirectory),
                 WorkerSupervisor.DEFAULT_SILENCE_TIMEOUT);
     Precompiler.compileTrainedMethods(
         inProcessWorker ? Precompiler.Role.STORE_AND_WORKER : Precompiler.Role.STORE);
@@ -267,17 +272,23 @@ public final class NodeCommand implements TopLevelCommand, Callable<Integer> {
         credentials);
   }
 
-  private static void configureWarmUp(
+  private void configureWarmUp(
       NodeConfig config, WorkerLink link, NodeServer.WorkerLauncher scratchLauncher)
       throws IOException {
     long maxSeconds = Long.getLong(JvmOptions.WARM_UP_SECONDS_PROPERTY, DEFAULT_WARM_UP_SECONDS);
     if (maxSeconds > 0) {
-      link.setWarmUp(
+      WarmUp warmUp =
           new ScratchWarmUp(
               config.dataDirectory().resolve("warm-up"),
               config.security(),
               scratchLauncher,
-              Duration.ofSeconds(maxSeconds)));
+              Duration.ofSeconds(maxSeconds));
+      link.setWarmUp(
+          Precompiler.hasPrecompiled()
+              ? new PrecompiledWarmUp(
+                  warmUp,
+                  () -> startedServer.join().getClusterNode().getReferencedReleases().size())
+              : warmUp);
     }
   }
 

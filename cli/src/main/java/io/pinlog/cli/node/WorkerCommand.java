@@ -16,6 +16,7 @@ import io.pinlog.server.security.NodeSecurity;
 import io.pinlog.worker.Worker;
 import io.pinlog.worker.WorkerConfig;
 import io.pinlog.worker.environment.NodeSecrets;
+import io.pinlog.worker.logic.StoredReleases;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
@@ -59,11 +60,16 @@ public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
 
   /** Returns the command line of a worker that uses this process's JVM and class path. */
   static List<String> createCommand(
-      String nodeAddress, String heapSize, int stepTimeoutMs, @Nullable Path securityDirectory) {
+      String nodeAddress,
+      Path releaseDirectory,
+      String heapSize,
+      int stepTimeoutMs,
+      @Nullable Path securityDirectory) {
     List<String> command = new ArrayList<>(JvmOptions.createJavaCommand());
     command.add("-Xmx" + heapSize);
     command.addAll(JvmOptions.readNodeOptions());
     command.addAll(JvmOptions.readWorkerOptions());
+    command.add("-D" + StoredReleases.DIRECTORY_PROPERTY + "=" + releaseDirectory.toAbsolutePath());
     command.add("-XX:ActiveProcessorCount=" + Runtime.getRuntime().availableProcessors());
     // On one core the JVM would select the serial collector, whose full collections take about a
     // second with 1,000 releases (journal/cold-owner.md). It refuses to start with two collectors.

@@ -60,7 +60,14 @@ public final class Precompiler {
     }
   }
 
+  private static volatile boolean precompiled;
+
   private Precompiler() {}
+
+  /** Returns whether this process has compiled the trained methods. */
+  public static boolean hasPrecompiled() {
+    return precompiled;
+  }
 
   /**
    * Blocks, unless there is no cache. Call it before other threads start: two threads that
@@ -90,6 +97,7 @@ public final class Precompiler {
           Thread.sleep(POLL_INTERVAL);
         }
       }
+      precompiled = true;
       LOG.info(
           "Precompiled {} classes of role {} in {} ms",
           classNames.size(),

@@ -13,26 +13,19 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
-import java.util.zip.ZipEntry;
-import java.util.zip.ZipInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** The files of one JAR, verified once and kept as the JAR compressed them. Immutable. */
 final class CompressedJar {
   private static final long MAX_UNCOMPRESSED_BYTES = 512 << 20;
-
-  /** The ZIP headers of an entry without its name, and about the heap that its index needs. */
-  private static final int ENTRY_OVERHEAD_BYTES = 76;
 
   /**
    * The files of a JAR up to this size are kept off the heap. Only a garbage collection frees that
@@ -40,11 +33,8 @@ final class CompressedJar {
    */
   private static final int MAX_OFF_HEAP_BYTES = 16 << 20;
 
-  /** A smaller file is inflated only once while the JAR is read. */
-  private static final int BUFFER_BYTES = 128 << 10;
-
-  /** A range of {@link #content}. */
-  private static final class StoredFile {
+  /** A range of a JAR, or of {@link #content}. */
+  static final class StoredFile {
     final int offset;
     final int length;
     final boolean deflated;
@@ -53,20 +43,6 @@ final class CompressedJar {
       this.offset = offset;
       this.length = length;
       this.deflated = deflated;
-    }
-  }
-
-  private static final class JarReader extends ZipInputStream {
-    private final int size;
-
-    JarReader(byte[] jar) {
-      super(new ByteArrayInputStream(jar));
-      size = jar.length;
-    }
-
-    /** After {@link #getNextEntry}, returns the offset of that entry's data. */
-    int getOffset() throws IOException {
-      return size - in.available();
     }
   }
 
@@ -79,7 +55,11 @@ final class CompressedJar {
       addBytes(jar.size.compressedBytes, jar.size.uncompressedBytes);
     }
 
-    private void addBytes(long compressedCount, long uncompressedCount) {
+    long getUncompressedBytes() {
+      return uncompressedBytes;
+    }
+
+    void addBytes(long compressedCount, long uncompressedCount) {
       compressedBytes += compressedCount;
       uncompressedBytes += uncompressedCount;
       checkSize(compressedBytes, Protocol.MAX_RELEASE_BYTES, "bytes with its libraries");
@@ -90,38 +70,17 @@ final class CompressedJar {
   private final ByteString hash;
   private final Supplier<ByteString> contentHash = Suppliers.memoize(this::computeContentHash);
   private final Map<String, StoredFile> files = new HashMap<>();
-  private final SizeCounter size = new SizeCounter();
+  private final SizeCounter size;
   private final ByteBuffer content;
 
-  /** Keeps the files for which {@code extractor}, given the name and the content, returns false. */
-  CompressedJar(ByteString hash, byte[] jar, BiPredicate<String, Supplier<byte[]>> extractor) {
-    this.hash = hash;
-    byte[] buffer = new byte[BUFFER_BYTES];
-    try (JarReader input = new JarReader(jar)) {
-      for (ZipEntry entry = input.getNextEntry(); entry != null; entry = input.getNextEntry()) {
-        String name = entry.getName();
-        int offset = input.getOffset();
-        // Reading to the end verifies the checksum and the sizes.
-        int firstCount = input.readNBytes(buffer, 0, buffer.length);
-        for (int count = firstCount; count >= 0; count = input.read(buffer)) {
-          size.addBytes(0, count);
-        }
-        checkSize(entry.getSize(), Protocol.MAX_RELEASE_BYTES, "uncompressed bytes in " + name);
-        boolean deflated = entry.getMethod() == ZipEntry.DEFLATED;
-        int length = Math.toIntExact(deflated ? entry.getCompressedSize() : entry.getSize());
-        StoredFile file = new StoredFile(offset, length, deflated);
-        Supplier<byte[]> fileContent =
-            firstCount < buffer.length
-                ? () -> Arrays.copyOf(buffer, firstCount)
-                : () -> inflateFile(ByteBuffer.wrap(jar), file);
-        if (!entry.isDirectory() && !extractor.test(name, fileContent)) {
-          size.addBytes(2L * name.length() + ENTRY_OVERHEAD_BYTES + length, 0);
-          files.putIfAbsent(name, file);
-        }
+  /** Keeps the files of {@code jar} that are no libraries. */
+  CompressedJar(byte[] jar, JarIndex index) {
+    hash = index.getHash();
+    size = index.getSize();
+    for (JarIndex.Entry entry : index.getEntries()) {
+      if (entry.kind() != JarIndex.Kind.LIBRARY) {
+        files.putIfAbsent(entry.name(), entry.location());
       }
-    } catch (IOException | IllegalArgumentException e) {
-      throw new PinlogException(
-          ErrorCode.RELEASE_REFUSED, "The release is not a valid JAR: " + e, e);
     }
     content = allocateBuffer(files.values().stream().mapToInt(file -> file.length).sum());
     for (Map.Entry<String, StoredFile> entry : files.entrySet()) {
@@ -179,7 +138,7 @@ final class CompressedJar {
     return file == null ? null : inflateFile(content, file);
   }
 
-  private static byte[] inflateFile(ByteBuffer source, StoredFile file) {
+  static byte[] inflateFile(ByteBuffer source, StoredFile file) {
     byte[] data = new byte[file.length];
     source.get(file.offset, data);
     if (!file.deflated) {
@@ -195,7 +154,7 @@ final class CompressedJar {
     }
   }
 
-  private static void checkSize(long byteCount, long maxBytes, String unit) {
+  static void checkSize(long byteCount, long maxBytes, String unit) {
     if (byteCount > maxBytes) {
       throw new PinlogException(
           ErrorCode.RELEASE_REFUSED,

@@ -3,6 +3,7 @@ package io.pinlog.engine.loading;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import java.lang.ref.WeakReference;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -11,7 +12,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.WeakHashMap;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  * held in memory, so loading a class late cannot fail on I/O. Immutable.
  */
 public final class ReleaseArchive {
-  private static final Pattern LIBRARY_NAME = Pattern.compile("lib/.+\\.jar");
-
   /** Equal libraries are held once. Each holds its key strongly, which keeps its entry here. */
   private static final Map<ByteString, WeakReference<CompressedJar>> LIBRARIES =
       Collections.synchronizedMap(new WeakHashMap<>());
@@ -32,24 +30,21 @@ public final class ReleaseArchive {
   private long allocatedBytes;
   private long offHeapBytes;
 
-  private ReleaseArchive(byte[] bytes) {
+  private ReleaseArchive(byte[] bytes, JarIndex index) {
     CompressedJar.SizeCounter totalSize = new CompressedJar.SizeCounter();
-    CompressedJar main =
-        new CompressedJar(
-            Hashes.computeSha256(bytes),
-            bytes,
-            (name, content) -> {
-              boolean isLibrary = LIBRARY_NAME.matcher(name).matches();
-              if (isLibrary) {
-                totalSize.addJar(
-                    libraries.computeIfAbsent(name, key -> loadLibrary(content.get())));
-              } else if (name.endsWith(".class")
-                  && !name.startsWith("META-INF/")
-                  && ComponentClasses.isCandidate(content.get())) {
-                componentCandidates.add(name);
-              }
-              return isLibrary;
-            });
+    for (JarIndex.Entry entry : index.getEntries()) {
+      if (entry.kind() == JarIndex.Kind.LIBRARY) {
+        totalSize.addJar(
+            libraries.computeIfAbsent(
+                entry.name(),
+                name ->
+                    loadLibrary(
+                        CompressedJar.inflateFile(ByteBuffer.wrap(bytes), entry.location()))));
+      } else if (entry.kind() == JarIndex.Kind.COMPONENT) {
+        componentCandidates.add(entry.name());
+      }
+    }
+    CompressedJar main = new CompressedJar(bytes, index);
     totalSize.addJar(main);
     allocatedBytes += main.getCompressedBytes();
     offHeapBytes += main.getOffHeapBytes();
@@ -58,7 +53,12 @@ public final class ReleaseArchive {
   }
 
   public static ReleaseArchive parseJar(byte[] bytes) {
-    return new ReleaseArchive(bytes);
+    return parseJar(bytes, JarIndex.scanRelease(bytes));
+  }
+
+  /** {@code index} must be that of {@code bytes}. */
+  public static ReleaseArchive parseJar(byte[] bytes, JarIndex index) {
+    return new ReleaseArchive(bytes, index);
   }
 
   private CompressedJar loadLibrary(byte[] bytes) {
@@ -66,7 +66,7 @@ public final class ReleaseArchive {
     WeakReference<CompressedJar> reference = LIBRARIES.get(hash);
     CompressedJar library = reference == null ? null : reference.get();
     if (library == null) {
-      library = new CompressedJar(hash, bytes, (name, content) -> false);
+      library = new CompressedJar(bytes, JarIndex.scanLibrary(hash, bytes));
       allocatedBytes += library.getCompressedBytes();
       offHeapBytes += library.getOffHeapBytes();
       // An existing entry would keep its old key, which nothing holds any more.

@@ -124,6 +124,8 @@ final class ReleaseFiles {
 
   synchronized void deleteRelease(ByteString release) throws IOException {
     deleteCorruptCopy(release);
+    // The worker writes this file.
+    Files.deleteIfExists(getPath(release, ".index"));
     Files.deleteIfExists(getPath(release, ".jar"));
   }
 

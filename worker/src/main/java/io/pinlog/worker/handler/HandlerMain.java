@@ -7,11 +7,13 @@ import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.HandlerMessage;
 import io.pinlog.api.v1.HandlerResponse;
+import io.pinlog.engine.Release;
 import io.pinlog.worker.environment.NodeSecrets;
 import io.pinlog.worker.environment.SystemEnvironment;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ReleaseCache;
+import io.pinlog.worker.logic.StoredReleases;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.net.UnixDomainSocketAddress;
@@ -61,7 +63,11 @@ public final class HandlerMain {
     var _ = watchdog.getRestartRequest().thenRun(() -> Runtime.getRuntime().halt(1));
     releases =
         new ReleaseCache(
-            this::downloadRelease, watchdog, environment, Runtime.getRuntime().maxMemory() / 3);
+            this::downloadRelease,
+            StoredReleases.findForProcess(Release::loadHandlers),
+            watchdog,
+            environment,
+            Runtime.getRuntime().maxMemory() / 3);
     executor = new LocalHandlerExecutor(releases, watchdog);
   }
 

@@ -8,13 +8,16 @@ import com.google.common.primitives.Ints;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.client.Futures;
 import io.pinlog.engine.Release;
+import io.pinlog.engine.loading.JarIndex;
 import io.pinlog.engine.loading.ReleaseArchive;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -42,6 +45,7 @@ public final class ReleaseCache implements AutoCloseable {
   private static final Duration CLEANUP_INTERVAL = Duration.ofSeconds(10);
 
   private final JarSource downloader;
+  private final @Nullable StoredReleases storedReleases;
   private final long maxBytes;
 
   /**
@@ -59,7 +63,18 @@ public final class ReleaseCache implements AutoCloseable {
   /** Creates a cache that gets the JAR with a given SHA-256 from {@code downloader}. */
   public ReleaseCache(
       JarSource downloader, LogicWatchdog watchdog, WorkerEnvironment environment, long maxBytes) {
+    this(downloader, StoredReleases.findForProcess(Release::load), watchdog, environment, maxBytes);
+  }
+
+  /** Asks {@code downloader} only for the JARs that {@code storedReleases} lacks. */
+  public ReleaseCache(
+      JarSource downloader,
+      @Nullable StoredReleases storedReleases,
+      LogicWatchdog watchdog,
+      WorkerEnvironment environment,
+      long maxBytes) {
     this.downloader = downloader;
+    this.storedReleases = storedReleases;
     this.maxBytes = maxBytes;
     transitBytes = new Semaphore(getMaxTransitBytes());
     this.watchdog = watchdog;
@@ -160,28 +175,59 @@ public final class ReleaseCache implements AutoCloseable {
     Release evicted = evictedReleases.remove(id);
     return evicted != null
         ? CompletableFuture.completedFuture(evicted)
-        : processJar(id, jar -> loadRelease(id, jar));
+        : CompletableFuture.supplyAsync(
+            () ->
+                storedReleases == null
+                    ? processDownload(id, jar -> loadRelease(id, jar))
+                    : loadStoredRelease(storedReleases, id),
+            Thread::startVirtualThread);
   }
 
   public CompletableFuture<byte[]> downloadJar(ByteString id) {
-    return processJar(id, jar -> jar);
+    return CompletableFuture.supplyAsync(
+        () -> processDownload(id, jar -> jar), Thread::startVirtualThread);
   }
 
-  private <T> CompletableFuture<T> processJar(ByteString id, Function<byte[], T> processor) {
-    return CompletableFuture.supplyAsync(
-        () -> {
-          // The largest JAR leaves permits free, so that a small one does not wait for it.
-          int byteCount =
-              Math.clamp(
-                  awaitDownload(id, downloader.fetchSize(id)), 0, getMaxTransitBytes() / 8 * 7);
-          transitBytes.acquireUninterruptibly(byteCount);
-          try {
-            return processor.apply(awaitDownload(id, downloader.downloadJar(id)));
-          } finally {
-            transitBytes.release(byteCount);
-          }
-        },
-        Thread::startVirtualThread);
+  private Release loadStoredRelease(StoredReleases files, ByteString id) {
+    long size = files.readSize(id);
+    Optional<Release> release =
+        size == 0 || size > Protocol.MAX_RELEASE_BYTES
+            ? Optional.empty()
+            : runInTransit(
+                size,
+                () ->
+                    files
+                        .readJar(id)
+                        .map(
+                            jar ->
+                                runInitialization(
+                                    id, () -> files.loadRelease(jar.content, jar.index))));
+    return release.orElseGet(
+        () ->
+            processDownload(
+                id,
+                jar -> {
+                  JarIndex index = runInitialization(id, () -> JarIndex.scanRelease(jar));
+                  var _ = files.writeIndex(id, index.encodeIndex(jar));
+                  return runInitialization(id, () -> files.loadRelease(jar, index));
+                }));
+  }
+
+  private <T> T processDownload(ByteString id, Function<byte[], T> processor) {
+    return runInTransit(
+        awaitDownload(id, downloader.fetchSize(id)),
+        () -> processor.apply(awaitDownload(id, downloader.downloadJar(id))));
+  }
+
+  private <T> T runInTransit(long jarBytes, Supplier<T> task) {
+    // The largest JAR leaves permits free, so that a small one does not wait for it.
+    int byteCount = Math.clamp(jarBytes, 0, getMaxTransitBytes() / 8 * 7);
+    transitBytes.acquireUninterruptibly(byteCount);
+    try {
+      return task.get();
+    } finally {
+      transitBytes.release(byteCount);
+    }
   }
 
   private int getMaxTransitBytes() {
@@ -201,9 +247,13 @@ public final class ReleaseCache implements AutoCloseable {
 
   /** Blocks, and does not cache the result. */
   public Release loadRelease(ByteString id, byte[] jar) {
+    return runInitialization(id, () -> environment.loadRelease(jar));
+  }
+
+  private <T> T runInitialization(ByteString id, Supplier<T> task) {
     loadPermits.acquireUninterruptibly();
     try {
-      return watchdog.runInitialization(() -> environment.loadRelease(jar));
+      return watchdog.runInitialization(task);
     } catch (PinlogException e) {
       throw e.getCode() == ErrorCode.LOGIC_FAILED
           ? new PinlogException(

@@ -99,7 +99,7 @@ public final class DiskFaults {
   private static boolean holdsData(Path path) {
     return Files.isRegularFile(path)
         && path.toFile().length() > 0
-        && !path.getFileName().toString().matches("corrupt-.*|.*\\.corrupt");
+        && !path.getFileName().toString().matches("corrupt-.*|.*\\.(corrupt|index)");
   }
 
   private static String corruptFile(Path path, RandomGenerator random) throws IOException {
