@@ -46,6 +46,15 @@ final class PartitionRequests {
   /** Lets a follower with spare CPU time take a required offer first. */
   private static final long BUSY_OBSERVATION_MS = 2_500;
 
+  /**
+   * A cold node takes back all of its busy partitions in no less than about this time. A
+   * partition's cost shows only after seconds, once its tasks are due and handler processes have
+   * started.
+   */
+  private static final long COLD_RETURN_MS = 15_000;
+
+  private static final long MAX_COLD_OBSERVATION_MS = 5_000;
+
   private static final long MAX_TRIAL_BACKOFF_MS = 5 * 60_000;
 
   /** The first steps of many light partitions together overload a new leader like a busy one. */
@@ -247,9 +256,27 @@ final class PartitionRequests {
         .filter(
             group ->
                 nowMs - passingSinceMs.getOrDefault(group.getId(), nowMs)
-                    >= (hasCpuTime(node, group) ? OBSERVATION_MS : BUSY_OBSERVATION_MS))
+                    >= computeObservationMs(node, group))
         .map(HostedGroup::getId)
         .min(Comparator.naturalOrder());
+  }
+
+  /** Returns how long the standby of {@code group} must pass before the node requests it. */
+  private long computeObservationMs(NodeObservation node, HostedGroup group) {
+    if (!hasCpuTime(node, group)) {
+      return BUSY_OBSERVATION_MS;
+    } else if (!recentlyBusier
+        || node.getOffer(group) != OFFER_NONE
+        || node.getLeaderReport(group).getDelayMs() >= MAX_READY_DELAY_MS
+        || node.listLedGroups().stream().noneMatch(led -> led.isPartition() && led.isBusy())) {
+      return OBSERVATION_MS;
+    }
+    long preferredCount =
+        node.groups().stream()
+            .filter(other -> other.isPartition() && other.getPreferredId() == node.nodeId())
+            .count();
+    return Math.clamp(
+        COLD_RETURN_MS / Math.max(1, preferredCount), OBSERVATION_MS, MAX_COLD_OBSERVATION_MS);
   }
 
   /** A partition whose steps already wait this long gains nothing from waiting for a standby. */
