@@ -17,6 +17,14 @@ public interface RequestExecutor {
   CompletableFuture<Response> execute(Request request);
 
   /**
+   * Sends {@code request} once to the node at {@code address}. An executor that cannot select a
+   * node delivers it to its target instead.
+   */
+  default CompletableFuture<Response> executeOnNode(String address, Request request) {
+    return execute(request);
+  }
+
+  /**
    * Executes the request of each variant, and returns their results in order. A client relays many
    * of them through other nodes, and so needs no connection to every leader.
    */

@@ -145,6 +145,7 @@ public final class PinlogClient implements RequestExecutor, AutoCloseable {
   }
 
   /** Sends {@code request} once to the node at {@code address}, without routing or retries. */
+  @Override
   public CompletableFuture<Response> executeOnNode(String address, Request request) {
     return executeOnNode(address, request, requestTimeout);
   }

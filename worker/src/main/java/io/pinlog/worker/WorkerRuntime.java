@@ -149,8 +149,7 @@ public final class WorkerRuntime implements AutoCloseable {
         new HistoryReplayer(
             linkedStore, releases, watchdog, maxPageCount, maxPageCount, Runnable::run);
     SnapshotAdvancer advancer =
-        new SnapshotAdvancer(
-            backgroundReplayer, link, cluster.executor(), config.nodeAddress(), environment);
+        new SnapshotAdvancer(backgroundReplayer, link, cluster.executor(), owner, environment);
     streams =
         new StreamService(
             link,

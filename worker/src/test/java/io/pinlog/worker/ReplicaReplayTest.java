@@ -4,18 +4,24 @@ import static io.pinlog.worker.AccountReleases.DIVERGENT;
 import static io.pinlog.worker.AccountReleases.FIXED;
 import static io.pinlog.worker.TestPartition.GROUP_ID;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ApplicationState;
+import io.pinlog.api.v1.Assignment;
 import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.JobRequest;
+import io.pinlog.api.v1.ReplayJob;
+import io.pinlog.api.v1.ReplicaReplayJob;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.RolloutPhase;
+import io.pinlog.api.v1.SlotRange;
 import io.pinlog.api.v1.VersionChangeKind;
 import io.pinlog.client.Futures;
 import io.pinlog.worker.deploy.job.PartitionJobs;
@@ -23,6 +29,7 @@ import io.pinlog.worker.deploy.plan.RolloutJobs;
 import io.pinlog.worker.logic.FirstPage;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
@@ -41,6 +48,9 @@ class ReplicaReplayTest extends WorkerTestBase {
   /** The partition that the other replica's node leads. */
   private static final int HOST_GROUP_ID = 2;
 
+  /** A stalled leader lists 17 batches of 128 streams, which leaves several shares. */
+  private static final int SPLIT_STREAM_COUNT = 5_000;
+
   private static final int LONG_RECORD_COUNT = 30_000;
   private static final int SHORT_STREAM_COUNT = 300;
 
@@ -50,6 +60,8 @@ class ReplicaReplayTest extends WorkerTestBase {
   private final List<JobProgress> replicaReports = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Boolean> readsAllowed = new CompletableFuture<>();
   private volatile ApplicationState application = ApplicationState.getDefaultInstance();
+  private final CopyOnWriteArrayList<SlotRange> copiedSlots = new CopyOnWriteArrayList<>();
+  private volatile int featureLevel;
   private JobRequest preparation;
   private TestWorker replica;
   private PartitionJobs replicaJobs;
@@ -66,8 +78,10 @@ class ReplicaReplayTest extends WorkerTestBase {
   @AfterEach
   void stopJobs() {
     readsAllowed.complete(true);
-    leaderJobs.setLedGroups(Set.of());
-    replicaJobs.setLedGroups(Set.of());
+    if (leaderJobs != null) {
+      leaderJobs.close();
+    }
+    replicaJobs.close();
     replica.runtime.close();
   }
 
@@ -87,7 +101,7 @@ class ReplicaReplayTest extends WorkerTestBase {
   @Test
   void longHistoryHasSnapshotsBeforeItsEnd() {
     sendDeposits(Collections.nCopies(LONG_RECORD_COUNT, STREAM));
-    replicaJobs.setLedGroups(Set.of());
+    replicaJobs.close();
     interceptReads(ReplicaReplayTest::isLaterPage, ReplicaReplayTest::startDelay);
     startPreparation(FIXED);
 
@@ -194,6 +208,128 @@ class ReplicaReplayTest extends WorkerTestBase {
     }
   }
 
+  @Test
+  void replicaScansOnlyTheSlotsThatTheLeaderHasNotListedBeforeItRepeatsTheOthers() {
+    featureLevel = FeatureLevels.FIFTH_LEVEL;
+    createStreams(SPLIT_STREAM_COUNT);
+    interceptReads(_ -> true, () -> readsAllowed);
+    replica.readRecordCount.set(0);
+    startPreparation(FIXED);
+
+    JobProgress outcome = awaitPreparation();
+
+    assertThat(outcome.getFailuresList()).isEmpty();
+    assertThat(outcome.getStreamCount()).isEqualTo(SPLIT_STREAM_COUNT);
+    assertThat(outcome.getEstimatedScanCount()).isEqualTo(SPLIT_STREAM_COUNT);
+    assertThat(replica.readRecordCount).hasValue(SPLIT_STREAM_COUNT);
+    // From the end of the partition to its start, without a gap.
+    assertThat(copiedSlots).hasSizeGreaterThan(2);
+    int endSlot = Slots.COUNT;
+    for (SlotRange slots : copiedSlots) {
+      assertThat(slots.getEnd()).isEqualTo(endSlot);
+      endSlot = slots.getStart();
+    }
+    assertThat(endSlot).isZero();
+  }
+
+  @Test
+  void leaderScansTheShareOfAStalledReplicaAndFindsItsMismatch() {
+    featureLevel = FeatureLevels.FIFTH_LEVEL;
+    createStreams(SPLIT_STREAM_COUNT);
+    String lastStreamId =
+        IntStream.range(0, SPLIT_STREAM_COUNT)
+            .mapToObj(key -> "account/" + key)
+            .max(Comparator.comparingInt(Slots::computeSlot))
+            .orElseThrow();
+    worker.sendDeposit(lastStreamId, 13);
+    replica.network =
+        request ->
+            request.getStoreQuery().hasReadHistories()
+                ? new CompletableFuture<>()
+                : partition.execute(request);
+    interceptReads(_ -> true, () -> readsAllowed);
+    startPreparation(DIVERGENT);
+
+    waitUntil(() -> !copiedSlots.isEmpty());
+    assertThat(copiedSlots.getFirst().getStart()).isPositive();
+    readsAllowed.complete(true);
+
+    assertThat(awaitPreparation().getFailuresList())
+        .singleElement()
+        .satisfies(failure -> assertThat(failure.getStreamId()).isEqualTo(lastStreamId));
+  }
+
+  @Test
+  void replicaWithItsOwnReplayGetsNoShare() {
+    featureLevel = FeatureLevels.FIFTH_LEVEL;
+    createStreams(SPLIT_STREAM_COUNT);
+    replica.network = _ -> new CompletableFuture<>();
+    // Every partition's job has the same ID.
+    replicaJobs.pollJob(
+        HOST_GROUP_ID,
+        SlotRange.getDefaultInstance(),
+        JobRequest.newBuilder()
+            .setJobId("preparation")
+            .setReplay(ReplayJob.getDefaultInstance())
+            .build());
+    interceptReads(_ -> true, () -> readsAllowed);
+    startPreparation(FIXED);
+
+    waitUntil(() -> replicaReports.size() >= 2);
+
+    assertThat(replicaReports).containsOnly(JobProgress.getDefaultInstance());
+    assertThat(copiedSlots).isEmpty();
+  }
+
+  @Test
+  void leaderSplitsNoPartitionBelowFeatureLevelFive() {
+    featureLevel = FeatureLevels.FOURTH_LEVEL;
+    createStreams(SPLIT_STREAM_COUNT);
+    interceptReads(_ -> true, () -> readsAllowed);
+    startPreparation(FIXED);
+
+    assertThat(awaitPreparation().getStreamCount()).isEqualTo(SPLIT_STREAM_COUNT);
+    assertThat(copiedSlots).containsExactly(Slots.ALL);
+  }
+
+  @Test
+  void followerThatLeadsNothingCompletesTheScanOfASlowLeader() {
+    createShortStreams();
+    replicaJobs.setLedGroups(Set.of());
+    interceptReads(_ -> true, () -> readsAllowed);
+    startPreparation(FIXED);
+
+    assertThat(awaitPreparation().getStreamCount()).isEqualTo(SHORT_STREAM_COUNT);
+  }
+
+  @Test
+  void storePassesOnlyTheJobsForFollowersToAWorkerThatDoesNotLead() {
+    replica.sendAssignment(Assignment.getDefaultInstance());
+    Request.Builder request = Request.newBuilder().setGroupId(GROUP_ID);
+    JobRequest.Builder job = request.getDeployBuilder().getJobBuilder().setJobId("copy");
+
+    assertThat(Futures.await(replica.host.handleRequest(request.build())).getFailure().getCode())
+        .isEqualTo(ErrorCode.NOT_LEADER);
+
+    // This worker has no extension for jobs, so it fails the request.
+    job.setForFollower(true);
+    assertThat(Futures.await(replica.host.handleRequest(request.build())).getFailure().getCode())
+        .isEqualTo(ErrorCode.INTERNAL);
+  }
+
+  @Test
+  void followerStartsNoJobOfALeader() {
+    JobRequest job =
+        JobRequest.newBuilder()
+            .setJobId("preparation")
+            .setForFollower(true)
+            .setReplay(ReplayJob.getDefaultInstance())
+            .build();
+
+    assertThatThrownBy(() -> replicaJobs.pollJob(GROUP_ID, Slots.ALL, job))
+        .hasMessageContaining("does not lead group");
+  }
+
   private static boolean isLaterPage(Request read) {
     return read.getStoreQuery().getReadHistories().getStarts(0).getFromPosition() > 0;
   }
@@ -217,10 +353,18 @@ class ReplicaReplayTest extends WorkerTestBase {
       ClusterMap.Builder map = response.getClusterBuilder().getClusterMapBuilder();
       map.addNodesBuilder().setNodeId(1).setAddress("node0");
       map.addNodesBuilder().setNodeId(2).setAddress("replica");
-      map.addGroupsBuilder().setGroupId(GROUP_ID).addAllReplicaNodeIds(List.of(1L, 2L));
+      map.addGroupsBuilder()
+          .setGroupId(GROUP_ID)
+          .setLeaderNodeId(1)
+          .addAllReplicaNodeIds(List.of(1L, 2L));
+      map.setFeatureLevel(featureLevel);
       map.addGroupsBuilder().setGroupId(HOST_GROUP_ID).addAllReplicaNodeIds(List.of(2L, 1L));
       return CompletableFuture.completedFuture(response.build());
     } else if (request.hasDeploy()) {
+      ReplicaReplayJob copy = request.getDeploy().getJob().getReplicaReplay();
+      if (copy.hasScannedSlots()) {
+        copiedSlots.addIfAbsent(copy.getScannedSlots());
+      }
       return CompletableFuture.supplyAsync(
           () -> {
             JobProgress report =
@@ -238,7 +382,11 @@ class ReplicaReplayTest extends WorkerTestBase {
   }
 
   private void createShortStreams() {
-    sendDeposits(IntStream.range(0, SHORT_STREAM_COUNT).mapToObj(key -> "account/" + key).toList());
+    createStreams(SHORT_STREAM_COUNT);
+  }
+
+  private void createStreams(int streamCount) {
+    sendDeposits(IntStream.range(0, streamCount).mapToObj(key -> "account/" + key).toList());
   }
 
   private void sendDeposits(List<String> streamIds) {

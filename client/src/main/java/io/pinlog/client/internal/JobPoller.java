@@ -11,6 +11,7 @@ import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.JobRequest;
 import io.pinlog.api.v1.Response;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -47,7 +48,7 @@ public final class JobPoller {
    */
   public JobProgress pollPartitions() {
     sendRequests(job).forEach(this::recordResponse);
-    return sumProgress();
+    return sumProgress(progressByGroup.values());
   }
 
   public long countUnfinishedPartitions() {
@@ -87,9 +88,10 @@ public final class JobPoller {
     return Objects.requireNonNull(partitionsByGroup.get(groupId));
   }
 
-  private JobProgress sumProgress() {
+  /** Sums the progress of scans that have no stream in common. */
+  public static JobProgress sumProgress(Collection<JobProgress> scans) {
     JobProgress.Builder sum = JobProgress.newBuilder().setFinished(true);
-    for (JobProgress progress : progressByGroup.values()) {
+    for (JobProgress progress : scans) {
       sum.setFinished(sum.getFinished() && progress.getFinished())
           .setStreamCount(
               sum.getStreamCount()

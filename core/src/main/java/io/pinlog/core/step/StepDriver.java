@@ -144,7 +144,7 @@ public final class StepDriver {
   public void setAssignment(Assignment next) {
     assignment = next;
     assignmentChanged = true;
-    removeWaitingCalls(call -> findGroupId(call) < 0).forEach(this::redirectCall);
+    removeWaitingCalls(this::isRevoked).forEach(this::redirectCall);
     host.requestFlush(true);
   }
 
@@ -173,7 +173,7 @@ public final class StepDriver {
     String application = "";
     for (WorkerCall call : calls) {
       int groupId = findGroupId(call);
-      if (groupId < 0) {
+      if (groupId < 0 && call.needsLeader) {
         redirectCall(call);
       } else if (call.isWorkflow()) {
         if (streamPrefix.isEmpty() || !call.streamId.startsWith(streamPrefix)) {
@@ -205,7 +205,7 @@ public final class StepDriver {
 
   /** The worker of an isolated node cannot reach the new leader, but its clients may. */
   public void failRevokedCalls() {
-    failDispatchedCalls(call -> findGroupId(call) < 0, GROUP_REVOKED);
+    failDispatchedCalls(this::isRevoked, GROUP_REVOKED);
   }
 
   /** Sends all but the queued workflow requests. */
@@ -504,6 +504,10 @@ public final class StepDriver {
     List<WorkerCall> removed = queue.removeWaitingCalls(filter);
     extensionCalls.removeIf(call -> filter.test(call) && removed.add(call));
     return removed;
+  }
+
+  private boolean isRevoked(WorkerCall call) {
+    return call.needsLeader && findGroupId(call) < 0;
   }
 
   private int findGroupId(WorkerCall call) {

@@ -25,6 +25,10 @@ public final class WorkerCall {
   final int slot;
 
   final int groupId;
+
+  /** False for a job that a leader has sent to this node as its follower. */
+  final boolean needsLeader;
+
   final int costBytes;
   final long arrivalNanos;
 
@@ -62,6 +66,7 @@ public final class WorkerCall {
     // it.
     body = (request.hasWorkflow() ? request.getWorkflow() : request).toByteArray();
     groupId = request.getGroupId();
+    needsLeader = !request.getDeploy().getJob().getForFollower();
     costBytes = Protocol.computeRequestCost(request.getSerializedSize());
     originNanos = arrivalNanos - Math.clamp(request.getAgeMs(), 0, MAX_AGE_MS) * 1_000_000L;
     deadlineNanos =

@@ -140,6 +140,7 @@ public final class DeployExtension implements WorkerExtension {
   @Override
   public synchronized void close() {
     onAssignmentChanged(Assignment.getDefaultInstance());
+    jobs.close();
     reporters.shutdownNow();
   }
 

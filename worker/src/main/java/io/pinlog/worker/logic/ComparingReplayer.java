@@ -32,6 +32,9 @@ public final class ComparingReplayer {
   /** Several batches run at a time, and a state needs more heap than its JSON. */
   private static final int BATCH_SHARE_DIVISOR = 32;
 
+  /** With more records, reading a baseline's snapshot costs less than replaying them again. */
+  private static final int MAX_SHARED_RECORD_COUNT = 64;
+
   private static final long SLOW_REPLAY_NANOS = 2_000_000;
   private static final int SLOW_REPLAY_BACKOFF_FACTOR = 8;
 
@@ -87,8 +90,10 @@ public final class ComparingReplayer {
           Comparison comparison =
               new Comparison(replay, baselinesByHead.apply(replay.getHead()), limit);
           comparisonsByIndex.put(index, comparison);
-          // Most histories fit in one page, which then serves all releases.
-          if (page.snapshot() == null && page.reachesHead()) {
+          // Most histories are short, and their page then serves all releases.
+          if (page.snapshot() == null
+              && page.reachesHead()
+              && page.records().size() <= MAX_SHARED_RECORD_COUNT) {
             for (ByteString release : comparison.baselines.listShadows()) {
               runUnlessSlow(() -> comparison.addReplay(release, page, runner));
             }

@@ -60,6 +60,9 @@ public final class HistoryReplayer {
   private final Semaphore corePermits;
   private final Executor throttle;
 
+  private final boolean hasOneCore;
+  private final Semaphore reservationPermit;
+
   /**
    * At most {@code maxCoreCount} batches or further pages execute at a time, each through {@code
    * throttle}, which must run it on the calling thread.
@@ -73,6 +76,8 @@ public final class HistoryReplayer {
       Executor throttle) {
     this.throttle = throttle;
     this.corePermits = new Semaphore(maxCoreCount, true);
+    hasOneCore = maxCoreCount == 1;
+    reservationPermit = new Semaphore(1, true);
     this.store = store;
     this.releases = releases;
     this.watchdog = watchdog;
@@ -83,19 +88,43 @@ public final class HistoryReplayer {
     this.pagePermits = new Semaphore(maxPageCount, true);
   }
 
-  private HistoryReplayer(HistoryReplayer original, StoreClient store) {
+  private HistoryReplayer(
+      HistoryReplayer original, StoreClient store, Semaphore pagePermits, Semaphore corePermits) {
     this.store = store;
     releases = original.releases;
     watchdog = original.watchdog;
     firstPageLimiter = original.firstPageLimiter;
-    pagePermits = original.pagePermits;
-    corePermits = original.corePermits;
+    this.pagePermits = pagePermits;
+    this.corePermits = corePermits;
     throttle = original.throttle;
+    hasOneCore = original.hasOneCore;
+    reservationPermit = original.reservationPermit;
   }
 
   /** Returns a replayer that reads from {@code otherStore}, and shares this one's limits. */
   public HistoryReplayer withStore(StoreClient otherStore) {
-    return new HistoryReplayer(this, otherStore);
+    return new HistoryReplayer(this, otherStore, pagePermits, corePermits);
+  }
+
+  /**
+   * Calls {@code work} with a replayer that keeps this one's only core between its pages. A long
+   * history is sequential, so it would otherwise get one turn for every batch of a scan. Other
+   * calls wait for at most one {@code work}, which must be short and use no other replayer.
+   */
+  public <T> T runOnReservedCore(Function<HistoryReplayer, T> work) {
+    if (!hasOneCore) {
+      // A reserved core would be idle during the read barrier of each page.
+      return work.apply(this);
+    }
+    reservationPermit.acquireUninterruptibly();
+    corePermits.acquireUninterruptibly();
+    try {
+      // The holders of this replayer's page permits may be waiting for the core.
+      return work.apply(new HistoryReplayer(this, store, new Semaphore(1), new Semaphore(1)));
+    } finally {
+      corePermits.release();
+      reservationPermit.release();
+    }
   }
 
   /** Returns whether {@code error} means that a release cannot reproduce a history. */
@@ -170,7 +199,12 @@ public final class HistoryReplayer {
               runner ->
                   IntStream.range(0, pages.size())
                       .mapToObj(
-                          index -> starter.startReplay(offset + index, pages.get(index), runner))
+                          index -> {
+                            if (hasOneCore) {
+                              watchdog.yieldToSteps();
+                            }
+                            return starter.startReplay(offset + index, pages.get(index), runner);
+                          })
                       .toList()));
     }
     return replays;

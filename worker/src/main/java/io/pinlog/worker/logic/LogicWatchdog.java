@@ -136,6 +136,13 @@ public final class LogicWatchdog implements AutoCloseable {
     return tickNumber.get() - startTickNumber >= LogicCall.LONG_TICK_COUNT;
   }
 
+  /** Lets the queued steps use the caller's carrier thread. No call may be in progress. */
+  void yieldToSteps() {
+    if (stepExecutor.hasBacklog()) {
+      environment.yieldCarrier();
+    }
+  }
+
   long getNanoTime() {
     return environment.getNanoTime();
   }

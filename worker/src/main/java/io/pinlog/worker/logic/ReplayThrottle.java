@@ -54,6 +54,9 @@ public final class ReplayThrottle implements Executor {
   /** Requests wait this long in the store only if the worker has a full window. */
   private static final long MAX_QUEUE_DELAY_NANOS = 20_000_000;
 
+  /** On one core, a request also waits for the next paced round, for up to 53 ms. */
+  private static final long ONE_CORE_MAX_QUEUE_DELAY_NANOS = 100_000_000;
+
   private static final long INITIAL_INTERVAL_NANOS = 4_000_000;
   private static final double MIN_TOLERANCE_NANOS = 4e6;
 
@@ -73,6 +76,7 @@ public final class ReplayThrottle implements Executor {
   private final WorkerEnvironment environment;
   private final boolean hasOneCore;
   private final double toleranceNanos;
+  private final long maxQueueDelayNanos;
   private long windowStartNanos;
   private long latencySumNanos;
   private int appendCount;
@@ -90,6 +94,7 @@ public final class ReplayThrottle implements Executor {
     this.environment = environment;
     hasOneCore = coreCount == 1;
     toleranceNanos = Math.max(MIN_TOLERANCE_NANOS, ONE_CORE_TOLERANCE_NANOS / coreCount);
+    maxQueueDelayNanos = hasOneCore ? ONE_CORE_MAX_QUEUE_DELAY_NANOS : MAX_QUEUE_DELAY_NANOS;
     windowStartNanos = environment.getNanoTime();
     nextPageNanos = windowStartNanos - IDLE_NANOS;
     activityEndNanos = windowStartNanos;
@@ -180,7 +185,7 @@ public final class ReplayThrottle implements Executor {
     boolean isCongested = meanNanos > baselineNanos + Math.max(toleranceNanos, baselineNanos / 2);
     if (hasOneCore && meanNanos >= MIN_SEVERE_LATENCY_NANOS) {
       return isCongested ? SEVERE_INTERVAL_NANOS : MAX_INTERVAL_NANOS;
-    } else if (queueDelaySumNanos / appendCount > MAX_QUEUE_DELAY_NANOS) {
+    } else if (queueDelaySumNanos / appendCount > maxQueueDelayNanos) {
       return MAX_INTERVAL_NANOS;
     } else if (pageCount == 0 && windowStartNanos - nextPageNanos > 0) {
       return INITIAL_INTERVAL_NANOS;

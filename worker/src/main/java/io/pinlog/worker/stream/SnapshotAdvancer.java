@@ -20,6 +20,7 @@ import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.replay.ReplicaJobs;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -52,13 +53,15 @@ public final class SnapshotAdvancer {
   /** A leader that would need more rounds asks the other replicas. */
   private static final int MAX_UNASSISTED_ROUND_COUNT = 5;
 
-  /** Shorter histories are many, so their replay would only compete with other replicas' own. */
-  private static final int MIN_ASSISTED_RECORD_COUNT = 16_384;
+  /**
+   * A longer tail precedes other streams, and may involve other replicas. Shorter ones are many.
+   */
+  private static final int MIN_LONG_RECORD_COUNT = 16_384;
 
   private final HistoryReplayer backgroundReplayer;
   private final StoreLink link;
   private final RequestExecutor cluster;
-  private final String nodeAddress;
+  private final String owner;
   private final WorkerEnvironment environment;
   private final SnapshotWriter snapshots;
   private final Map<AdvanceSnapshotJob, CompletableFuture<Boolean>> endsByJob =
@@ -68,12 +71,12 @@ public final class SnapshotAdvancer {
       HistoryReplayer backgroundReplayer,
       StoreLink link,
       RequestExecutor cluster,
-      String nodeAddress,
+      String owner,
       WorkerEnvironment environment) {
     this.backgroundReplayer = backgroundReplayer;
     this.link = link;
     this.cluster = cluster;
-    this.nodeAddress = nodeAddress;
+    this.owner = owner;
     this.environment = environment;
     snapshots = new SnapshotWriter(new StoreClient(cluster));
   }
@@ -94,8 +97,15 @@ public final class SnapshotAdvancer {
             .setLogicVersion(head.getPin().getLogicVersion())
             .setRelease(release)
             .build();
-    String name = Hashes.formatHex(release) + "/" + head.getStreamId();
-    try (ReplicaJobs replicas = createReplicaJobs(groupId, name)) {
+    // A former leader's cancellation must not stop the copies of its successor.
+    JobRequest copy =
+        JobRequest.newBuilder()
+            .setJobId(
+                "replica/%d/%s/%s/%s"
+                    .formatted(groupId, owner, Hashes.formatHex(release), head.getStreamId()))
+            .setAdvanceSnapshot(job)
+            .build();
+    try (ReplicaJobs replicas = new ReplicaJobs(cluster, groupId, copy)) {
       runExclusively(job, replicas);
     } catch (PinlogException e) {
       if (HistoryReplayer.isReplayFailure(e)) {
@@ -113,10 +123,6 @@ public final class SnapshotAdvancer {
   private HistoryReplayer createLinkedReplayer(int groupId) {
     return backgroundReplayer.withStore(
         new StoreClient(query -> link.queryReplica(groupId, query)));
-  }
-
-  public ReplicaJobs createReplicaJobs(int groupId, String name) {
-    return new ReplicaJobs(cluster, nodeAddress, groupId, name);
   }
 
   /** Runs the job of another node, which leads the stream's partition. */
@@ -148,7 +154,7 @@ public final class SnapshotAdvancer {
   private final class Advance {
     private final AdvanceSnapshotJob job;
     private final @Nullable ReplicaJobs replicas;
-    private final HistoryReplayer replayer;
+    private final HistoryReplayer sharedReplayer;
     private @Nullable HydratedState state;
     private CompletableFuture<?> write = CompletableFuture.completedFuture(true);
 
@@ -163,13 +169,13 @@ public final class SnapshotAdvancer {
     Advance(AdvanceSnapshotJob job, @Nullable ReplicaJobs replicas) {
       this.job = job;
       this.replicas = replicas;
-      replayer =
+      sharedReplayer =
           replicas == null ? createLinkedReplayer(job.getGroupId()) : getReplayer(job.getGroupId());
     }
 
     void runRounds() throws InterruptedException {
       while (true) {
-        FirstPage page = replayer.loadStream(job.getStreamId(), job.getRelease());
+        FirstPage page = sharedReplayer.loadStream(job.getStreamId(), job.getRelease());
         StreamHead head = page.head();
         long storedPosition = head.getNextPosition() - page.getTailRecordCount();
         long position = Math.max(storedPosition, getOwnPosition());
@@ -178,19 +184,15 @@ public final class SnapshotAdvancer {
           break;
         }
         if (replicas != null) {
-          var _ = replicas.pollJobs(createRequest());
+          replicas.pollJobs();
         }
         if (isAnotherNodeFaster(storedPosition)) {
           environment.sleepFor(POLL_INTERVAL);
-        } else if (!tryStoreSnapshot(replayRound(page, storedPosition))) {
+        } else if (!runRound(page, storedPosition, head.getNextPosition() - position)) {
           break;
         }
       }
       Futures.await(write);
-    }
-
-    private JobRequest createRequest() {
-      return JobRequest.newBuilder().setAdvanceSnapshot(job).build();
     }
 
     private long getOwnPosition() {
@@ -223,7 +225,28 @@ public final class SnapshotAdvancer {
           && (replicas == null || replicas.hasRunningJob());
     }
 
-    private HydratedState replayRound(FirstPage page, long storedPosition) {
+    /** Returns false if the replay must end. */
+    private boolean runRound(FirstPage page, long storedPosition, long remainingCount) {
+      if (remainingCount <= MIN_LONG_RECORD_COUNT) {
+        return tryStoreSnapshot(sharedReplayer, replayRound(sharedReplayer, page, storedPosition));
+      }
+      // A write can take until its timeout, so the core is released before waiting for one.
+      return sharedReplayer
+          .<Optional<Boolean>>runOnReservedCore(
+              reserved -> {
+                HydratedState current = replayRound(reserved, page, storedPosition);
+                return write.isDone()
+                    ? Optional.of(tryStoreSnapshot(reserved, current))
+                    : Optional.empty();
+              })
+          .orElseGet(() -> tryStoreSnapshot(sharedReplayer, Objects.requireNonNull(state)));
+    }
+
+    private HydratedState replayRound(
+        HistoryReplayer replayer, FirstPage page, long storedPosition) {
+      // The first round includes cold code, so its rate would involve the other replicas
+      // needlessly.
+      boolean isFirst = state == null;
       HydratedState current = state;
       if (current == null || storedPosition > Math.max(getOwnPosition(), restoredPosition)) {
         restoredPosition = storedPosition;
@@ -243,15 +266,16 @@ public final class SnapshotAdvancer {
       replay.replayWhile(() -> environment.getNanoTime() - endNanos < 0);
       long maxUnassistedCount = MAX_UNASSISTED_ROUND_COUNT * (getOwnPosition() - startPosition);
       if (replicas != null
+          && !isFirst
           && replay.getRemainingRecordCount()
-              > Math.max(MIN_ASSISTED_RECORD_COUNT, maxUnassistedCount)) {
-        replicas.startJobs(createRequest());
+              > Math.max(MIN_LONG_RECORD_COUNT, maxUnassistedCount)) {
+        replicas.startJobs();
       }
       return current;
     }
 
     /** Returns false if a snapshot is due, but cannot be stored. */
-    private boolean tryStoreSnapshot(HydratedState current) {
+    private boolean tryStoreSnapshot(HistoryReplayer replayer, HydratedState current) {
       if (!current.getInstance().hasDefinition() || !SnapshotWriter.isDue(current, 0)) {
         return true;
       }

@@ -110,6 +110,15 @@ class ReplayThrottleTest {
     assertThat(runWindows(3, 400)).isEqualTo(ReplayThrottle.SEVERE_INTERVAL_NANOS);
   }
 
+  @Test
+  void waitForAPacedRoundIsNoBacklogOnOneCore() {
+    throttle = new ReplayThrottle(new SystemEnvironment(), 1);
+    throttle.setQueueDelay(53_000_000);
+    assertThat(runWindows(40, 20)).isLessThan(100_000);
+    throttle.setQueueDelay(200_000_000);
+    assertThat(runWindows(3, 20)).isEqualTo(ReplayThrottle.MAX_INTERVAL_NANOS);
+  }
+
   private long measureInterval() {
     long delayNanos = throttle.reservePage(nowNanos);
     return throttle.reservePage(nowNanos) - delayNanos;

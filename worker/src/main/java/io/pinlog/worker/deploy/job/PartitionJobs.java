@@ -39,8 +39,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The jobs that this worker runs on the partitions that its node leads. Thread-safe. */
-public final class PartitionJobs {
+/**
+ * The jobs that this worker runs for the partitions that its node leads or follows. Thread-safe.
+ */
+public final class PartitionJobs implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionJobs.class);
   private static final Duration POLL_DURATION = Duration.ofMillis(200);
   private static final Duration EXPIRY_INTERVAL = Duration.ofSeconds(45);
@@ -63,6 +65,7 @@ public final class PartitionJobs {
     volatile Supplier<JobProgress> progress = JobProgress::getDefaultInstance;
     volatile @Nullable PinlogException error;
     boolean isOwnReplay;
+    boolean isForFollower;
   }
 
   private final WorkerContext context;
@@ -72,6 +75,7 @@ public final class PartitionJobs {
   private final Semaphore replayPermits = new Semaphore(MAX_REPLAY_CONCURRENCY, true);
   private final Map<JobKey, RunningJob> jobs = new HashMap<>();
   private Set<Integer> ledGroupIds = Set.of();
+  private boolean closed;
 
   public PartitionJobs(WorkerContext context, Supplier<List<ApplicationState>> applications) {
     this.applications = applications;
@@ -79,18 +83,30 @@ public final class PartitionJobs {
     standbys = new RolloutStandbys(context, applications);
   }
 
-  /** Stops the jobs of every other group, and those of a partition that has split. */
+  /**
+   * Stops the jobs of every other group, and those of a partition that has split. The jobs of a
+   * follower continue until their leader cancels them, or they expire.
+   */
   public synchronized void setLedGroups(Set<Integer> groupIds) {
     ledGroupIds = groupIds;
     Map.copyOf(jobs)
         .forEach(
             (key, job) -> {
-              if (!groupIds.contains(key.groupId())
-                  || context.getAssignment().getGroupsList().stream()
-                      .noneMatch(group -> Slots.containsRange(group.getSlots(), key.slots()))) {
+              if (!job.isForFollower
+                  && (!groupIds.contains(key.groupId())
+                      || context.getAssignment().getGroupsList().stream()
+                          .noneMatch(
+                              group -> Slots.containsRange(group.getSlots(), key.slots())))) {
                 removeJob(key, job);
               }
             });
+  }
+
+  /** Stops every job, and starts no more. */
+  @Override
+  public synchronized void close() {
+    closed = true;
+    Map.copyOf(jobs).forEach(this::removeJob);
   }
 
   /**
@@ -105,6 +121,8 @@ public final class PartitionJobs {
     }
     if (request.hasReplicaReplay() && isBusyWithOwnReplay(key)) {
       return JobProgress.getDefaultInstance();
+    } else if (request.getReplicaReplay().getProbe()) {
+      return JobProgress.newBuilder().setFinished(true).build();
     }
     RunningJob job = findOrStartJob(key, request);
     job.polled.set(true);
@@ -124,10 +142,16 @@ public final class PartitionJobs {
   }
 
   private synchronized RunningJob findOrStartJob(JobKey key, JobRequest request) {
+    boolean isForFollower =
+        request.getForFollower() && (request.hasReplicaReplay() || request.hasAdvanceSnapshot());
     if (key.groupId() == Protocol.METADATA_GROUP_ID) {
       throw new PinlogException(
           ErrorCode.INVALID_ARGUMENT, "A job must be addressed to a partition's group ID");
-    } else if (!ledGroupIds.contains(key.groupId())) {
+    } else if (isForFollower && ledGroupIds.contains(key.groupId())) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Expected a follower of group " + key.groupId() + ", found its leader");
+    } else if (closed || !(isForFollower || ledGroupIds.contains(key.groupId()))) {
       throw new PinlogException(
           ErrorCode.NOT_LEADER, "This node does not lead group " + key.groupId());
     }
@@ -141,6 +165,7 @@ public final class PartitionJobs {
     }
     RunningJob job = new RunningJob();
     job.isOwnReplay = request.hasReplay();
+    job.isForFollower = isForFollower;
     job.progress = () -> StreamScan.markUncounted(request.getCheckpoint());
     jobs.put(key, job);
     job.threads.execute(() -> runJob(key, job, request));
@@ -209,6 +234,9 @@ public final class PartitionJobs {
     StreamScan scan =
         new StreamScan(
             replica, copy.getGroupId(), copy.getSlots(), replayPermits, job.threads, checkpoint);
+    if (copy.hasScannedSlots()) {
+      scan.setRange(new ScanRange(copy.getScannedSlots()));
+    }
     job.progress = scan::getLiveProgress;
     new ReplayTask(replica, copy.getGroupId(), copy.getReplay()).replayStreams(scan);
     return scan.getProgress();
@@ -221,8 +249,8 @@ public final class PartitionJobs {
         replay.getWriteSnapshots() && !replay.getDryRun() && replay.getTargetsCount() > 0
             ? standbys.findOrStartStandby(key.groupId(), replay.getTargetsList())
             : null;
-    RedundantReplay scans =
-        new RedundantReplay(
+    SharedReplay scans =
+        new SharedReplay(
             context,
             key.jobId(),
             ReplicaReplayJob.newBuilder()

@@ -6,6 +6,7 @@ import com.google.common.collect.Streams;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.FieldChanges;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.JobProgress;
@@ -58,6 +59,7 @@ public final class StreamScan {
   private final long initialScannedCount;
   private final long startNanos;
   private Duration minDuration = Duration.ZERO;
+  private ScanRange range = new ScanRange(Slots.ALL);
 
   // Unlike progress, these include the streams of incomplete pages.
   private final AtomicLong processedStreamCount;
@@ -143,6 +145,11 @@ public final class StreamScan {
     minDuration = duration;
   }
 
+  /** Limits {@link #processStreams} to a part of the partition. */
+  void setRange(ScanRange range) {
+    this.range = range;
+  }
+
   void setRecordCount(long recordCount) {
     progress.setRecordCount(recordCount);
   }
@@ -163,12 +170,19 @@ public final class StreamScan {
     checkpoint = progress.build();
     Deque<PendingPage> pages = new ArrayDeque<>();
     ByteString cursor = progress.getCursor();
+    // The range applies its own end, which may move before the cursor.
+    SlotRange listedSlots = Slots.ALL.toBuilder().setStart(range.getSlots().getStart()).build();
     long listedCount = 0;
     do {
       ListStreamsRequest request =
-          filter.toBuilder().setCursor(cursor).setMaxStreamCount(PAGE_STREAM_COUNT).build();
+          filter.toBuilder()
+              .setSlots(listedSlots)
+              .setCursor(cursor)
+              .setMaxStreamCount(PAGE_STREAM_COUNT)
+              .build();
       ListStreamsResponse page =
-          Waits.retryOperation(environment, () -> await(store.listStreams(groupId, request)));
+          range.claimStreams(
+              Waits.retryOperation(environment, () -> await(store.listStreams(groupId, request))));
       cursor = page.getCursor();
       pages.add(submitPage(page, task));
       listedCount += page.getHeadsCount();
