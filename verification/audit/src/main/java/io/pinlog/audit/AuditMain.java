@@ -101,6 +101,7 @@ public final class AuditMain implements Callable<Integer> {
     try (TemporaryDirectory directory = new TemporaryDirectory(parentDirectory, "pinlog-audit-");
         StallMonitor stalls = new StallMonitor(directory.getPath())) {
       recordClients(directory.getPath());
+      LOG.info("Checking the record");
       Report report = new Report(record, Findings.checkRecord(record));
       report.printReport(seed, stalls);
       if (report.isPassing()) {
@@ -142,8 +143,9 @@ public final class AuditMain implements Callable<Integer> {
           record.faults.addAll(injector.getFaults());
         }
       }
-      LOG.info("Stopping the clients and reading the histories");
+      LOG.info("Stopping the clients");
       load.finishRecord(directory);
+      LOG.info("Running the faulty applications");
       IsolationScript.recordTrials(
           cluster == null ? requireNonNull(addresses) : cluster.getAddresses(), directory, record);
     }

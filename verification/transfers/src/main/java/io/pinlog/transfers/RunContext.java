@@ -106,6 +106,8 @@ final class RunContext {
           throw new IllegalStateException("The remaining checks need a drained cluster");
         }
         return;
+      } else if (delayMillis == MAX_POLL_INTERVAL_MS) {
+        environment.reportLongWait(description.orElseThrow());
       }
       environment.sleepFor(delayMillis);
     }

@@ -23,6 +23,9 @@ public interface TransferEnvironment {
     return RetentionPolicy.newBuilder().setNoticePeriodMs(3_000);
   }
 
+  /** Reports why the cluster has not drained for several seconds. */
+  default void reportLongWait(String description) {}
+
   void writeTrace(Supplier<String> line);
 
   default void checkEqual(

@@ -46,6 +46,7 @@ final class ReadChecker {
             .clearPin()
             .clearReset()
             .clearTaskId()
+            .clearGeneration()
             .setPayload(stored.getPayload())
             .build()
         : stored;

@@ -7,6 +7,7 @@ import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.ListDueTasksRequest;
 import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.audit.record.AuditRecord;
 import io.pinlog.audit.record.Check;
 import io.pinlog.audit.record.Operation;
@@ -19,9 +20,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** All clients of one audit. Its stream types are new, so any cluster can be audited repeatedly. */
 public final class AuditLoad implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(AuditLoad.class);
   private static final int LEDGER_COUNT = 8;
   private static final int OWNERS_PER_LEDGER = 2;
   private static final int TIMED_LEDGER_COUNT = 16;
@@ -123,19 +127,26 @@ public final class AuditLoad implements AutoCloseable {
   /** Stops the clients, lets the cluster finish its own work, and records the final histories. */
   public void finishRecord(Path directory) {
     scheduler.stopActions();
+    LOG.info("Draining the orders and reading their histories");
     orders.finishRecord(DRAIN_TIMEOUT);
+    LOG.info("Draining and checking the transfers");
     transfers.finishRun();
+    LOG.info("Draining the accounts and reading their histories");
     // After a timeout, the checkers report what is unfinished.
     waitUntil(this::isIdle, DRAIN_TIMEOUT);
     for (String streamType : List.of(accountType, parkingType, ledgerType)) {
       record.histories.putAll(client.readHistories(streamType));
     }
     long recordCount = record.histories.values().stream().mapToLong(List::size).sum();
+    LOG.info("Waiting until the subscribers have {} records", recordCount);
     waitUntil(() -> subscribers.getReceivedCount() >= recordCount, DRAIN_TIMEOUT);
     subscriberScheduler.stopActions();
+    LOG.info("Reading the final rows");
     readFinalRows();
+    LOG.info("Replaying the streams");
     new Rollouts(client, record, accountType).replayStreams(null);
     new Rollouts(client, record, parkingType).replayStreams(null);
+    LOG.info("Scrubbing the replicas");
     // Clients read leaders only. A scrub also compares the followers' data.
     try (CliProcess scrub =
         new CliProcess(
@@ -147,6 +158,7 @@ public final class AuditLoad implements AutoCloseable {
           Probe.OK,
           result.exitCode() == 0 ? Probe.OK : result);
     }
+    LOG.info("Restoring the last backup");
     backups.restoreBackup(directory, transfers::finishRestoredRun);
   }
 
@@ -185,8 +197,11 @@ public final class AuditLoad implements AutoCloseable {
   /** Reads the row of each stream under load until its watermark covers the whole history. */
   private void readFinalRows() {
     long deadlineNanos = System.nanoTime() + DRAIN_TIMEOUT.toNanos();
-    record.histories.forEach(
-        (streamId, history) -> {
+    ConcurrentReads.forEachItem(
+        record.histories.entrySet(),
+        entry -> {
+          String streamId = entry.getKey();
+          List<StreamRecord> history = entry.getValue();
           if (streamId.startsWith(accountType)
               && history.getFirst().getKind() == RecordKind.SIGNAL) {
             boolean isCovered =

@@ -25,9 +25,12 @@ import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Takes incremental backups under load and faults, and restores the last into a new cluster. */
 final class BackupScript {
+  private static final Logger LOG = LoggerFactory.getLogger(BackupScript.class);
   private static final Duration COMMAND_TIMEOUT = Duration.ofMinutes(10);
 
   /** The applications of this and earlier audits. Each name ends in a time in base 36. */
@@ -111,17 +114,23 @@ final class BackupScript {
                     .setPartitionCount(Slots.COUNT / minSlotCount));
         PinlogClient restoredClient = cluster.connectClient()) {
       if (probeCommand(runCommand(directory, "restore", cluster.getAddresses()))) {
-        requiredCounts.forEach(
-            (streamId, count) ->
-                record.addProbe(
-                    Check.BACKUP_HOLDS_EARLIER_RECORDS,
-                    streamId,
-                    true,
-                    readPrefix(client.getClient(), streamId, count)
-                        .equals(readPrefix(restoredClient, streamId, count))));
+        LOG.info("Comparing {} restored streams", requiredCounts.size());
+        ConcurrentReads.forEachItem(
+            requiredCounts.entrySet(),
+            required -> compareRecords(restoredClient, required.getKey(), required.getValue()));
+        LOG.info("Draining and checking the restored transfers");
         checks.accept(restoredClient);
       }
     }
+  }
+
+  private void compareRecords(PinlogClient restoredClient, String streamId, long recordCount) {
+    record.addProbe(
+        Check.BACKUP_HOLDS_EARLIER_RECORDS,
+        streamId,
+        true,
+        readPrefix(client.getClient(), streamId, recordCount)
+            .equals(readPrefix(restoredClient, streamId, recordCount)));
   }
 
   private Map<String, Long> countRecords(PinlogClient source) {

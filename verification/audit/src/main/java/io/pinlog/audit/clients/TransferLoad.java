@@ -2,6 +2,7 @@ package io.pinlog.audit.clients;
 
 import static io.pinlog.client.Futures.await;
 
+import com.google.common.base.Ascii;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.v1.RetentionPolicy;
 import io.pinlog.audit.record.AuditRecord;
@@ -110,6 +111,11 @@ final class TransferLoad implements TransferEnvironment {
         "transfers",
         Probe.OK,
         condition ? Probe.OK : description.get());
+  }
+
+  @Override
+  public void reportLongWait(String description) {
+    LOG.info("Waiting, because {}", Ascii.truncate(description.replace('\n', ' '), 300, "..."));
   }
 
   @Override
