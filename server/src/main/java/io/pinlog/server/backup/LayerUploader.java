@@ -30,6 +30,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
@@ -118,8 +119,7 @@ final class LayerUploader {
               CompletableFuture.supplyAsync(() -> encodePiece(reader, targetBytes), encoders)
                   .join();
           pending.add(
-              CompletableFuture.supplyAsync(
-                  () -> uploadPiece(encoding, store, request.getGroupId()), writers));
+              CompletableFuture.supplyAsync(() -> uploadPiece(encoding, store, request), writers));
           // A relayed piece ends the request.
           continues =
               reader.hasNextPiece()
@@ -139,7 +139,9 @@ final class LayerUploader {
         }
       }
     } finally {
-      // No write may outlast its request. The next request reads these pieces again.
+      // Only a write to an unreachable location may outlast its request. It stores the same bytes
+      // as
+      // its relay. The next request reads these pieces again.
       pending.forEach(unused -> unused.handle((_, _) -> true).join());
       window.endTransfer();
     }
@@ -156,17 +158,26 @@ final class LayerUploader {
         THREADS.getCurrentThreadCpuTime() - startCpuNanos);
   }
 
-  private Upload uploadPiece(Encoding encoding, @Nullable ObjectStore store, int groupId) {
+  private Upload uploadPiece(Encoding encoding, @Nullable ObjectStore store, Request request) {
     byte[] content = encoding.piece().content();
     Upload hashed =
-        CompletableFuture.supplyAsync(() -> hashPiece(encoding, groupId), encoders).join();
+        CompletableFuture.supplyAsync(() -> hashPiece(encoding, request.getGroupId()), encoders)
+            .join();
     if (store == null || content.length == 0) {
       return hashed;
     }
-    long startCpuNanos = THREADS.getCurrentThreadCpuTime();
-    String failure = writePiece(store, hashed.piece(), content);
-    long cpuNanos = hashed.cpuNanos() + THREADS.getCurrentThreadCpuTime() - startCpuNanos;
-    return new Upload(encoding, hashed.piece(), failure, cpuNanos);
+    AtomicLong cpuNanos = new AtomicLong(hashed.cpuNanos());
+    CompletableFuture<String> write =
+        CompletableFuture.supplyAsync(
+            () -> {
+              long startCpuNanos = THREADS.getCurrentThreadCpuTime();
+              String failure = writePiece(store, hashed.piece(), content);
+              cpuNanos.addAndGet(THREADS.getCurrentThreadCpuTime() - startCpuNanos);
+              return failure;
+            },
+            writers);
+    String failure = probes.awaitWrite(request.getBackupRequest().getUpload(), write);
+    return new Upload(encoding, hashed.piece(), failure, cpuNanos.get());
   }
 
   /** Returns the relay reason, which is empty if {@code content} is durable. */

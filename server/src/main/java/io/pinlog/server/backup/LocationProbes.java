@@ -76,14 +76,30 @@ final class LocationProbes {
     return result;
   }
 
+  /**
+   * Returns the relay reason that {@code write} yields, or that of a probe that fails meanwhile. A
+   * write's own timeout allows for a slow link, and would delay a final cut beyond a promotion.
+   */
+  String awaitWrite(UploadRequest upload, CompletableFuture<String> write) {
+    while (true) {
+      write.copy().completeOnTimeout("", timeout.toNanos(), TimeUnit.NANOSECONDS).join();
+      String relayReason = write.isDone() ? "" : probeLocation(upload).relayReason();
+      if (write.isDone()) {
+        return write.join();
+      } else if (!relayReason.isEmpty()) {
+        return relayReason;
+      }
+    }
+  }
+
   private Result runProbe(UploadRequest upload, State state) {
     long startNanos = System.nanoTime();
     Result result = prober.apply(upload);
-    state.relayReason =
-        System.nanoTime() - startNanos >= timeout.toNanos() ? result.relayReason() : "";
     if (result.store() != null) {
       state.hasSucceeded = true;
     }
+    state.relayReason =
+        System.nanoTime() - startNanos >= timeout.toNanos() ? result.relayReason() : "";
     return result;
   }
 }

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -75,6 +76,18 @@ class LocationProbesTest {
     assertThat(probes.probeLocation(UPLOAD)).isEqualTo(FAILURE);
     assertThat(probes.probeLocation(UPLOAD.toBuilder().setProbeName("second").build()).store())
         .isNotNull();
+  }
+
+  @Test
+  void stalledWriteIsRelayedOnceAProbeFails() {
+    LocationProbes probes = createProbes(Duration.ofMillis(10));
+    results.add(createSuccess());
+    results.add(FAILURE);
+
+    assertThat(probes.awaitWrite(UPLOAD, CompletableFuture.completedFuture(""))).isEmpty();
+    assertThat(probeCount).hasValue(0);
+    assertThat(probes.awaitWrite(UPLOAD, new CompletableFuture<>())).isNotEmpty();
+    assertThat(probeCount).hasValue(2);
   }
 
   private Result createSuccess() {
