@@ -362,6 +362,27 @@ class RolloutResultTest {
     assertThat(worker.getBalance(STREAM)).isEqualTo(111);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 40})
+  void laterStepsDoNotHideThatTheRestoredReleaseHasReadAState(int laterStepCount) {
+    startStream(Operation.RESET);
+    storeState(Operation.RESET);
+    assertCompleted(rollouts.deployRelease(compileRelease(1, 10, PLAIN, ""), "balance"));
+    long generation = rollouts.getGeneration();
+    worker.sendDeposit(STREAM, 0);
+    assertCompleted(rollouts.rollBack(0));
+    for (int index = 0; index < laterStepCount; index++) {
+      worker.sendDeposit(STREAM, 0);
+    }
+    assertCompleted(rollouts.deployRelease(compileRelease(1, 1, PLAIN, OTHER_CODE)));
+    assertCompleted(rollouts.finalizeTakeover());
+
+    Rollout rollback = assertCompleted(rollouts.rollBack(generation));
+
+    assertThat(rollback.getParking().getDivergedCount()).isZero();
+    assertThat(worker.sendDeposit(STREAM, 0).getPosition()).isPositive();
+  }
+
   @Test
   void outcomesOfTasksDoNotHideThatAStepHasPassedTheCheck() {
     rollouts.deployRelease(AccountReleases.ORIGINAL);

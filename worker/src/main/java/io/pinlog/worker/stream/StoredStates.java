@@ -110,7 +110,8 @@ final class StoredStates {
         || hasLaterStep(head, writers)
         || computesState(head.getStreamId(), start, writer.getRestoredRelease(), writer)
         || (!release.equals(writer.getRestoredRelease())
-            && computesState(head.getStreamId(), start, release, null));
+            && computesState(head.getStreamId(), start, release, null))
+        || hasAnyStep(head, writers);
   }
 
   private ByteString getSourceRelease(
@@ -144,6 +145,18 @@ final class StoredStates {
       endPosition = position;
     }
     return false;
+  }
+
+  /**
+   * Like {@link #hasLaterStep}, but reads the whole segment. A rollback can restore a release whose
+   * steps precede those of the writers.
+   */
+  private boolean hasAnyStep(StreamHead head, List<WithdrawnWriter> writers) {
+    return services
+        .store()
+        .scanRecords(head.getStreamId(), head.getPinPosition())
+        .limit(head.getNextPosition() - head.getPinPosition())
+        .anyMatch(record -> isStep(record) && findWriter(writers, record) == null);
   }
 
   /** A result without decisions proves nothing, because a closed workflow stores it unread. */
