@@ -1,6 +1,7 @@
 package io.pinlog.core.history;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.ByteSlices;
 import java.util.zip.CRC32C;
 
 /** Hashes a set of writes, whatever their order. One thread reuses it for every log entry. */
@@ -8,7 +9,7 @@ public final class WriteHasher {
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   private final CRC32C checksum = new CRC32C();
-  private final byte[] buffer = new byte[4 << 10];
+  private final ByteSlices.Visitor checksumUpdater = checksum::update;
   private long hash;
 
   /** Returns the hash of the writes since the previous call. */
@@ -21,18 +22,9 @@ public final class WriteHasher {
   /** {@code tag} tells apart the writes that have equal bytes, such as those to two tables. */
   void addWrite(long tag, ByteString key, ByteString value) {
     checksum.reset();
-    addBytes(key);
-    addBytes(value);
+    ByteSlices.visitSlices(key, checksumUpdater);
+    ByteSlices.visitSlices(value, checksumUpdater);
     long mixed = (checksum.getValue() + ((long) key.size() << 32) + tag * MULTIPLIER) * MULTIPLIER;
     hash += mixed ^ (mixed >>> 29);
-  }
-
-  @SuppressWarnings("deprecation") // The replacement allocates a substring for each write.
-  private void addBytes(ByteString bytes) {
-    for (int offset = 0; offset < bytes.size(); offset += buffer.length) {
-      int length = Math.min(buffer.length, bytes.size() - offset);
-      bytes.copyTo(buffer, offset, 0, length);
-      checksum.update(buffer, 0, length);
-    }
   }
 }
