@@ -44,7 +44,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class LogicWatchdog implements AutoCloseable {
   /** The reason in the failure of an abandoned call. Repeating such a call costs a restart. */
-  public static final String ABANDONED_REASON = "CALL_ABANDONED";
+  public static final String ABANDONED_REASON = Failures.ABANDONED_REASON;
 
   private static final Logger LOG = LoggerFactory.getLogger(LogicWatchdog.class);
   private static final int MAX_ADDED_CARRIERS = 128;
