@@ -1,5 +1,7 @@
 package io.pinlog.client;
 
+import static java.util.Objects.requireNonNull;
+
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.RequestExecutor;
@@ -56,6 +58,15 @@ public final class Subscription {
   private static final Duration MIN_IDLE_DELAY = Duration.ofMillis(5);
   private static final Duration MAX_IDLE_DELAY = Duration.ofMillis(200);
 
+  /** The wait grows with the idle time, so that a short subscription abandons only short ones. */
+  private static final int MIN_PROBE_WAIT_MS = 200;
+
+  private static final int MAX_PROBE_WAIT_MS = 5_000;
+  private static final int PROBE_WAIT_FACTOR = 4;
+
+  /** No wait explains a probe that fails after this long, even if a new leader repeated it. */
+  private static final Duration PROBE_OUTAGE_DELAY = Duration.ofMillis(3 * MAX_PROBE_WAIT_MS);
+
   /** Every record in {@code slots} with a log index up to {@code logIndex} has been polled. */
   public record Watermark(SlotRange slots, long logIndex) {}
 
@@ -68,6 +79,11 @@ public final class Subscription {
     boolean caughtUp;
     boolean hasBacklog;
     boolean finished;
+
+    /** The last read found no new log entry, so probes replace reads until there is one. */
+    boolean isProbing;
+
+    int probeWaitMs;
     volatile boolean isAnswered;
     long readStartNanos;
     long idleDelayNanos;
@@ -266,6 +282,10 @@ public final class Subscription {
       if (delayNanos > 0) {
         return delayNanos;
       }
+      if (idlePartitions.element().isProbing) {
+        startProbe(idlePartitions.remove());
+        continue;
+      }
       if (pendingPartitions.size() == MAX_PENDING_COUNT && !removeOverdueReads()) {
         return MIN_OVERDUE_DELAY.toNanos() / 4;
       }
@@ -298,6 +318,64 @@ public final class Subscription {
     return Long.MAX_VALUE;
   }
 
+  /** The leader holds a probe until the next log entry. It has no page, and so needs no buffer. */
+  private void startProbe(Partition partition) {
+    partition.readStartNanos = System.nanoTime();
+    CompletableFuture<ReadChangesResponse> response =
+        store.readChanges(
+            ReadChangesRequest.newBuilder()
+                .setCursor(partition.cursor)
+                .addAllStreamTypes(streamTypes)
+                .setSkipsToLatest(true)
+                .setMaxRecordCount(1)
+                .setWaitMs(partition.probeWaitMs)
+                .build());
+    response.whenComplete((result, error) -> completedPages.add(new Page(partition, response)));
+  }
+
+  /** Only reads move the cursor, so a probe decides no more than when the next one starts. */
+  private void consumeProbe(Partition partition, CompletableFuture<ReadChangesResponse> answer) {
+    partition.nextReadNanos = System.nanoTime();
+    try {
+      partition.isProbing = isUnchanged(partition, Futures.await(answer));
+      if (partition.isProbing) {
+        partition.probeWaitMs =
+            Math.min(
+                MAX_PROBE_WAIT_MS,
+                Math.max(MIN_PROBE_WAIT_MS, PROBE_WAIT_FACTOR * partition.probeWaitMs));
+        // A node that does not hold probes is polled.
+        increaseIdleDelay(partition);
+        partition.nextReadNanos = partition.readStartNanos + partition.idleDelayNanos;
+      }
+    } catch (PinlogException e) {
+      // The wait may exceed the executor's timeout. A read handles a split or any other refusal.
+      partition.isProbing =
+          e.isRetryable()
+              && partition.probeWaitMs > 0
+              && System.nanoTime() - partition.readStartNanos < PROBE_OUTAGE_DELAY.toNanos();
+      partition.probeWaitMs = 0;
+      if (e.isRetryable() && !partition.isProbing) {
+        partition.caughtUp = false;
+        throw e;
+      }
+    } finally {
+      idlePartitions.add(partition);
+    }
+  }
+
+  private static boolean isUnchanged(Partition partition, ReadChangesResponse response) {
+    return response.getCaughtUp()
+        && response.getChangesCount() == 0
+        && response.getCursor().getLowIndex() == partition.cursor.getLowIndex();
+  }
+
+  private static void increaseIdleDelay(Partition partition) {
+    partition.idleDelayNanos =
+        Math.min(
+            MAX_IDLE_DELAY.toNanos(),
+            Math.max(MIN_IDLE_DELAY.toNanos(), 2 * partition.idleDelayNanos));
+  }
+
   /** Unavailable partitions must not use up the limit. A slow link raises the delay instead. */
   private boolean removeOverdueReads() {
     long limitNanos =
@@ -308,6 +386,10 @@ public final class Subscription {
 
   private List<StreamChange> consumePage(Page page) {
     Partition partition = page.partition();
+    if (partition.isProbing) {
+      consumeProbe(partition, requireNonNull(page.response()));
+      return List.of();
+    }
     pendingPartitions.remove(partition);
     CompletableFuture<ReadChangesResponse> answer = page.response();
     if (answer == null) {
@@ -317,10 +399,7 @@ public final class Subscription {
       return List.of();
     }
     bufferPermits.release();
-    partition.idleDelayNanos =
-        Math.min(
-            MAX_IDLE_DELAY.toNanos(),
-            Math.max(MIN_IDLE_DELAY.toNanos(), 2 * partition.idleDelayNanos));
+    increaseIdleDelay(partition);
     partition.caughtUp = false;
     partition.hasBacklog = false;
     try {
@@ -331,6 +410,8 @@ public final class Subscription {
         partition.finished = true;
         return List.of();
       }
+      partition.isProbing = isUnchanged(partition, response);
+      partition.probeWaitMs = MIN_PROBE_WAIT_MS;
       partition.cursor = response.getCursor();
       partition.caughtUp = response.getCaughtUp();
       partition.finished = singleRoundRecordCount > 0 && response.getChangesCount() > 0;

@@ -18,6 +18,9 @@ public final class CommitWatches {
   /** Stands for the streams of every type. */
   public static final String ALL_TYPES_KEY = "";
 
+  /** Stands for any log entry, and for the end of the replica's leadership. */
+  public static final String ANY_ENTRY_KEY = "/";
+
   /** Each value is accessed only in the map's atomic methods, or after its removal. */
   private final Map<String, Set<CompletableFuture<Boolean>>> wakeups = new ConcurrentHashMap<>();
 

@@ -8,6 +8,7 @@ import io.pinlog.api.v1.IndexBatch;
 import io.pinlog.api.v1.IndexProgress;
 import io.pinlog.api.v1.IndexScan;
 import io.pinlog.api.v1.IndexWork;
+import io.pinlog.api.v1.SearchQuery;
 import io.pinlog.api.v1.StoredIndex;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamTypeDeployment;
@@ -16,6 +17,7 @@ import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.Keys;
 import io.pinlog.core.history.StreamKey;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -64,8 +66,8 @@ final class IndexBatches {
     }
   }
 
-  static IndexWork getWork(
-      HistoryView view, Catalog catalog, int featureLevel, long indexId, long timeMs) {
+  static IndexWork getWork(HistoryView view, Catalog catalog, int featureLevel, SearchQuery query) {
+    long indexId = query.getGetWork();
     IndexWork.Builder work = IndexWork.newBuilder().addAllIds(SearchIndexes.listIds(view));
     IndexProgress progress = SearchIndexes.getProgress(view, indexId);
     if (progress.getDeleted()) {
@@ -76,7 +78,13 @@ final class IndexBatches {
     }
     for (StoredIndex index : SearchIndexes.listIndexes(view, "")) {
       if (index.getId() == indexId) {
-        new IndexBatches(view, catalog, featureLevel, index).addBatch(progress, timeMs, work);
+        IndexBatches batches = new IndexBatches(view, catalog, featureLevel, index);
+        batches.addBatch(progress, query.getTimeMs(), work);
+        // A retry is the only work that needs no entry.
+        if (!work.hasBatch()
+            && !batches.addFailedStream(query.getTimeMs() + query.getWaitMs(), new HashMap<>())) {
+          work.setIdleLogIndex(batches.lastLogIndex);
+        }
       }
     }
     return work.build();

@@ -280,6 +280,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
       committedCatalog = appliedCatalog;
     }
     backups.onCommit();
+    watches.notifyKey(CommitWatches.ANY_ENTRY_KEY);
   }
 
   @Override
@@ -290,6 +291,7 @@ public final class PartitionStateMachine extends HistoryStateMachine {
     appliedSlots = readSlots(view);
     appliedCatalog = loadCachedState(view);
     committedCatalog = appliedCatalog;
+    watches.notifyKey(CommitWatches.ANY_ENTRY_KEY);
   }
 
   private Catalog loadCachedState(HistoryReader reader) {

@@ -94,11 +94,7 @@ final class SearchScan {
           case GET_WORK ->
               result.setWork(
                   IndexBatches.getWork(
-                      view,
-                      catalog,
-                      Math.max(featureLevel, query.getFeatureLevel()),
-                      query.getGetWork(),
-                      query.getTimeMs()));
+                      view, catalog, Math.max(featureLevel, query.getFeatureLevel()), query));
           case OPERATION_NOT_SET ->
               throw createRefusal(
                   ErrorCode.INVALID_ARGUMENT, "Expected a search query, found none");

@@ -11,11 +11,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
- * Holds the queries that wait for a stream's next record or for a consumer group's next batch.
- * Every answer is a linearizable read, and a commit only ends the wait for it, so a missed wakeup
- * costs time alone. Thread-safe, and no method blocks.
+ * Holds the queries that wait for a stream's next record, for a consumer group's next batch or for
+ * a partition's next log entry. Every answer is a linearizable read, and a commit only ends the
+ * wait for it, so a missed wakeup costs time alone. Thread-safe, and no method blocks.
  */
 final class WaitingQueries {
   private static final int MAX_WAITER_COUNT = 100_000;
@@ -23,7 +24,13 @@ final class WaitingQueries {
   /** Bounds the delay of the changes that wake nothing: imports, deletions and splits. */
   private static final int MAX_WAIT_MS = 5_000;
 
+  /** Every change ends a wait for an entry, so this only bounds the life of an abandoned one. */
+  private static final int MAX_ENTRY_WAIT_MS = 20_000;
+
   private final Semaphore permits = new Semaphore(MAX_WAITER_COUNT);
+
+  /** Separate, because each subscriber waits in every partition. */
+  private final Semaphore entryPermits = new Semaphore(MAX_WAITER_COUNT);
 
   static boolean isWaiting(StoreQuery query) {
     return getWaitMs(query) > 0;
@@ -39,7 +46,9 @@ final class WaitingQueries {
       CommitWatches watches,
       Request request,
       Function<Request, CompletableFuture<Response>> executor) {
-    if (!permits.tryAcquire()) {
+    if (request.getStoreQuery().hasSearch() || request.getStoreQuery().hasReadChanges()) {
+      return awaitEntry(watches, request, executor);
+    } else if (!permits.tryAcquire()) {
       throw new PinlogException(
           ErrorCode.OVERLOADED,
           "The node has its limit of %d waits for records".formatted(MAX_WAITER_COUNT));
@@ -67,14 +76,7 @@ final class WaitingQueries {
               } else {
                 var _ = append.thenAccept(wakeup::complete);
               }
-              return wakeup
-                  .completeOnTimeout(false, waitMs, TimeUnit.MILLISECONDS)
-                  .thenComposeAsync(
-                      isWoken ->
-                          isWoken
-                              ? executor.apply(immediate)
-                              : CompletableFuture.completedFuture(first),
-                      Thread::startVirtualThread);
+              return repeatAfterWakeup(wakeup, waitMs, first, () -> executor.apply(immediate));
             })
         .whenComplete(
             (_, _) -> {
@@ -84,20 +86,81 @@ final class WaitingQueries {
             });
   }
 
+  /** Above the limit of waits, it answers at once, and the caller polls. */
+  private CompletableFuture<Response> awaitEntry(
+      CommitWatches watches,
+      Request request,
+      Function<Request, CompletableFuture<Response>> executor) {
+    StoreQuery query = request.getStoreQuery();
+    Request immediate = removeWait(request);
+    if (!entryPermits.tryAcquire()) {
+      return executor.apply(immediate);
+    }
+    CompletableFuture<Boolean> wakeup = watches.watchKeys(List.of(CommitWatches.ANY_ENTRY_KEY));
+    return executor
+        .apply(immediate)
+        .thenCompose(
+            first ->
+                hasNoNewEntry(query, first)
+                    ? repeatAfterWakeup(
+                        wakeup,
+                        Math.min(getWaitMs(query), MAX_ENTRY_WAIT_MS),
+                        first,
+                        () -> executor.apply(immediate))
+                    : CompletableFuture.completedFuture(first))
+        .whenComplete(
+            (_, _) -> {
+              entryPermits.release();
+              wakeup.complete(false);
+            });
+  }
+
+  /** Yields {@code first} if the wait ends without a wakeup. */
+  private static CompletableFuture<Response> repeatAfterWakeup(
+      CompletableFuture<Boolean> wakeup,
+      long waitMs,
+      Response first,
+      Supplier<CompletableFuture<Response>> query) {
+    return wakeup
+        .completeOnTimeout(false, waitMs, TimeUnit.MILLISECONDS)
+        .thenComposeAsync(
+            isWoken -> isWoken ? query.get() : CompletableFuture.completedFuture(first),
+            Thread::startVirtualThread);
+  }
+
   private static int getWaitMs(StoreQuery query) {
-    return query.hasReadStream()
-        ? query.getReadStream().getWaitMs()
-        : query.getConsumerGroup().getProbeWaitMs();
+    return switch (query.getOperationCase()) {
+      case READ_STREAM -> query.getReadStream().getWaitMs();
+      case CONSUMER_GROUP -> query.getConsumerGroup().getProbeWaitMs();
+      case READ_CHANGES ->
+          query.getReadChanges().getSkipsToLatest() ? query.getReadChanges().getWaitMs() : 0;
+      case SEARCH -> query.getSearch().getIdleLogIndex() == 0 ? 0 : query.getSearch().getWaitMs();
+      default -> 0;
+    };
   }
 
   private static Request removeWait(Request request) {
     Request.Builder immediate = request.toBuilder();
-    if (request.getStoreQuery().hasReadStream()) {
-      immediate.getStoreQueryBuilder().getReadStreamBuilder().clearWaitMs();
-    } else {
-      immediate.getStoreQueryBuilder().getConsumerGroupBuilder().setProbeWaitMs(0);
+    StoreQuery.Builder query = immediate.getStoreQueryBuilder();
+    switch (query.getOperationCase()) {
+      case READ_STREAM -> query.getReadStreamBuilder().clearWaitMs();
+      case CONSUMER_GROUP -> query.getConsumerGroupBuilder().setProbeWaitMs(0);
+      case READ_CHANGES -> query.getReadChangesBuilder().clearWaitMs();
+      // The answer depends on wait_ms.
+      case SEARCH -> query.getSearchBuilder().clearIdleLogIndex();
+      default -> {}
     }
     return immediate.build();
+  }
+
+  private static boolean hasNoNewEntry(StoreQuery query, Response response) {
+    if (query.hasReadChanges()) {
+      return response.getStore().hasReadChanges()
+          && response.getStore().getReadChanges().getCursor().getLowIndex()
+              == query.getReadChanges().getCursor().getLowIndex();
+    }
+    return response.getStore().getSearch().getWork().getIdleLogIndex()
+        == query.getSearch().getIdleLogIndex();
   }
 
   private static List<String> listAppendKeys(StoreQuery query) {

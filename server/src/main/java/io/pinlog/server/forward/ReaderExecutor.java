@@ -34,6 +34,12 @@ record ReaderExecutor(
       return executor.execute(request);
     }
     StoreQuery query = request.getStoreQuery();
+    if (query.getReadChanges().getSkipsToLatest()) {
+      // A subscription itself repeats a failed probe without its wait.
+      int probeWaitMs = query.getReadChanges().getWaitMs();
+      return timedExecutor.apply(
+          request, probeWaitMs > 0 ? WAIT_MARGIN.plusMillis(probeWaitMs) : PROBE_TIMEOUT);
+    }
     int waitMs =
         Math.max(query.getReadStream().getWaitMs(), query.getConsumerGroup().getProbeWaitMs());
     if (waitMs <= 0) {

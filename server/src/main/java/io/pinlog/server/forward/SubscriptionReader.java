@@ -190,6 +190,10 @@ public final class SubscriptionReader implements AutoCloseable {
         return executor.execute(query).thenApply(this::chargeResponse);
       }
       ReadChangesRequest read = query.getStoreQuery().getReadChanges();
+      if (read.getSkipsToLatest()) {
+        // A probe delivers no change, and must not wait among the large reads.
+        return executor.execute(query);
+      }
       String readKey =
           read.getCursor().getSlots().getStart() + "/" + read.getStreamTypesList().hashCode();
       CompletableFuture<Response> page =

@@ -12,6 +12,7 @@ import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SlotRange;
 import io.pinlog.client.Futures;
+import io.pinlog.core.CommitWatches;
 import io.pinlog.core.GroupStateMachine;
 import io.pinlog.core.history.HistoryStore;
 import io.pinlog.core.metadata.MetadataStateMachine;
@@ -289,7 +290,10 @@ public final class ReplicaManager implements AutoCloseable, SplitHandler {
     AtomicLong loggedTerm = new AtomicLong();
     replica.addStatusListener(
         status -> {
-          isLeader.set(status.isLeader());
+          if (isLeader.getAndSet(status.isLeader()) && !status.isLeader()) {
+            // A replica that has lost its peers applies no entry that would end these waits.
+            stateMachine.getWatches().notifyKey(CommitWatches.ANY_ENTRY_KEY);
+          }
           if (status.leaderReady() && loggedTerm.getAndSet(status.term()) != status.term()) {
             LOG.info("Leading group {} in term {}", groupId, status.term());
           }

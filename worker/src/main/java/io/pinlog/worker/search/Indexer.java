@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
@@ -35,6 +36,9 @@ import java.util.stream.Collectors;
 final class Indexer {
   /** A longer interval lets more steps of one stream share a row, and delays searches. */
   private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+
+  /** How long the store holds the poll of an idle index. Any log entry ends the wait. */
+  private static final int IDLE_WAIT_MS = 20_000;
 
   /** A change of the partition's configuration ends the wait. */
   private static final Duration IDLE_INTERVAL = Duration.ofHours(1);
@@ -83,7 +87,7 @@ final class Indexer {
   }
 
   private Duration updateLoops() {
-    retainLoops(getWork(0).getIdsList());
+    retainLoops(getWork(SearchQuery.newBuilder().setGetWork(0)).getIdsList());
     return IDLE_INTERVAL;
   }
 
@@ -95,20 +99,28 @@ final class Indexer {
     }
     for (long indexId : indexIds) {
       if (!closed && !loopsByIndexId.containsKey(indexId)) {
+        AtomicLong idleLogIndex = new AtomicLong();
         BackgroundLoop indexLoop =
             new BackgroundLoop(
                 context.getEnvironment(),
                 "Index %d of partition %d".formatted(indexId, group.getGroupId()),
                 RETRY_INTERVAL,
-                () -> runIteration(() -> updateIndex(indexId)));
+                () -> runIteration(() -> updateIndex(indexId, idleLogIndex)));
         loopsByIndexId.put(indexId, indexLoop);
         indexLoop.start();
       }
     }
   }
 
-  private Duration updateIndex(long indexId) {
-    IndexWork work = getWork(indexId);
+  /** {@code idleLogIndex} keeps that of the last poll. */
+  private Duration updateIndex(long indexId, AtomicLong idleLogIndex) {
+    IndexWork work =
+        getWork(
+            SearchQuery.newBuilder()
+                .setGetWork(indexId)
+                .setWaitMs(IDLE_WAIT_MS)
+                .setIdleLogIndex(idleLogIndex.get()));
+    idleLogIndex.set(work.getIdleLogIndex());
     if (!work.getIdsList().contains(indexId)) {
       // The last rows of a deleted index have been removed.
       loop.wakeUp();
@@ -133,12 +145,11 @@ final class Indexer {
     }
   }
 
-  private IndexWork getWork(long indexId) {
+  private IndexWork getWork(SearchQuery.Builder search) {
     var query =
         StoreQuery.newBuilder()
             .setSearch(
-                SearchQuery.newBuilder()
-                    .setGetWork(indexId)
+                search
                     .setFeatureLevel(group.getFeatureLevel())
                     .setTimeMs(context.getEnvironment().getTimeMs()));
     return execute(Request.newBuilder().setStoreQuery(query)).getSearch().getWork();
