@@ -497,3 +497,40 @@ These used four cores of a busy machine, with `--mix --node-cores 1 --heap 1g --
 
 It had one error in a full run at 07eb106c, whose log was lost. At 9487cbea it passed 30 of 30 runs alone, most on overloaded cores, and one full run.
 Its fixtures need fixed ports, and other clusters were running on that machine, but the cause is not known.
+
+## Runs that time every step
+
+`bench faults` once timed only the steps after its first fault, so steps of up to 3.6 s before it passed. It and `bench deploy` now fail for any step above 2 s, from the start of the warm-up.
+
+`scripts/bench faults --faults 6 --no-import` ran six times at 094be093, on 32 idle AMD EPYC cores. Every run passed, and none had an election before its first fault. Faults whose steps all took under 100 ms are omitted.
+
+| Seed | Acknowledged | Worst step of the warm-up; of the next 5 s, in ms | Worst step with a quorum, in ms |
+|---|---|---|---|
+| 508746499 | 87,157 | 59; 41 | `PAUSE_NODE` 616; `WIPE_DISK` 144 |
+| 441346210 | 64,840 | 39; 16 | `PAUSE_WORKER` 751; `METADATA_LOSS` 181 |
+| 153499146 | 80,086 | 38; 14 | `PAUSE_NODE` 652; `MOVE_REPLICAS` 156 |
+| 760122812 | 73,187 | 45; 15 | `PAUSE_STORE` 653; `PAUSE_NODE` 626 |
+| 1545121168 | 92,562 | 40; 17 | `FLAPPING_LINKS` 1,597; `KILL_DURING_REPAIR` 886; `NEW_IP_ADDRESS` 849; `PARTITION_INBOUND` 788; `PAUSE_NODE` 642 |
+| 822490338 | 93,126 | 32; 10 | None |
+
+On 0.4.0, the first seed had 3,952 ms, and the steps before a fault reached 3,588 ms. No run here drew `SLOW_NODE`, `SLOW_LINKS`, `SLOW_DISK` or `ROLLING_UPGRADE`, which have missed the limit before.
+
+## The audit's silent minutes
+
+After its 33 faults, `scripts/audit --seed 489090738` printed nothing for 7 minutes. The same seed with `--faults 16` ran once before and once after the change, side by side on 16 cores each, while the main thread was sampled.
+
+| Phase, in s | Before | After |
+|---|---|---|
+| Draining the live transfers | 155 | 4 |
+| Comparing the restored streams, of which the second run had 5,411 | 36 | Under 4 |
+| Draining the restored transfers | 25 | 60 |
+| Probing the accounts of both clusters | 24 | 32 |
+| From the last fault to the isolation trials | 281 | 177 |
+
+Only the comparison's gain is the change's: it read one stream at a time, and now reads 32. The drains wait for the cluster, and differ by chance. The audit now prints each phase, and the reason of each long wait.
+
+- The 155 s were not traced, because that build printed no reason.
+- In the second run, every long wait was for an unfinished rollout. Probably `RolloutCoordinator` listed the applications while the new cluster was empty, and lists them again only after a minute, so a restored rollout has no driver until then. That comes from reading, and is not fixed.
+- Both runs were stopped before their verdicts.
+
+A run without faults, on three saturated cores, showed that the audit itself was wrong at level 5. It expected a record's internal `generation` in the HTTP form, which has no such field. It also missed the limits of P6, P11 and P13 there, which were not traced.

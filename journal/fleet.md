@@ -224,6 +224,19 @@ and keeps its collections of 20 ms or more. A node's output of an 11-minute run 
 Scaled down, the schedule then passed once: `fleet local --nodes 6 --first-core 0 --partitions 16 --count 2 --streams 30000 --rate 300 --long-history 1000 --mix-streams 30000 --mix-rate 600 --mix-releases 260 --http-percent 5`,
 with a SIGKILL in place of the power failure. Every audit passed, and the worst step took 0.73 s. The earlier run, with 1,040 releases and 1,200 mixed steps/s, had 1.28 s through the same three faults, but failed as the table says.
 
+### The mix's audit
+
+A subscription interleaves the streams, so the audit holds every workflow's checker at once. Each kept the workflow's whole state, 4.2 KB on average, which is 10 GB for one generator's 2.4M workflows.
+A checker now keeps its signals' request numbers, and builds the state only to check a query. It keeps the state itself once it has more signals than items. Query results take 8 to 12 bytes each, and the index of stream IDs 8 bytes a stream.
+Every check remains, and `MixAuditTest` damages records and answers to show it. Two generators on one machine now have 5 GB each, because ZGC fills whatever it is given.
+
+| Run, on three cores | Before | After |
+|---|---|---|
+| `fleet local --nodes 3 --mix-streams 100000`, with 400 MB of heap | `OutOfMemoryError` in the audit | Passed, and audited 130,578 writes in 26 s |
+| 1.75M workflows and 15.25M signals, against a fake cluster in the same process | Not run | 598 MB live after the load, and 1,634 MB at the end of the scan. The audit took 74 s |
+
+The second row has no network and no servers, and its queries returned a constant state.
+
 ## Level 5
 
 | Machines | Question |
