@@ -20,7 +20,6 @@ The scripts and harnesses that older entries cite under `verification/known-issu
 | Tests | `HandlerProcessTest#handlerThatIgnoresItsInterruptLosesItsProcess` failed once at a load average of 130. Its timeout of 200 ms probably interrupted both attempts before they began to spin |
 | JVM cache | The cache holds machine code for method adapters. One made with AVX-512 loaded on a processor without it, and a command ran; a node was not tried |
 | Workers | On one core, handler processes run at niceness 5 and the store at 6, so eight of them that start together may starve the store. A restarted node once had 65% of its core outside its store and worker, and steps took 29 s |
-| Replicas | A running node records a corrupt log only at its next control interval. A crash before that may lose the mark, if the next start skips that segment |
 | Limits | A wait is charged 2 KiB, but held 11 to 15 kB of heap in one measurement |
 | Clients | The effect loops may resend a result without end if it exceeds 32 MiB and takes over 5 s to send |
 | Clients | The Python package `pinlog` hides a generated gRPC package `pinlog.v1` in the same environment |

@@ -6,8 +6,8 @@ Found by a model tester of operations, by reading.
 
 **Cause.** The repair removes the evidence, and the mark was written after it.
 
-**Fix.** The node writes the mark before the repair changes a file.
+**Fix.** The node writes the mark before the repair changes a file. A running replica that found its log corrupt had the same order: it discarded its entries, and the mark followed at the next control interval. The event loop now waits for the mark.
 
-**Cost and limits.** None.
+**Cost and limits.** One write of the node file on the event loop for each corruption.
 
-**Test.** `ClusterMembershipTest.startThatEndsAfterTheRepairOfTheLogHasRecordedTheDamage`
+**Test.** `ClusterMembershipTest.startThatEndsAfterTheRepairOfTheLogHasRecordedTheDamage`, `DamagedGroupsTest`

@@ -505,7 +505,7 @@ final class NodeRuntime implements ClusterNode, PeerListener {
         () -> {
           replicas.recordStartedGroups();
           replicas.recordHeldGroups();
-          replicas.recordDamagedGroups();
+          replicas.recordRepairedGroups();
         });
     threads.repeatWhileActive(
         "Updating the cluster map",

@@ -38,7 +38,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
@@ -62,8 +61,7 @@ public final class ReplicaManager implements AutoCloseable, SplitHandler {
   private final IntFunction<StagedState> stagedStates;
   private final Map<Integer, HistoryStore> stores = new HashMap<>();
 
-  /** The groups that have found their log corrupt since the last {@link #recordDamagedGroups}. */
-  private final Set<Integer> corruptGroupIds = ConcurrentHashMap.newKeySet();
+  private final DamagedGroups damagedGroups;
 
   public ReplicaManager(
       Membership membership,
@@ -73,6 +71,7 @@ public final class ReplicaManager implements AutoCloseable, SplitHandler {
       IntFunction<HistoryStore> storeOpener,
       IntFunction<StagedState> stagedStates) {
     this.membership = membership;
+    damagedGroups = new DamagedGroups(membership);
     this.threads = threads;
     this.host = host;
     this.groups = groups;
@@ -187,21 +186,13 @@ public final class ReplicaManager implements AutoCloseable, SplitHandler {
         });
   }
 
-  /**
-   * Records the replicas that have found their log corrupt, and those that have caught up since.
-   */
-  public void recordDamagedGroups() {
-    Set<Integer> damagedIds = new HashSet<>(membership.getDamagedGroupIds());
-    damagedIds.removeIf(
+  /** Records the damaged replicas that have caught up. */
+  public void recordRepairedGroups() {
+    damagedGroups.retainGroups(
         groupId -> {
           GroupRuntime runtime = groups.findGroup(groupId);
-          return runtime == null || !runtime.getStatus().recovering();
+          return runtime != null && runtime.getStatus().recovering();
         });
-    for (int groupId : List.copyOf(corruptGroupIds)) {
-      corruptGroupIds.remove(groupId);
-      damagedIds.add(groupId);
-    }
-    membership.setDamagedGroups(damagedIds);
   }
 
   /** Returns the open stores by group ID. */
@@ -239,7 +230,7 @@ public final class ReplicaManager implements AutoCloseable, SplitHandler {
               || event.kind() == ReplicaEvent.Kind.IMPORT_COMPLETED) {
             groups.refreshSlots();
           } else if (event.kind() == ReplicaEvent.Kind.LOG_CORRUPT) {
-            corruptGroupIds.add(event.groupId());
+            damagedGroups.addGroup(event.groupId());
           }
         });
     return host.getRecoveredGroupIds();

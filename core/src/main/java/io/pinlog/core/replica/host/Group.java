@@ -208,6 +208,7 @@ final class Group implements RaftEnvironment {
 
   private void onLogCorrupt(long lastUnreadableIndex, CorruptDataException cause) {
     long coveredIndex = Math.max(dispatchedIndex, log.getCheckpoint().index());
+    // A listener records the damage durably, which must precede the change of the log.
     publishEvent(Kind.LOG_CORRUPT, cause.toString());
     runOnExecutor(stateMachine::requestFlush);
     if (lastUnreadableIndex <= coveredIndex) {
