@@ -19,6 +19,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ final class ScratchLoad {
   private static final int STEPS_PER_LEADER = 4_096;
 
   private static final Duration PHASE_DURATION = Duration.ofMillis(500);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(2);
 
   private final ScratchCluster cluster;
@@ -76,9 +78,9 @@ final class ScratchLoad {
 
   /**
    * Sends requests for about 1.5 s, during which leadership may move, and returns the size of their
-   * payloads. Throws if one has failed.
+   * payloads. Returns early once {@code ended} is true. Throws if a request has failed.
    */
-  long runRound() {
+  long runRound(BooleanSupplier ended) {
     long sentBytes = 0;
     // A slow node that failed over in every round would never finish a step.
     if (stepCount >= nextSwitchStepCount) {
@@ -87,10 +89,10 @@ final class ScratchLoad {
     }
     for (int maxInFlightCount : IN_FLIGHT_COUNTS) {
       long endNanos = System.nanoTime() + PHASE_DURATION.toNanos();
-      while (System.nanoTime() - endNanos < 0) {
+      while (System.nanoTime() - endNanos < 0 && !ended.getAsBoolean()) {
         if (inFlightCount < Math.min(maxInFlightCount, INITIAL_IN_FLIGHT_COUNT + stepCount / 4)) {
           sentBytes += sendStep();
-        } else if (Uninterruptibles.tryAcquireUninterruptibly(responses, PHASE_DURATION)) {
+        } else if (Uninterruptibles.tryAcquireUninterruptibly(responses, POLL_INTERVAL)) {
           inFlightCount -= 1 + responses.drainPermits();
         }
       }

@@ -100,6 +100,9 @@ public final class ScratchWarmUp implements WarmUp {
         ScratchCluster cluster =
             new ScratchCluster(directory, security, launcher, REQUEST_TIMEOUT)) {
       cluster.startNodes();
+      if (ended.getAsBoolean()) {
+        return 0;
+      }
       cluster.sendHealthCheck();
       ScratchLoad load = new ScratchLoad(cluster);
       ScratchLoad.deployRelease(cluster, ScratchLogic.class, directory.resolve("release.jar"));
@@ -107,7 +110,7 @@ public final class ScratchWarmUp implements WarmUp {
       while (!settled && load.getStepCount() < MAX_STEP_COUNT && !ended.getAsBoolean()) {
         long startNanos = System.nanoTime();
         long initialCompilationMs = compilers.getTotalCompilationTime();
-        long sentBytes = load.runRound();
+        long sentBytes = load.runRound(ended);
         long roundMs = (System.nanoTime() - startNanos) / 1_000_000;
         long compilationMs = compilers.getTotalCompilationTime() - initialCompilationMs;
         long loadFactor = overdue.getAsBoolean() ? 1 : LOAD_FACTOR;
@@ -116,7 +119,10 @@ public final class ScratchWarmUp implements WarmUp {
                 && (100 * compilationMs <= MAX_COMPILATION_PERCENT * roundMs
                     || sentBytes * 1_000 >= loadFactor * bytesPerSecond * roundMs);
       }
-      load.awaitResponses();
+      // A node that leads needs the CPU time that the scratch cluster's backlog would take.
+      if (!ended.getAsBoolean()) {
+        load.awaitResponses();
+      }
       return load.getStepCount();
     }
   }
