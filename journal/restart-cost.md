@@ -23,11 +23,13 @@ The mix has 1,040 releases in four applications. CPU time comes from each thread
 
 | Change | Its own gain | Why it is safe |
 |---|---|---|
-| Workers and handler processes read the node's JAR with a stored index | Loading and sampling 1,040 releases without a scratch cluster: 28 to 45 s in seven runs, and 63 and 71 s on slowed cores. The only complete run before had the scratch cluster beside it (111 s); one without had not finished after 39 s. In profiles, the scan and the download are gone | The index is written only for a JAR whose SHA-256 was verified. It has that hash, and CRCs of itself and of the JAR. After any mismatch the JAR is downloaded as before |
+| Workers and handler processes read the node's JAR with a stored index | Loading and sampling 1,040 releases without a scratch cluster: 28 to 45 s in five runs, and 63 and 71 s on slowed cores. The only complete run before had the scratch cluster beside it (111 s); one without had not finished after 39 s. In profiles, the scan and the download are gone | The index is written only for a JAR whose SHA-256 was verified. It has that hash, and CRCs of itself and of the JAR. After any mismatch the JAR is downloaded as before |
 | A handler process builds only effect handlers, unless a JDBC projector needs the workflows | **None visible** in the handlers' total of 15 to 20%, which is mostly the start and compilation of four JVMs. The profile of a load attributes two thirds of it to what is now skipped | The worker has already loaded and checked the whole release |
 | A precompiled node skips the scratch cluster under a light load | Counters: ready after 15, 16, 19, 20, 21, 22 and 26 s, against 72 s in one run. The worst step was 0.29 s with zones 28 s apart, against 0.11 s. On a core slowed twofold: 65 s and 1.03 s | Standbys and the node's delay still decide each move |
 | A node that was far busier than its peers waits up to 5 s between returns | In three runs of the mix without it, steps took 1.2 to 1.6 s after the second partition. In two with it, 0.37 and 0.54 s, but the first of those had a scratch cluster, and the runs did not alternate | It delays only returns from a leader without a delay |
 | A cancelled warm-up stops within its round, and does not drain its backlog | Not timed. On 400 machines it had run for 2 to 10 s after an election | The scratch cluster is deleted anyway |
+
+`scripts/bench restart` then had worst steps of 1.0 and 0.8 s, and its hot stream returned after 50 and 42 s.
 
 The scratch cluster stays for many releases. With it, the mix's worst step at the return was 0.37 and 0.39 s; without, 0.4 to 1.6 s in eight runs. That costs about 30 s until readiness.
 The 17.5 s did not occur here with either build. The worst was 2.4 s, without a scratch cluster and with C2 at nice 15, on a slowed core whose only peer led everything else.
