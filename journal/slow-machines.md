@@ -104,6 +104,8 @@ That shortens the exposure from about 7 s to 3 s, by calculation, but the second
 
 ## What stands in the way
 
+[Later work](starved-leaders.md) addresses the first and the third of these, and narrows the rule for stolen time.
+
 - **Slow links.** A handoff needs fewer round trips, or leadership must leave within a second. The latter would also move partitions at every brief delay.
 - **A node that is only somewhat slower.** After shedding one of three partitions, it serves 67% of its peers' load, which is no proof. It keeps the rest until its delay reaches 750 ms.
 - **A starved node reports late.** Its own loop ran only every 400 to 650 ms, and its delay read 500 ms while clients had waited for 1 to 2 s, because requests in its sockets are not counted. Followers would have to judge their leader.
