@@ -111,6 +111,7 @@ public final class WorkerCommand implements TopLevelCommand, Callable<Integer> {
     Precompiler.compileTrainedMethods(Precompiler.Role.WORKER);
     ThreadPriorities.lowerCompilerThreads();
     ThreadClassifier.startClassifier();
+    HeapPrefaulter.startPrefaulter();
     String firstLine = storePipe.readLine();
     if (firstLine == null) {
       return 1;

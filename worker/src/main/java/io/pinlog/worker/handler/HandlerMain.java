@@ -40,10 +40,14 @@ import org.slf4j.LoggerFactory;
 public final class HandlerMain {
   private static final String JAVA_OPTIONS_VARIABLE = "PINLOG_HANDLER_JAVA_OPTIONS";
 
-  /** The worker's options that affect user code. A management port cannot be bound twice. */
+  /**
+   * The worker's options that affect user code, the JVM cache or the time spent compiling. A
+   * management port cannot be bound twice.
+   */
   private static final Pattern INHERITED_OPTION =
       Pattern.compile(
-          "(-D(?!com\\.sun\\.management)|--|-Xss|-Xlog:aot|-XX:AOTCache=|-XX:-OmitStackTrace).*");
+          "(-D(?!com\\.sun\\.management)|--|-Xss|-Xlog:aot|-XX:AOTCache=|-XX:-OmitStackTrace"
+              + "|-XX:FreqInlineSize=|-XX:InlineSmallCode=).*");
 
   private static final int MAX_ADDED_CARRIERS = 4;
   private static final int MAX_RESPONSE_BYTES = 64 << 20;

@@ -16,6 +16,13 @@ public final class HydratedState {
    */
   public static final long MIN_SNAPSHOT_COST = 6 << 10;
 
+  /** No snapshot is deferred beyond a tail of this cost. */
+  public static final long MAX_DEFERRED_COST = 64 << 10;
+
+  /** After a burst of this many snapshots, a stream's steps write one per interval. */
+  public static final int SNAPSHOT_BURST_COUNT = 8;
+
+  public static final long SNAPSHOT_INTERVAL_MS = 1_000;
   public static final int RECORD_COST = 320;
   private static final int DECISION_COST = 32;
 
@@ -26,6 +33,9 @@ public final class HydratedState {
   private long replayCost;
   private long stateBytes;
   private long executionMicros;
+
+  /** The record time at which the stream may write a whole burst of snapshots again. */
+  private long burstRefillTimeMs;
 
   /** Starts from a snapshot of {@code snapshotBytes}, or from an empty history. */
   public HydratedState(ByteString release, WorkflowInstance instance, long snapshotBytes) {
@@ -74,6 +84,22 @@ public final class HydratedState {
     snapshotNextPosition = instance.getNextPosition();
     snapshotBytes = byteCount;
     replayCost = 0;
+  }
+
+  /**
+   * Returns whether steps at {@code timeMs} may write a snapshot that is due, and then counts it. A
+   * busy stream would replace most of its snapshots within milliseconds (journal/mix-speed.md).
+   */
+  public boolean tryAcquireSnapshot(long timeMs, long addedCost) {
+    long burstMs = SNAPSHOT_BURST_COUNT * SNAPSHOT_INTERVAL_MS;
+    // The upper bound also applies after the clock has gone back.
+    long nextTimeMs = Math.max(burstRefillTimeMs, timeMs) + SNAPSHOT_INTERVAL_MS;
+    if (nextTimeMs > timeMs + burstMs && replayCost + addedCost < MAX_DEFERRED_COST) {
+      burstRefillTimeMs = Math.min(burstRefillTimeMs, timeMs + burstMs);
+      return false;
+    }
+    burstRefillTimeMs = Math.min(nextTimeMs, timeMs + burstMs);
+    return true;
   }
 
   /** Sets the expected size of the next snapshot. */

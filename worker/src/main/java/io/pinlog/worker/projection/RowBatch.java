@@ -199,6 +199,16 @@ final class RowBatch {
     return changedBytes < TARGET_COMMIT_BYTES / 2 && readBytes < MAX_READ_BYTES / 2;
   }
 
+  /** Returns how many times larger a page could probably be, up to 64, with half of each limit. */
+  int estimateGrowthFactor() {
+    return (int)
+        Math.min(
+            64,
+            Math.min(
+                TARGET_COMMIT_BYTES / 2 / (changedBytes + 1),
+                MAX_READ_BYTES / 2 / (readBytes + 1)));
+  }
+
   private void addKeys(Attempt attempt, Set<RowKey> keys) {
     for (RowKey key : attempt.missingKeys) {
       if (keys.add(key)) {

@@ -1,7 +1,6 @@
 package io.pinlog.worker.projection;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElseGet;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
@@ -54,7 +53,21 @@ final class RowProjectionRunner extends ProjectionRunner {
    */
   private static final Duration BUSY_POLL_INTERVAL = Duration.ofMillis(200);
 
+  /**
+   * The limit of a page of committed records, which are in memory anyway. A page takes two round
+   * trips, during which a saturated partition commits more than {@link #MAX_PAGE_RECORD_COUNT}.
+   */
+  static final int MAX_COMMITTED_RECORD_COUNT = 8 * MAX_PAGE_RECORD_COUNT;
+
+  /** Only a page that is computed within this time lets the next exceed the size of a scan. */
+  private static final Duration MAX_FAST_PAGE_DURATION = Duration.ofMillis(500);
+
   private static final long MAX_CACHED_ROW_BYTES = 1 << 20;
+
+  /** After a shorter pause in the traffic, the rows are still cached. */
+  private static final Duration ROW_CACHE_TIMEOUT = Duration.ofMinutes(1);
+
+  private record CachedRows(Map<RowKey, Optional<ByteString>> rows, long writeNanos) {}
 
   private final long startNanos = context.getEnvironment().getNanoTime();
   private final RowTables tables;
@@ -64,7 +77,7 @@ final class RowProjectionRunner extends ProjectionRunner {
    * By build ID, the stored fragments that the last pages have used. They are current as long as
    * each write finds {@link #storedCheckpoint}. Confined to the loop.
    */
-  private final Map<Long, Map<RowKey, Optional<ByteString>>> cachedRows = new HashMap<>();
+  private final Map<Long, CachedRows> cachedRows = new HashMap<>();
 
   /** Null while it is unknown. Confined to the loop, like the next three fields. */
   private @Nullable ProjectionCheckpoint storedCheckpoint;
@@ -74,6 +87,9 @@ final class RowProjectionRunner extends ProjectionRunner {
 
   /** By build ID, because a page at the end of the log says nothing about the size of a backlog. */
   private final Map<Long, Integer> pageRecordCounts = new HashMap<>();
+
+  /** The records of the live build that fit in a page, judging by its last one. */
+  private int committedRecordLimit;
 
   /** The builds whose last stored page was the last available one. */
   private final Set<Long> caughtUpBuildIds = new HashSet<>();
@@ -107,8 +123,12 @@ final class RowProjectionRunner extends ProjectionRunner {
     if (role == Role.PENDING) {
       return super.readRecords(role, build, maxRecordCount, wasAwaited);
     }
+    int maxCommittedCount =
+        maxRecordCount < MAX_PAGE_RECORD_COUNT
+            ? maxRecordCount
+            : Math.max(maxRecordCount, committedRecordLimit);
     BuildFeed.Page page =
-        committedPages.findPage(build, maxRecordCount, context.getEnvironment().getTimeMs());
+        committedPages.findPage(build, maxCommittedCount, context.getEnvironment().getTimeMs());
     if (page == null) {
       page = super.readRecords(role, build, maxRecordCount, wasAwaited);
       committedPages.noteScan(page);
@@ -282,9 +302,10 @@ final class RowProjectionRunner extends ProjectionRunner {
     long buildId = build.getBuildId();
     int pageRecordCount = pageRecordCounts.getOrDefault(buildId, MAX_PAGE_RECORD_COUNT);
     String incompleteness = targets.explainIncompleteness(build.build());
-    // A failure, or a page without records, drops them.
-    Map<RowKey, Optional<ByteString>> knownRows =
-        requireNonNullElseGet(cachedRows.remove(buildId), HashMap::new);
+    // A failure drops them.
+    CachedRows cached = cachedRows.remove(buildId);
+    Map<RowKey, Optional<ByteString>> knownRows = cached == null ? new HashMap<>() : cached.rows();
+    long nowNanos = context.getEnvironment().getNanoTime();
     BuildFeed.Page page = readPage(role, build, pageRecordCount, () -> true);
     if (page.changes().isEmpty()
         && page.isLast()
@@ -295,8 +316,12 @@ final class RowProjectionRunner extends ProjectionRunner {
       scannedBuilds =
           Map.of(
               stored.getLive(), checkpoint.getLive(), stored.getPending(), checkpoint.getPending());
+      if (cached != null && nowNanos - cached.writeNanos() < ROW_CACHE_TIMEOUT.toNanos()) {
+        cachedRows.put(buildId, cached);
+      }
       return;
     }
+    long pageStartNanos = context.getEnvironment().getNanoTime();
     RowSet rowSet = RowFragments.getRowSet(build);
     int halfCount = page.computeHalfCount(pageRecordCount);
     List<ProjectionStep> steps;
@@ -327,8 +352,16 @@ final class RowProjectionRunner extends ProjectionRunner {
       }
       throw e;
     }
-    if (batch.isSmall() && !BuildCode.isNearReplayLimit(page.changes(), steps)) {
+    boolean isSmall = batch.isSmall() && !BuildCode.isNearReplayLimit(page.changes(), steps);
+    if (isSmall) {
       pageRecordCounts.put(buildId, Math.min(2 * pageRecordCount, MAX_PAGE_RECORD_COUNT));
+    }
+    if (role == Role.LIVE) {
+      long pageNanos = context.getEnvironment().getNanoTime() - pageStartNanos;
+      committedRecordLimit =
+          isSmall && pageNanos < MAX_FAST_PAGE_DURATION.toNanos()
+              ? Math.min(batch.estimateGrowthFactor() * steps.size(), MAX_COMMITTED_RECORD_COUNT)
+              : 0;
     }
     ProjectionCheckpoint expected = storedCheckpoint;
     try {
@@ -344,7 +377,7 @@ final class RowProjectionRunner extends ProjectionRunner {
     }
     knownRows.putAll(rows);
     if (RowBatch.estimateWeight(knownRows) <= MAX_CACHED_ROW_BYTES) {
-      cachedRows.put(buildId, knownRows);
+      cachedRows.put(buildId, new CachedRows(knownRows, nowNanos));
     }
     if (page.isLast()) {
       caughtUpBuildIds.add(buildId);

@@ -40,7 +40,8 @@ final class StepExecution {
       WorkflowInstance instance,
       long cost,
       @Nullable Snapshot snapshot,
-      boolean isInHead) {}
+      boolean isInHead,
+      boolean isSnapshotDue) {}
 
   private final StreamSession session;
   private final HydratedState servingState;
@@ -320,11 +321,13 @@ final class StepExecution {
     Snapshot small = SnapshotWriter.createIfSmall(state, next, session.runner);
     if (small != null) {
       headSnapshots = headSnapshots.concat(HeadSnapshots.encodeEntry(small));
-      updates.add(new StateUpdate(state, next, cost, small, true));
+      updates.add(new StateUpdate(state, next, cost, small, true, false));
     } else {
-      updates.add(
-          new StateUpdate(
-              state, next, cost, snapshots.createIfDue(state, next, cost, session.runner), false));
+      boolean isDue =
+          SnapshotWriter.isDue(state, cost)
+              && state.tryAcquireSnapshot(records.getLast().getTimeMs(), cost);
+      Snapshot snapshot = isDue ? snapshots.createIfDue(state, next, cost, session.runner) : null;
+      updates.add(new StateUpdate(state, next, cost, snapshot, false, isDue));
     }
   }
 
@@ -354,7 +357,7 @@ final class StepExecution {
       long cost = updates.getFirst().cost();
       if (updates.getFirst().isInHead()
           ? SnapshotWriter.endsInterval(instance.getNextPosition(), records.size(), cost)
-          : SnapshotWriter.isDue(servingState, cost)) {
+          : updates.getFirst().isSnapshotDue()) {
         standby.queueStream(session.getHead());
       }
     } else if (!state.equals(servingState) && !state.equals(shadowState)) {

@@ -58,7 +58,10 @@ final class ChangeScan {
     }
     boolean complete =
         view.scanTable(
-            KeyLayout.CHANGES, Keys.encodeLong(start.getLowIndex() + 1), null, this::scanEntry);
+            KeyLayout.CHANGES,
+            Keys.encodeLong(start.getLowIndex() + 1),
+            Keys.encodeLong(lastLogIndex + 1),
+            this::scanEntry);
     return complete ? createCursor(lastLogIndex, 0) : next;
   }
 
