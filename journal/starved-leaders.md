@@ -63,7 +63,8 @@ and saturated leaders kept theirs for 10 s beside an idle, marked voter. That ru
 | **55%** | **15 s below 45%** | 1.6% | 144 | 155 |
 | 65% | 15 s below 55% | 0.3% | 31 | 80 |
 
-The other seconds now depend on the detector, which has not run on such machines yet. A marked node below 70% CPU use is now a target of urgent shedding.
+The other seconds now depend on the detector, which has not run on such machines yet. A marked node below 70% CPU use is now a target of urgent shedding, after the unmarked ones and before one that is warming up.
+Ranking it among the unmarked ones by its CPU use failed `NO_THRASHING` in seeds 14 and 90 of 250, and is reverted.
 
 ## Wrong guesses
 

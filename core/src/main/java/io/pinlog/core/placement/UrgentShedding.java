@@ -157,7 +157,7 @@ final class UrgentShedding {
         .min(
             Comparator.comparing(
                     (Long id) -> node.getReport(id).getState() == LEADERSHIP_WARMING_UP)
-                .thenComparing(id -> hasShedLoad(node.getReport(id)))
+                .thenComparing(id -> node.getReport(id).getState() == LEADERSHIP_SATURATED)
                 .thenComparing(
                     id ->
                         node.getReport(id).getStolenPercent()
@@ -166,11 +166,6 @@ final class UrgentShedding {
                     id ->
                         LeaderLoads.estimateTargetPercent(
                             node, getLoad.applyAsLong(id), node.getReport(id))));
-  }
-
-  /** A slow machine has the same state, but is ranked by its current measurements. */
-  private static boolean hasShedLoad(LeadershipReport peer) {
-    return peer.getState() == LEADERSHIP_SATURATED && !peer.getSlowMachine();
   }
 
   private boolean acceptsLoad(NodeObservation node, long load, LeadershipReport peer) {

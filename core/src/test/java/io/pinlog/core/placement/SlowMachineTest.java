@@ -7,8 +7,6 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Node A has the slow machine. */
 final class SlowMachineTest extends LeadershipPolicyFixture {
@@ -193,14 +191,13 @@ final class SlowMachineTest extends LeadershipPolicyFixture {
     assertThat(leaderIds).containsValue(A);
   }
 
-  @ParameterizedTest
-  @ValueSource(ints = {80, 99})
-  void idleMachineWhoseCpuTimeWasStolenIsABetterTargetThanABusyOne(int busyPercent) {
+  @Test
+  void idleMachineWhoseCpuTimeWasStolenRelievesASaturatedLeaderIfNoOtherCan() {
     hasFourthNode = true;
     stolenPercents.put(A, 55);
     runFor(10_000);
     stolenPercents.clear();
-    cpuPercents.putAll(Map.of(A, 30, B, 99, C, busyPercent));
+    cpuPercents.putAll(Map.of(A, 30, B, 99, C, 99));
     slowStandbyIds.addAll(NODE_IDS);
     leaderIds.replaceAll((groupId, _) -> groupId == 2 ? C : B);
     policies.remove(C);
@@ -209,7 +206,7 @@ final class SlowMachineTest extends LeadershipPolicyFixture {
 
     growBacklog(B, 1_800);
 
-    assertThat(moves).extracting(Move::targetId).startsWith(A);
+    assertThat(moves).extracting(Move::targetId).containsOnly(A);
   }
 
   private void setAllLoads(long bytesPerSecond) {
