@@ -513,7 +513,16 @@ Its fixtures need fixed ports, and other clusters were running on that machine, 
 | 1545121168 | 92,562 | 40; 17 | `FLAPPING_LINKS` 1,597; `KILL_DURING_REPAIR` 886; `NEW_IP_ADDRESS` 849; `PARTITION_INBOUND` 788; `PAUSE_NODE` 642 |
 | 822490338 | 93,126 | 32; 10 | None |
 
-On 0.4.0, the first seed had 3,952 ms, and the steps before a fault reached 3,588 ms. No run here drew `SLOW_NODE`, `SLOW_LINKS`, `SLOW_DISK` or `ROLLING_UPGRADE`, which have missed the limit before.
+On 0.4.0, the first seed had 3,952 ms, and the steps before a fault reached 3,588 ms.
+
+Four more ran at 51d79389, on such a machine, and passed without an election before their first fault. None of the ten drew `ROLLING_UPGRADE`, which has missed the limit before.
+
+| Seed | Acknowledged | Worst step of the warm-up; of the next 5 s, in ms | Worst step with a quorum, in ms |
+|---|---|---|---|
+| 508746499 | 79,628 | 55; 23 | `PAUSE_NODE` 671; `WIPE_DISK` 190 |
+| 1800051455, with `--kinds SLOW_NODE,SLOW_LINKS,SLOW_DISK` | 100,120 | 35; 16 | `SLOW_LINKS` 1,039 and 631; `SLOW_NODE` 289 and 283 |
+| 1762365263 | 69,164 | 51; 12 | `PARTITION_PEERS` 832; `PAUSE_STORE` 634; `CORRUPT_DISK` 133 |
+| 1081561297 | 85,844 | 72; 17 | `SLOW_DISK` 670; `KILL_DURING_REPAIR` 327; `METADATA_LOSS` 131; `RESTORE_WITH_LAGGING_PEER` 105 |
 
 ## The audit's silent minutes
 
