@@ -12,6 +12,7 @@ import java.net.InetSocketAddress;
 import java.nio.channels.Selector;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,10 +45,18 @@ public final class FloorScenario implements Callable<Integer> {
       description = "Steps per second and node. Each rate is one trial.")
   private List<Integer> nodeRates = List.of(300, 3_000);
 
-  @Option(
-      names = "--seconds",
-      description = "The timed part of a trial, which follows a warm-up of half that.")
+  @Option(names = "--seconds", description = "The timed part of a trial.")
   private int trialSeconds = 15;
+
+  @Option(
+      names = "--warm-up-seconds",
+      description = "The untimed start of a trial. Default: half of --seconds.")
+  private @Nullable Integer warmUpSeconds;
+
+  @Option(
+      names = "--slow-ms",
+      description = "Log the time and node of each step that takes at least this long.")
+  private long slowStepMillis = 1_000;
 
   @Option(
       names = "--servers",
@@ -158,8 +167,10 @@ public final class FloorScenario implements Callable<Integer> {
       Selector selector, List<FloorConnection> connections, int nodeRate) throws IOException {
     SplittableRandom random = new SplittableRandom(seed);
     Histogram latencies = new Histogram(3);
-    long warmUpNanos = TimeUnit.SECONDS.toNanos(trialSeconds) / 2;
-    long endNanos = 3 * warmUpNanos;
+    long trialNanos = TimeUnit.SECONDS.toNanos(trialSeconds);
+    long warmUpNanos =
+        warmUpSeconds == null ? trialNanos / 2 : TimeUnit.SECONDS.toNanos(warmUpSeconds);
+    long endNanos = warmUpNanos + trialNanos;
     long intervalNanos = Math.max(1, 1_000_000_000L / nodeRate / connections.size());
     long pendingCount = 0;
     long nextSendNanos = 0;
@@ -179,7 +190,13 @@ public final class FloorScenario implements Callable<Integer> {
       for (FloorConnection.Message response : FloorConnection.readSelectedKeys(selector)) {
         pendingCount--;
         if (response.id() >= warmUpNanos) {
-          latencies.recordValue((System.nanoTime() - startNanos - response.id()) / 1_000);
+          long latencyMicros = (System.nanoTime() - startNanos - response.id()) / 1_000;
+          latencies.recordValue(latencyMicros);
+          if (latencyMicros / 1_000 >= slowStepMillis) {
+            System.err.printf(
+                "%s A step of node %d took %d ms%n",
+                Instant.now(), connections.indexOf(response.source()), latencyMicros / 1_000);
+          }
         }
       }
     }
