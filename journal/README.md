@@ -164,6 +164,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [`backup create` locked other users out of a shared directory](bugs/backup-restricts-shared-directory.md)
 - [A failed backup truncated the JAR of an earlier one](bugs/backup-truncates-earlier-jar.md)
 - [A slow backup had neither a stream nor its tombstone](bugs/backup-without-stream-and-tombstone.md)
+- [A branching recursion outgrew its termination](bugs/branching-recursion-outgrows-termination.md)
 - [A brief S3 fault ended a backup, a promotion or the shipper](bugs/brief-s3-fault-ends-command.md)
 - [Three builds never ended](bugs/builds-that-never-end.md)
 - [`cancel-task` refused its own retry, and an unserved version](bugs/cancel-task-false-refusals.md)
@@ -244,6 +245,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A fallback projector skipped the events that only another one read](bugs/fallback-projector-reads-part-of-a-record.md)
 - [A fault run hung before its checks](bugs/fault-run-waits-for-reused-pid.md)
 - [Exports, keys and deletions did not survive a power failure](bugs/files-never-synced.md)
+- [A final cut waited for requests that it did not need](bugs/final-cut-waits-for-the-bucket.md)
 - [The first write after the finalization waited for the conversion of all handoffs](bugs/finalization-converts-all-handoffs.md)
 - [`finalize-upgrade` did not end on a fenced primary](bugs/finalization-waits-on-fenced-primary.md)
 - [A fix in a method of a handler's request was ignored](bugs/fingerprint-omits-decoded-classes.md)
@@ -262,6 +264,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A group stayed down in three fault runs](bugs/group-stays-down-in-fault-runs.md)
 - [A group whose members had all lost their data started empty](bugs/group-without-logs-starts-empty.md)
 - [Two gRPC subscribers with a backlog ended each other's calls](bugs/grpc-subscriptions-end-on-backlog.md)
+- [The merge of a hotfix was refused as a revert](bugs/hotfix-merge-refused-as-revert.md)
 - [A hotfix missed a ramp whose library was only rebuilt](bugs/hotfix-missed-ramp-with-rebuilt-library.md)
 - [A hotfix misses an unchanged handler of a ramp](bugs/hotfix-misses-unchanged-ramped-handler.md)
 - [`DELETE` with `{"dryRun": true}` deleted](bugs/http-delete-ignores-body.md)
@@ -326,6 +329,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A paused importer blocked `import resync`](bugs/import-paused-reader-blocks-resync.md)
 - [A resynchronization retracted every past version of a row](bugs/import-phantom-retraction.md)
 - [A promotion ended the checks of an unfinished import](bugs/import-promotion-ends-fence-checks.md)
+- [A promotion left buckets writable in neither system](bugs/import-promotion-leaves-fences-closed.md)
 - [A quarantine outlived the resynchronization that repaired it](bugs/import-quarantine-after-resync.md)
 - [A quarantined stream that did not replay could not be closed](bugs/import-quarantine-without-replay.md)
 - [An import could be pinned to a retired version](bugs/import-races-retirement.md)
@@ -336,7 +340,9 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [One restored line repeated the rows of every stream](bugs/import-restored-line-repeats-other-streams.md)
 - [Writes to a restored source were lost, and the import was verified](bugs/import-restored-source.md)
 - [An older importer resumed a newer import](bugs/import-resumed-by-older-importer.md)
+- [A resynchronization began although it could not finish](bugs/import-resync-accepts-deleted-stream.md)
 - [A resynchronization during the cleanup skipped the comparison](bugs/import-resync-during-cleanup.md)
+- [No bucket could be rolled back after a promotion](bugs/import-rollback-after-promotion.md)
 - [A rollback during a comparison gave a false gap](bugs/import-rollback-gives-false-gap.md)
 - [A rolled-back bucket refused signals from a cached state](bugs/import-rollback-keeps-cached-state.md)
 - [A change log's rollback raced with its completion, and kept `verified`](bugs/import-rollback-races-completion.md)
@@ -390,6 +396,8 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A larger standby could not be promoted during an import](bugs/larger-standby-refused-during-import.md)
 - [A paused `import start` left a replication slot](bugs/late-slot-after-completed-import.md)
 - [An upload was stored after its stream's deletion](bugs/late-upload-survives-deletion.md)
+- [A later converter parked a workflow whose migration had been undone](bugs/later-converter-parks-undone-migration.md)
+- [A rollback parked a workflow whose stored state the restored release had already read](bugs/later-steps-hide-restored-reader.md)
 - [A leader without a worker kept its partitions](bugs/leader-without-worker-keeps-partitions.md)
 - [A library's class prevented the return to 0.1.0](bugs/library-data-type-prevented-return.md)
 - [Listings kept a leader from leasing effects](bugs/listings-starve-effect-leases.md)
@@ -439,6 +447,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A one-core node counted part of its CPU time twice](bugs/one-core-node-counts-cpu-time-twice.md)
 - [Exact rows were reported as possibly incomplete](bugs/outage-marks-exact-rows-incomplete.md)
 - [Overlapping transactions kept a lost fence open](bugs/overlapping-transactions-keep-lost-fence-open.md)
+- [An overloaded leader reported a delay of 0.5 s](bugs/overloaded-leader-reports-no-delay.md)
 - [An oversized state did not revert a takeover](bugs/oversized-state-keeps-takeover.md)
 - [Consecutive resets of large states stalled a projection](bugs/page-of-replayed-states.md)
 - [`rollback --park` suspended the projector of a version that kept running](bugs/park-suspends-code-of-running-version.md)
@@ -472,6 +481,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A change of type mixed two builds, and a move to PostgreSQL went live empty](bugs/projection-type-or-storage-change.md)
 - [`projection wait` succeeded for an unapplied record during a change of type](bugs/projection-wait-uses-previous-type.md)
 - [A projector got a default in place of a field that a downcaster dropped](bugs/projector-gets-default-of-dropped-field.md)
+- [A promoted cluster accepted a token that it did not list](bugs/promotion-accepts-token-of-later-cut.md)
 - [A promotion as root left a fence that no node could read](bugs/promotion-by-root.md)
 - [A purge hung on a flipped bit or a nearly full disk](bugs/purge-hung.md)
 - [A purge hung on a full disk after the removal of a projection](bugs/purge-hung-on-full-disk.md)
@@ -634,6 +644,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [The scan refuses a deterministic `equals`](bugs/scan-refuses-equals-shortcut.md)
 - [New rules of the scan refused deterministic code](bugs/scan-refuses-ordinary-code.md)
 - [A pause or a replacement dropped the times that were due](bugs/schedule-edit-drops-due-times.md)
+- [A schedule repeated a start that restarts the worker](bugs/schedule-repeats-stuck-call.md)
 - [Schedules stalled, looped, starved each other, or left runs open](bugs/schedules-stalled-or-left-runs-open.md)
 - [A corrupt JAR that nothing used failed every scrub](bugs/scrub-fails-on-unused-release.md)
 - [A scrub missed damage under cached blocks](bugs/scrub-reads-page-cache.md)
@@ -665,6 +676,8 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A split lowered a JDBC projection's watermark to 0](bugs/split-lowers-jdbc-watermark.md)
 - [A split dropped a deleted stream from the live version](bugs/split-omits-deleted-stream-from-live-version.md)
 - [A split makes row reads fail if the live version has stopped at a record](bugs/split-with-stopped-live-version.md)
+- [A stale branch dropped a fix that 0.4.0 had deployed](bugs/stale-branch-drops-fix-of-previous-build.md)
+- [A stale branch dropped a fix that changed no existing method](bugs/stale-branch-drops-fix-outside-methods.md)
 - [A stale branch reverted a patched library without a flag](bugs/stale-branch-reverts-patched-library.md)
 - [A stale branch with another change dropped a fix](bugs/stale-branch-with-another-change.md)
 - [A stale catalog made a JDBC projection apply records twice](bugs/stale-catalog-applies-records-twice.md)
@@ -682,6 +695,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [Requests got another client's mismatch](bugs/start-mismatch-fails-other-requests.md)
 - [The starter packed other libraries than its POM listed](bugs/starter-packs-wrong-libraries.md)
 - [An accepted state could not be queried](bugs/state-exceeds-response.md)
+- [The status advised declaring the healthy target of a move lost](bugs/status-blames-target-of-move.md)
 - [A backlog of steps starved a worker's other virtual threads](bugs/step-backlog-starved-virtual-threads.md)
 - [Stop permits did not always keep a majority](bugs/stop-permits-lost-a-majority.md)
 - [A stopped node's wrong clock formed a majority with the next wrong one](bugs/stopped-node-keeps-wrong-clock-vote.md)
