@@ -128,10 +128,11 @@ final class CanonicalCode {
         switchMaps.push(access);
         text = removeNumbers(access.name);
       } else if (node instanceof TableSwitchInsnNode || node instanceof LookupSwitchInsnNode) {
-        boolean isMapped =
-            !switchMaps.isEmpty()
-                && instructions.get(index - 1).node().getOpcode() == Opcodes.IALOAD;
-        text = formatSwitch(node, isMapped ? readSwitchMap(switchMaps.pop()) : Map.of(), offsets);
+        AbstractInsnNode selector = instructions.get(index - 1).node();
+        boolean isMapped = !switchMaps.isEmpty() && selector.getOpcode() == Opcodes.IALOAD;
+        text =
+            formatSwitch(
+                node, isMapped ? readSwitchMap(switchMaps.pop()) : readOrdinals(selector), offsets);
       } else {
         text = node.getOpcode() + " " + formatOperands(owner, node, offsets);
       }
@@ -248,6 +249,20 @@ final class CanonicalCode {
       }
     }
     return "switch " + cases + defaultOffset;
+  }
+
+  /** A switch over an enum of the same top-level class has no switch map, and uses the ordinals. */
+  private Map<Integer, String> readOrdinals(AbstractInsnNode selector) {
+    Map<Integer, String> names = new HashMap<>();
+    if (selector instanceof MethodInsnNode call && call.name.equals("ordinal")) {
+      ClassNode owner = hierarchy.findClass(call.owner);
+      if (owner != null) {
+        owner.fields.stream()
+            .filter(field -> (field.access & Opcodes.ACC_ENUM) != 0)
+            .forEach(field -> names.put(names.size(), field.name));
+      }
+    }
+    return names;
   }
 
   /** Reads the statements {@code MAP[CONSTANT.ordinal()] = NUMBER} that fill a switch map. */

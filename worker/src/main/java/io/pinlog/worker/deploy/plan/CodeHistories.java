@@ -27,7 +27,8 @@ final class CodeHistories {
    * A release that had the code before a deploy.
    *
    * @param isConcurrent whether it comes from another branch, so that new code need not include it
-   * @param isChecked whether its replacement has passed the stale check of members, or had a flag
+   * @param isChecked whether its replacement has passed the stale check of members, or had a flag.
+   *     One from before that check counts too, unless it is a hotfix
    */
   record Predecessor(
       ByteString release, boolean isReplaced, boolean isConcurrent, boolean isChecked) {}
@@ -113,7 +114,39 @@ final class CodeHistories {
                         /* later= */ change.earlier(),
                         true))
         .map(MemberChange::name)
+        .findFirst()
+        .or(() -> findRenamedMember(release, bound, key, history));
+  }
+
+  /**
+   * Finds a member of {@code release} that {@code bound} lacks, and whose code a deploy has
+   * replaced. The replacement can only live on in a member of {@code bound} that {@code release}
+   * lacks. Without one, the member was deleted, and its name is free.
+   */
+  private Optional<String> findRenamedMember(
+      ByteString release, ByteString bound, BindingKey key, List<Succession> history) {
+    Map<String, Long> members = code.getMemberFingerprints(release, key);
+    Set<String> boundNames = code.getMemberFingerprints(bound, key).keySet();
+    if (members.keySet().containsAll(boundNames)) {
+      return Optional.empty();
+    }
+    // A revert makes replaced code the latest again.
+    Set<Long> replaced = new HashSet<>();
+    for (Succession step : history) {
+      replaced.add(step.getEarlier());
+      replaced.remove(step.getLater());
+    }
+    return members.entrySet().stream()
+        .filter(member -> !boundNames.contains(member.getKey()))
+        .filter(member -> replaced.contains(computeSalt(member.getKey()) ^ member.getValue()))
+        .map(Map.Entry::getKey)
+        .sorted()
         .findFirst();
+  }
+
+  /** Two members may have equal code. */
+  private static long computeSalt(String memberName) {
+    return shorten(ByteString.copyFromUtf8(memberName));
   }
 
   private List<MemberChange> listMemberChanges(
@@ -125,8 +158,7 @@ final class CodeHistories {
             (name, fingerprint) -> {
               Long other = laterMembers.get(name);
               if (other != null && !other.equals(fingerprint)) {
-                // Two members may have equal code.
-                long salt = shorten(ByteString.copyFromUtf8(name));
+                long salt = computeSalt(name);
                 changes.add(new MemberChange(name, salt ^ fingerprint, salt ^ other));
               }
             });
@@ -284,9 +316,15 @@ final class CodeHistories {
 
   /** Adds the members and single libraries of a succession that only has whole fingerprints. */
   void recordDetails(ByteString replaced, ByteString release, BindingKey key) {
-    if (isIncluded(replaced, release, key)) {
-      recordMembers(
-          release, key, List.of(new Predecessor(replaced, true, false, /* isChecked= */ false)));
+    boolean isWholeRevert =
+        hasOlderClasses(release, replaced, key)
+            && hasOlderClasses(/* release= */ replaced, /* bound= */ release, key);
+    if (isWholeRevert || isIncluded(replaced, release, key)) {
+      // A hotfix of a lower version lacks the changes of a ramp, but does not revert them.
+      boolean isChecked =
+          code.getHighestVersion(release, key.getStreamType())
+              >= code.getHighestVersion(replaced, key.getStreamType());
+      recordMembers(release, key, List.of(new Predecessor(replaced, true, false, isChecked)));
     }
     long earlier = getLibraries(replaced, key);
     long later = getLibraries(release, key);

@@ -16,6 +16,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** The stale check for each kind of edit that Java has. */
@@ -214,6 +215,37 @@ class StaleEditTest {
             "",
             "static { Month.of(1); }"),
         new Edit(
+            "a constructor's call with an added field",
+            FEE
+                + "static class Fee { BitSet bits = new BitSet(); long get() { return bits.length(); } # }",
+            "",
+            "int index = 1; Fee() { bits.set(index); }"),
+        new Edit(
+            "a static block's call with an added field",
+            "static final List<Object> FEES = new ArrayList<>(); static Object getFee() { return FEES; } #",
+            "static { FEES.add(1); }",
+            "static final Long EURO = 2L; static { FEES.add(EURO); }"),
+        new Edit(
+            "a static block's array element with an added field",
+            "static final long[] FEES = {0}; static Object getFee() { return FEES[0]; } #",
+            "static { FEES[0] = 1; }",
+            "static final Long EURO = 2L; static { FEES[0] = EURO; }"),
+        new Edit(
+            "an argument of an enum constant",
+            "enum Fee { #; final int cents; Fee(int cents) { this.cents = cents; } } static Object getFee() { return Fee.EURO.cents; }",
+            "EURO(1)",
+            "EURO(2)"),
+        new Edit(
+            "swapped enum constants",
+            "enum Fee { # } static Object getFee() { return Fee.EURO.ordinal(); }",
+            "EURO, YEN",
+            "YEN, EURO"),
+        new Edit(
+            "a case of a nested enum",
+            "enum Fee { EURO, YEN } static Object getFee() { return switch (Fee.EURO) { case # -> 1; default -> 0; }; }",
+            "EURO",
+            "YEN"),
+        new Edit(
             "swapped initializers",
             FEE + "static class Fee { long a, b; { # } long get() { return a; } }",
             "a = b; b = 1;",
@@ -294,6 +326,38 @@ class StaleEditTest {
             "long tax = 2; long get() { return cents + tax; }",
             "long get() { return cents + 3; }"),
         new Edit(
+            "an enum constant that is replaced in two steps",
+            "enum Fee { # } static Object getFee() { return Fee.CASH; }",
+            "CARD, WIRE, CASH",
+            "CARD, WIRE, TRANSFER, CASH",
+            "CARD, TRANSFER, CASH"),
+        new Edit(
+            "a switch over a nested enum whose constant is replaced",
+            "enum Fee { # } static Object getFee() { return switch (Fee.CARD) { case CASH -> 1; default -> 0; }; }",
+            "CARD, WIRE, CASH",
+            "CARD, WIRE, TRANSFER, CASH",
+            "CARD, TRANSFER, CASH"),
+        new Edit(
+            "an added and removed collection that is filled from another",
+            "static final List<Long> FEES = List.of(1L); # static final Long TAX = 1L;",
+            "static Object getFee() { return List.of(FEES, TAX); }",
+            "static final Set<Object> ALL = new HashSet<>(); static { ALL.add(FEES); FEES.forEach(ALL::add); } static Object getFee() { return List.of(ALL, TAX); }",
+            "static Object getFee() { return List.of(TAX, FEES); }"),
+        new Edit(
+            "a method that is changed, renamed, and renamed back",
+            "#",
+            "static Object getFee() { return get(); } static long get() { return 1; }",
+            "static Object getFee() { return get(); } static long get() { return 2; }",
+            "static Object getFee() { return read(); } static long read() { return 2; }",
+            "static Object getFee() { return get() + 1; } static long get() { return 2; }"),
+        new Edit(
+            "a toggle that is enabled, removed, and used again",
+            "#",
+            "static Object getFee() { return isNew() ? 2 : 1; } static boolean isNew() { return false; }",
+            "static Object getFee() { return isNew() ? 2 : 1; } static boolean isNew() { return true; }",
+            "static Object getFee() { return 2; }",
+            "static Object getFee() { return isNew() ? 3 : 2; } static boolean isNew() { return false; }"),
+        new Edit(
             "an added and removed record component",
             "#",
             "record Fee(long cents) {} static Object getFee() { return new Fee(1); }",
@@ -340,6 +404,25 @@ class StaleEditTest {
         createSource("static final Long TAX = 5L; " + code.formatted(1), "return TAX;"),
         "handler/claim/pay@1, in Fees.FEE",
         "upcaster/claim/FiledV0/1, in Fees.FEE");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"getFee, readFee", "Fees, Charges"})
+  void branchWithoutTheFixOfARenamedMemberNeedsAFlag(String oldName, String newName)
+      throws IOException {
+    String faulty = "static Object getFee() { return 1; }";
+    String fixed = "static Object getFee() { return 2; }";
+    deployRelease(createSource(faulty, "return 0;"));
+    deployRelease(createSource(fixed, "return 0;"));
+    deployRelease(createSource(fixed, "return 0;").replace(oldName, newName));
+
+    // The branch has edited every caller of the renamed member.
+    assertRefused(
+        createSource(faulty, "return 0;")
+            .replace("computeTotal()", "computeTotal(1)")
+            .replace("long computeTotal(1)", "long computeTotal(int count)"),
+        "handler/claim/pay@1, in Fees.getFee");
+    deployRelease(createSource(fixed, "return 1;").replace(oldName, newName));
   }
 
   @Test

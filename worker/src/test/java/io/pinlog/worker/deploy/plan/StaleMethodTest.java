@@ -83,15 +83,7 @@ class StaleMethodTest {
     deployRelease(HANDLER, NO_DISCOUNT, createFee(1, false));
     deployRelease(HANDLER, NO_DISCOUNT, createFee(2, false));
     deployRelease(HANDLER, "return 1;", createFee(2, false));
-    // Release 0.4.0 has only the histories of whole fingerprints.
-    model.state =
-        model.state.toBuilder()
-            .clearCodeHistories()
-            .addAllCodeHistories(
-                model.state.getCodeHistoriesList().stream()
-                    .filter(history -> !history.getName().contains("members"))
-                    .toList())
-            .build();
+    removeMemberHistories();
     if (rollsBackFirst) {
       model.startRollback(0, false).completeJobs();
     }
@@ -100,6 +92,19 @@ class StaleMethodTest {
     deployRelease(HANDLER, DISCOUNT, createFee(2, false));
     assertThat(DeployRecall.listReleases(model.state, List.of())).isEmpty();
     assertRefused(compileRelease(HANDLER, "return 2;", createFee(1, false)));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {NO_DISCOUNT, "return 1;"})
+  void revertThatThePreviousBuildDeployedIsProtected(String discountInRevert) {
+    deployRelease(HANDLER, NO_DISCOUNT, createFee(1, false));
+    deployRelease(HANDLER, NO_DISCOUNT, createFee(2, false));
+    bindRelease(compileRelease(HANDLER, discountInRevert, createFee(1, false)), "all");
+    removeMemberHistories();
+
+    assertRefused(compileRelease(HANDLER, DISCOUNT, createFee(2, false)));
+    deployRelease(HANDLER, DISCOUNT, createFee(1, false));
+    deployRelease(HANDLER, DISCOUNT, createFee(3, false));
   }
 
   @Test
@@ -219,6 +224,18 @@ class StaleMethodTest {
     assertThatThrownBy(() -> model.startDeploy(merge))
         .hasMessageContaining("if it includes that change")
         .hasMessageNotContaining("revert");
+  }
+
+  private void removeMemberHistories() {
+    // Release 0.4.0 has only the histories of whole fingerprints.
+    model.state =
+        model.state.toBuilder()
+            .clearCodeHistories()
+            .addAllCodeHistories(
+                model.state.getCodeHistoriesList().stream()
+                    .filter(history -> !history.getName().contains("members"))
+                    .toList())
+            .build();
   }
 
   private static String createProjector(int projectionVersion) {
