@@ -10,4 +10,4 @@ Found by a model tester of field reports.
 
 **Cost and limits.** One more read for each run. Any new generation repeats the call once, also one without a fix. An owner of release 0.4.0 ignores the field, which its replicas store as given.
 
-**Test.** `ScheduleMachineTest.abandonedCallIsRepeatedOnlyAfterAChange`. The script that showed the bug counts one restart in 90 s.
+**Test.** `ScheduleMachineTest.abandonedCallIsRepeatedAtOnceAfterAChange`. The script that showed the bug counts one restart in 90 s. A [later fix](starved-call-stopped-schedule.md) also repeats a call that has ended, and a stuck one after a backoff.

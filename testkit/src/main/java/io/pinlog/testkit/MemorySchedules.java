@@ -3,6 +3,7 @@ package io.pinlog.testkit;
 import io.pinlog.api.Outcomes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Schedules;
+import io.pinlog.api.v1.AbandonedCallStatus;
 import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.Schedule;
@@ -96,6 +97,11 @@ final class MemorySchedules implements ScheduleMachine.Host {
   @Override
   public long getGeneration(String streamId) {
     return 0;
+  }
+
+  @Override
+  public AbandonedCallStatus getAbandonedCallStatus(String streamId) {
+    return AbandonedCallStatus.ABANDONED_CALL_NONE;
   }
 
   @Override

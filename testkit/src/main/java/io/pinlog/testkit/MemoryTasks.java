@@ -13,6 +13,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.HandlerResponse;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.PendingTask;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.StreamRecord;
@@ -501,6 +502,21 @@ final class MemoryTasks {
       }
       streams.commitStep(step);
       return Optional.empty();
+    }
+
+    @Override
+    public void refuseSignalsAfterStart(Failure refusal) {
+      if (!streams.getHistory(task.getDecision().getName()).isEmpty()) {
+        return;
+      }
+      String senderId = task.getStreamId();
+      for (PendingTask signal :
+          streams.getInstance(senderId).getTasks().listSignalsAfterStart(task.getTaskId())) {
+        refusals.putIfAbsent(
+            Deliveries.parseId(
+                senderId, signal.getTaskId().substring(Tasks.SIGNAL_ID_PREFIX.length())),
+            refusal);
+      }
     }
 
     private StreamRecord getFirstRecord(SignalRequest signal) {

@@ -33,11 +33,33 @@ class TesterTerminationTest {
           context.sendSignal(CHILD, new Command("throw"));
           context.sendSignal(CHILD, new Command("second"));
         }
+        case "nest" -> {
+          if (context.getKey().length() < 3) {
+            context.startChild(
+                "job/" + context.getKey() + "x", command, ParentClosePolicy.TERMINATE);
+          } else {
+            context.startChild(CHILD, new Command("first"), ParentClosePolicy.TERMINATE);
+            context.sendSignal(CHILD, new Command("second"));
+            context.completeWorkflow(job);
+          }
+        }
         case "complete" -> context.completeWorkflow(job);
         case "throw" -> throw new IllegalStateException("Requested failure");
         default -> context.emitEvent(command);
       }
       return new Job(job.commandCount() + 1);
+    }
+  }
+
+  @Test
+  void signalAfterARefusedNestedStartStartsNoWorkflow() {
+    try (WorkflowTester tester = WorkflowTester.fromClasses(JobLogic.class)) {
+      tester.sendSignal("job/x", new Command("nest"));
+      tester.runDueTasks();
+
+      assertThat(tester.getHistory("job/xxx")).isNotEmpty();
+      assertThat(tester.listPendingDeliveries()).isEmpty();
+      assertThat(tester.getHistory(CHILD)).isEmpty();
     }
   }
 

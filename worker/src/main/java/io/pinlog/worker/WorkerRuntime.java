@@ -197,7 +197,8 @@ public final class WorkerRuntime implements AutoCloseable {
                     partitions
                         .findEntry(partition.getGroupId())
                         .map(AssignedPartitions.Entry::scanner)),
-            outcomes);
+            outcomes,
+            watchdog);
   }
 
   /** Starts a runtime without partitions. */

@@ -15,6 +15,7 @@ import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.WorkflowRequest;
 import io.pinlog.api.v1.WorkflowResponse;
 import io.pinlog.worker.imports.ImportedStreamQuery;
+import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.outcome.OutcomeCommitter;
 import io.pinlog.worker.outcome.RequestIdentity;
 import io.pinlog.worker.ownership.OwnedPartition;
@@ -36,6 +37,7 @@ final class WorkflowRequestHandler {
   private final TaskRepair tasks;
   private final RepairFence repairFence;
   private final OutcomeCommitter outcomes;
+  private final LogicWatchdog watchdog;
 
   WorkflowRequestHandler(
       AssignedPartitions partitions,
@@ -44,7 +46,9 @@ final class WorkflowRequestHandler {
       ImportedStreamQuery importedStreams,
       RepairFence repairFence,
       TaskRepair tasks,
-      OutcomeCommitter outcomes) {
+      OutcomeCommitter outcomes,
+      LogicWatchdog watchdog) {
+    this.watchdog = watchdog;
     this.outcomes = outcomes;
     this.tasks = tasks;
     this.repairFence = repairFence;
@@ -74,6 +78,12 @@ final class WorkflowRequestHandler {
                       responder.sendResult(callId, wrapSignal(response), null);
                     }
                   });
+    } else if (workflow.getGet().getChecksAbandonedCall()) {
+      var status = watchdog.getAbandonedCallStatus(workflow.getGet().getStreamId());
+      responder.sendResult(
+          callId,
+          wrapWorkflow(GetWorkflowResponse.newBuilder().setAbandonedCallStatus(status).build()),
+          null);
     } else if (workflow.hasGet()
         && !workflow.getGet().hasStateOffset()
         && !workflow.getGet().getIncludeTasks()) {

@@ -212,6 +212,32 @@ class ChildTest extends FamilyTestBase {
     assertThat(partition.getHead(CHILD).getNextPosition()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void signalsAfterARefusedNestedStartReachOnlyAnExistingWorkflow(boolean receiverExists) {
+    deployActions(
+        "case \"send\" -> context.sendSignal(words[1], new Run(List.of(\"note \" + words[2])));");
+    if (receiverExists) {
+      runActions(CHILD, "note existing");
+    }
+    String parentId = startChain(STREAM, "first", "second");
+    runActions(
+        parentId,
+        "start %s TERMINATE note_start".formatted(CHILD),
+        "send %s one".formatted(CHILD),
+        "send %s other".formatted(OTHER_STREAM),
+        "send %s two".formatted(CHILD),
+        "complete");
+
+    waitForTasks(parentId);
+    assertThat(getLog(OTHER_STREAM)).containsExactly("other");
+    if (receiverExists) {
+      assertThat(getLog(CHILD)).containsExactly("existing", "one", "two");
+    } else {
+      assertThat(partition.getHead(CHILD).getNextPosition()).isZero();
+    }
+  }
+
   /** Returns the ID of the last of the nested children. */
   private String startChain(String rootId, String... keys) {
     String parentId = rootId;

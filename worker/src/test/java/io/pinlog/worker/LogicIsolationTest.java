@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.AbandonedCallStatus;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.GetWorkflowRequest;
@@ -65,9 +66,12 @@ class LogicIsolationTest extends WorkerTestBase {
     assertThat(assertFailure(reuse, ErrorCode.CONFLICT).getMessage())
         .contains("at position " + original.getPosition());
     assertThat(Futures.await(queued).getPosition()).isEqualTo(1);
+    assertThat(getAbandonedCallStatus()).isNotEqualTo(AbandonedCallStatus.ABANDONED_CALL_NONE);
     Futures.await(worker.runtime.getRestartRequest());
+    assertThat(getAbandonedCallStatus()).isEqualTo(AbandonedCallStatus.ABANDONED_CALL_STUCK);
 
     releaseMonitor();
+    waitUntil(() -> getAbandonedCallStatus() == AbandonedCallStatus.ABANDONED_CALL_NONE);
     assertThat(worker.sendDeposit(STREAM, 4).getPosition()).isEqualTo(2);
     assertThat(worker.getBalance(STREAM)).isEqualTo(7);
   }
@@ -312,6 +316,11 @@ class LogicIsolationTest extends WorkerTestBase {
                 PinlogException.from(error).getCode() == ErrorCode.OVERLOADED
                     ? depositUntilAdmitted(streamId, amount)
                     : CompletableFuture.failedFuture(error));
+  }
+
+  private AbandonedCallStatus getAbandonedCallStatus() {
+    var query = GetWorkflowRequest.newBuilder().setStreamId(STREAM).setChecksAbandonedCall(true);
+    return Futures.await(worker.client.getWorkflow(query.build())).getAbandonedCallStatus();
   }
 
   private void shortenStepTimeout() {

@@ -4,6 +4,7 @@ import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Schedules;
 import io.pinlog.api.v1.AbandonedCall;
+import io.pinlog.api.v1.AbandonedCallStatus;
 import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
@@ -50,6 +51,13 @@ public final class ScheduleMachine {
 
   private static final long MAX_DELAY_MS = 10_000;
 
+  /** A worker reports a stuck call for more than 1 s before its restart. */
+  private static final long ABANDONED_CALL_POLL_MS = 250;
+
+  private static final long MIN_ABANDONMENT_BACKOFF_MS = 2 * 60_000;
+  private static final long MAX_ABANDONMENT_BACKOFF_MS = 24 * 3_600_000;
+  private static final int ABANDONMENT_BACKOFF_FACTOR = 4;
+
   /** The workflows of a schedule. Any method may block. */
   public interface Host {
     long getTimeMs();
@@ -58,6 +66,9 @@ public final class ScheduleMachine {
 
     /** Returns the generation of the deployment that would execute a step of the workflow. */
     long getGeneration(String streamId);
+
+    /** Asks the workflow's worker. Returns {@code ABANDONED_CALL_RUNNING} without an answer. */
+    AbandonedCallStatus getAbandonedCallStatus(String streamId);
 
     /**
      * Returns whether the workflow has accepted or finally refused {@code signal}, or is deleted.
@@ -315,7 +326,10 @@ public final class ScheduleMachine {
     removeWaitingRun(timeMs);
   }
 
-  /** Returns the failure of {@code call}. An abandoned one is made once in each generation. */
+  /**
+   * Returns the failure of {@code call}. An abandoned one that has not returned restarts a worker,
+   * so it is repeated only in another generation, or after a long backoff.
+   */
   private Optional<Failure> callWorkflow(String streamId, Supplier<Optional<Failure>> call) {
     long generation;
     try {
@@ -324,8 +338,18 @@ public final class ScheduleMachine {
       return Optional.of(e.getFailure());
     }
     AbandonedCall earlier = stored.getAbandonedCall();
+    long backoffMs = MIN_ABANDONMENT_BACKOFF_MS;
     if (earlier.getStreamId().equals(streamId) && earlier.getGeneration() == generation) {
-      return Optional.of(earlier.getFailure());
+      if (nowMs >= earlier.getRetryTimeMs()) {
+        backoffMs =
+            Math.max(
+                backoffMs,
+                Math.min(
+                    MAX_ABANDONMENT_BACKOFF_MS,
+                    ABANDONMENT_BACKOFF_FACTOR * earlier.getBackoffMs()));
+      } else if (earlier.getIsStuck() || !checkCallEnded(streamId)) {
+        return Optional.of(earlier.getFailure());
+      }
     }
     stored.clearAbandonedCall();
     Optional<Failure> failure = call.get();
@@ -335,14 +359,25 @@ public final class ScheduleMachine {
     Failure abandonment =
         Failures.createFailure(
             ErrorCode.LOGIC_FAILED,
-            "It is repeated only after a deploy, a rollback, or a pause and a resume, because it restarts a worker: "
-                + truncateMessage(failure.get()));
+            "It may restart a worker, so it is repeated once it has returned, after %d minutes, or after a deploy, a rollback, or a pause and a resume: %s"
+                .formatted(backoffMs / 60_000, truncateMessage(failure.get())));
     stored
         .getAbandonedCallBuilder()
         .setStreamId(streamId)
         .setGeneration(generation)
-        .setFailure(abandonment);
+        .setFailure(abandonment)
+        .setBackoffMs(backoffMs)
+        .setRetryTimeMs(nowMs + backoffMs);
     return Optional.of(abandonment);
+  }
+
+  /** Also records a stuck call, because the worker forgets it with its restart. */
+  private boolean checkCallEnded(String streamId) {
+    AbandonedCallStatus callStatus = host.getAbandonedCallStatus(streamId);
+    stored
+        .getAbandonedCallBuilder()
+        .setIsStuck(callStatus == AbandonedCallStatus.ABANDONED_CALL_STUCK);
+    return callStatus == AbandonedCallStatus.ABANDONED_CALL_NONE;
   }
 
   private static boolean isAbandonment(Failure failure) {
@@ -395,7 +430,11 @@ public final class ScheduleMachine {
     for (ScheduleRun run : nextStatus.getRecentRunsList()) {
       sinceMs = Math.max(sinceMs, run.getStartTimeMs());
     }
-    long checkMs = nowMs + Math.max(MIN_DELAY_MS, Math.min(MAX_DELAY_MS, (nowMs - sinceMs) / 10));
+    long maxDelayMs =
+        next.hasAbandonedCall() && !next.getAbandonedCall().getIsStuck()
+            ? ABANDONED_CALL_POLL_MS
+            : MAX_DELAY_MS;
+    long checkMs = nowMs + Math.max(MIN_DELAY_MS, Math.min(maxDelayMs, (nowMs - sinceMs) / 10));
     return dueMs > nowMs ? Math.min(dueMs, checkMs) : checkMs;
   }
 

@@ -44,6 +44,7 @@ public final class Links {
   /** From this {@code child_depth}, a termination stops the starts of a recursion. */
   private static final int MIN_RECURSION_DEPTH = 2;
 
+  private static final String PARENT_CLOSED_REASON = "PARENT_CLOSED";
   private static final String DEPTH_FIELD = "depth";
   private static final String LINK_FIELD = "link";
   private static final String REASON_FIELD = "reason";
@@ -133,7 +134,7 @@ public final class Links {
       throw new PinlogException(
           Failure.newBuilder()
               .setCode(ErrorCode.REJECTED)
-              .setReason("PARENT_CLOSED")
+              .setReason(PARENT_CLOSED_REASON)
               .setMessage(
                   "Stream %s: expected a running parent for a nested child with the policy TERMINATE, found that it has closed"
                       .formatted(delivery.getStreamId()))
@@ -149,6 +150,12 @@ public final class Links {
                       .formatted(delivery.getStreamId(), MAX_ANCESTOR_COUNT))
               .build());
     }
+  }
+
+  /** Returns whether {@code failure} refuses a start because its sender has closed. */
+  static boolean isParentClosedRefusal(Failure failure) {
+    return failure.getCode() == ErrorCode.REJECTED
+        && failure.getReason().equals(PARENT_CLOSED_REASON);
   }
 
   private static ParentClosePolicy getPolicy(Decision link) {

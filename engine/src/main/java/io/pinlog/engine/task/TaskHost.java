@@ -85,6 +85,12 @@ public interface TaskHost {
   /** Returns the receiver's failure, or nothing if it has applied {@code signal}. */
   Optional<Failure> sendSignal(SignalRequest signal) throws InterruptedException;
 
+  /**
+   * Makes {@code refusal} the outcome of the current {@link TaskSet#listSignalsAfterStart} of the
+   * task, which is a start. Does nothing if their receiver exists.
+   */
+  void refuseSignalsAfterStart(Failure refusal);
+
   /** Returns whether an operator's refusal is final, and withdraws that of an interrupted reset. */
   boolean confirmRefusal();
 

@@ -269,6 +269,13 @@ public final class TaskMachine {
               SIGNAL_BACKOFF.computeDelayMs(attempt - 1),
               Math.max(host.getHandoffAgeMs(), SIGNAL_BACKOFF.initialMs())));
     }
+    if (failure != null
+        && kind == DecisionKind.START_CHILD
+        && Links.isParentClosedRefusal(failure)
+        && host.isWorkflowClosed()) {
+      // The next signal could start the child without a parent. It waits for the outcome below.
+      host.refuseSignalsAfterStart(failure);
+    }
     host.appendOutcome(timeMs -> TaskRecords.createSignalSent(task, failure, timeMs));
     return new AttemptResult.Finished();
   }

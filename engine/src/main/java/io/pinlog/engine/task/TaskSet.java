@@ -11,6 +11,7 @@ import io.pinlog.api.v1.StreamRecord;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 import org.pcollections.TreePSet;
@@ -132,11 +133,23 @@ public final class TaskSet {
 
   /** Returns the terminations that wait behind the pending signal {@code taskId}. */
   public List<PendingTask> listLaterTerminations(String taskId) {
-    PendingTask signal = requireNonNull(findTask(taskId));
-    return signals.tailSet(signal, /* inclusive= */ false).stream()
-        .takeWhile(later -> later.getName().equals(signal.getName()))
+    return streamLaterDeliveries(taskId)
         .filter(later -> later.getKind() == DecisionKind.TERMINATE_CHILD)
         .toList();
+  }
+
+  /** Returns the signals that wait behind the start {@code taskId}, up to the next start. */
+  public List<PendingTask> listSignalsAfterStart(String taskId) {
+    return streamLaterDeliveries(taskId)
+        .takeWhile(later -> later.getKind() != DecisionKind.START_CHILD)
+        .filter(later -> later.getKind() == DecisionKind.SEND_SIGNAL)
+        .toList();
+  }
+
+  private Stream<PendingTask> streamLaterDeliveries(String taskId) {
+    PendingTask signal = requireNonNull(findTask(taskId));
+    return signals.tailSet(signal, /* inclusive= */ false).stream()
+        .takeWhile(later -> later.getName().equals(signal.getName()));
   }
 
   public boolean hasEarlierTimer(String taskId) {

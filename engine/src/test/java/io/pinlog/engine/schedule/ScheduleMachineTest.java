@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.pinlog.api.Failures;
 import io.pinlog.api.Outcomes;
 import io.pinlog.api.Schedules;
+import io.pinlog.api.v1.AbandonedCallStatus;
 import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
@@ -46,6 +47,7 @@ class ScheduleMachineTest implements ScheduleMachine.Host {
   private @Nullable Failure cancellationFailure;
   private long generation = 1;
   private int callCount;
+  private AbandonedCallStatus callStatus = AbandonedCallStatus.ABANDONED_CALL_STUCK;
 
   @ParameterizedTest
   @CsvSource({
@@ -231,7 +233,7 @@ class ScheduleMachineTest implements ScheduleMachine.Host {
     "cancel, deploy",
     "cancel, resume"
   })
-  void abandonedCallIsRepeatedOnlyAfterAChange(String call, String change) {
+  void abandonedCallIsRepeatedAtOnceAfterAChange(String call, String change) {
     runDurationMs = 100 * HOUR_MS;
     createSchedule(call.equals("start") ? "ALLOW" : "REQUEST_CANCEL", "LATEST");
     runUntil(1.5);
@@ -241,7 +243,7 @@ class ScheduleMachineTest implements ScheduleMachine.Host {
             .setReason("CALL_ABANDONED")
             .build();
     cancellationFailure = failure;
-    runUntil(3.5);
+    runUntil(2.03);
     assertThat(callCount).isOne();
     assertThat(stored.getStatus().getProblem()).contains("after a deploy", "a regular expression");
 
@@ -260,15 +262,61 @@ class ScheduleMachineTest implements ScheduleMachine.Host {
         applyRequest(ScheduleRequest.newBuilder().setPut(request));
       }
     }
-    runUntil(3.6);
+    runUntil(2.031);
     assertThat(callCount).isEqualTo(2);
 
     failure = null;
     closeTimesMs.clear();
     generation++;
-    runUntil(3.7);
+    runUntil(2.04);
     assertThat(startedHours).hasSizeGreaterThan(1);
     assertThat(stored.hasAbandonedCall()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ALLOW", "REQUEST_CANCEL"})
+  void stuckCallIsRepeatedWithAGrowingBackoff(String overlap) {
+    abandonSecondRun(overlap);
+    // The backoffs are 2, 8, 32, 128 and 512 minutes, and then 24 hours.
+    int expectedCount = 1;
+    for (int minute : List.of(2, 10, 42, 170, 682, 2_122, 3_562)) {
+      // The restarted worker does not know the call.
+      callStatus = AbandonedCallStatus.ABANDONED_CALL_NONE;
+      runUntil(2 + (minute - 0.5) / 60);
+      assertThat(callCount).isEqualTo(expectedCount);
+      callStatus = AbandonedCallStatus.ABANDONED_CALL_STUCK;
+      runUntil(2 + (minute + 1.5) / 60);
+      assertThat(callCount).isEqualTo(++expectedCount);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ALLOW", "REQUEST_CANCEL"})
+  void abandonedCallIsRepeatedOnceItHasEnded(String overlap) {
+    callStatus = AbandonedCallStatus.ABANDONED_CALL_RUNNING;
+    abandonSecondRun(overlap);
+    failure = null;
+    cancellationFailure = null;
+    runUntil(2.02);
+    assertThat(callCount).isOne();
+
+    callStatus = AbandonedCallStatus.ABANDONED_CALL_NONE;
+    runUntil(2.021);
+    assertThat(callCount).isGreaterThan(1);
+    assertThat(stored.hasAbandonedCall()).isFalse();
+  }
+
+  private void abandonSecondRun(String overlap) {
+    runDurationMs = 100 * HOUR_MS;
+    createSchedule(overlap, "LATEST");
+    runUntil(1.5);
+    callCount = 0;
+    failure =
+        Failures.createFailure(ErrorCode.LOGIC_FAILED, "a JDK method").toBuilder()
+            .setReason(Failures.ABANDONED_REASON)
+            .build();
+    cancellationFailure = failure;
+    runUntil(2.01);
   }
 
   @ParameterizedTest
@@ -381,6 +429,11 @@ class ScheduleMachineTest implements ScheduleMachine.Host {
   @Override
   public long getGeneration(String streamId) {
     return generation;
+  }
+
+  @Override
+  public AbandonedCallStatus getAbandonedCallStatus(String streamId) {
+    return callStatus;
   }
 
   @Override

@@ -2,11 +2,14 @@ package io.pinlog.worker.logic;
 
 import static java.util.Objects.requireNonNull;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
 import com.google.common.base.Throwables;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
+import io.pinlog.api.v1.AbandonedCallStatus;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.engine.loading.PausableThread;
@@ -58,6 +61,12 @@ public final class LogicWatchdog implements AutoCloseable {
   private static final long CLASS_LOADING_TICK_COUNT = 15_000 / LogicCall.TICK_MS;
   // A stream parks after at most this many failed calls: two attempts on each of two releases.
   private static final int RESTART_DELAY_FACTOR = 4;
+
+  private static final int MAX_ABANDONED_STREAM_COUNT = 10_000;
+
+  /** The tick number at each stream's first abandonment, until one of its calls returns. */
+  private final Cache<String, Integer> abandonmentTicksByStream =
+      Caffeine.newBuilder().maximumSize(MAX_ABANDONED_STREAM_COUNT).executor(Runnable::run).build();
 
   private final Set<LogicCall> calls = ConcurrentHashMap.newKeySet(64);
   private final CompletableFuture<Boolean> restartRequest = new CompletableFuture<>();
@@ -118,6 +127,26 @@ public final class LogicWatchdog implements AutoCloseable {
 
   public static boolean isAbandonment(PinlogException error) {
     return error.getFailure().getReason().equals(ABANDONED_REASON);
+  }
+
+  public void recordAbandonment(String streamId) {
+    abandonmentTicksByStream.asMap().putIfAbsent(streamId, tickNumber.get());
+  }
+
+  public void recordAbandonedCallReturn(String streamId) {
+    abandonmentTicksByStream.invalidate(streamId);
+  }
+
+  /** A call counts as stuck in the last quarter of the delay before the restart, and afterwards. */
+  public AbandonedCallStatus getAbandonedCallStatus(String streamId) {
+    Integer abandonmentTick = abandonmentTicksByStream.getIfPresent(streamId);
+    if (abandonmentTick == null) {
+      return AbandonedCallStatus.ABANDONED_CALL_NONE;
+    }
+    return tickNumber.get() - abandonmentTick
+            > (RESTART_DELAY_FACTOR - 1) * (stepTickCount + LogicCall.GRACE_TICK_COUNT)
+        ? AbandonedCallStatus.ABANDONED_CALL_STUCK
+        : AbandonedCallStatus.ABANDONED_CALL_RUNNING;
   }
 
   public CpuShare getCpuShare(String application) {

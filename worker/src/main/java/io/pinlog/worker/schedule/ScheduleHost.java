@@ -3,11 +3,13 @@ package io.pinlog.worker.schedule;
 import io.pinlog.api.Outcomes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
+import io.pinlog.api.v1.AbandonedCallStatus;
 import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.FindRequestsRequest;
 import io.pinlog.api.v1.FindRequestsResponse;
+import io.pinlog.api.v1.GetWorkflowRequest;
 import io.pinlog.api.v1.LoadStreamResponse;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.SignalRequest;
@@ -62,6 +64,17 @@ final class ScheduleHost implements ScheduleMachine.Host {
         throw e;
       }
       return 0;
+    }
+  }
+
+  @Override
+  public AbandonedCallStatus getAbandonedCallStatus(String streamId) {
+    var query = GetWorkflowRequest.newBuilder().setStreamId(streamId).setChecksAbandonedCall(true);
+    try {
+      return Futures.await(workflows.getWorkflow(query.build())).getAbandonedCallStatus();
+    } catch (PinlogException e) {
+      // The worker may be restarting. The schedule's next step asks again.
+      return AbandonedCallStatus.ABANDONED_CALL_RUNNING;
     }
   }
 

@@ -180,6 +180,7 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
       }
     } catch (CallAbandonedError e) {
       // Another thread has taken over the batch.
+      services.watchdog().recordAbandonedCallReturn(streamId);
     } catch (RuntimeException | Error e) {
       failBatch(e);
     }
@@ -274,6 +275,7 @@ final class StreamMachine implements HandoffWaiters.Waiter, Runnable {
 
   /** The abandoned thread keeps its session, and changes nothing else when its call returns. */
   private void restartBatch() {
+    services.watchdog().recordAbandonment(streamId);
     if (session != null) {
       scheduler.cache.discardPackedCopy(session.stream);
     }

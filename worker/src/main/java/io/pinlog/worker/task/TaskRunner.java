@@ -21,6 +21,7 @@ import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.PendingTask;
 import io.pinlog.api.v1.RecordAttemptsRequest;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.StreamRecord;
@@ -373,6 +374,47 @@ final class TaskRunner {
         start.addTerminatedLinks(linkId);
       }
       return Optional.empty();
+    }
+
+    @Override
+    public void refuseSignalsAfterStart(Failure refusal) {
+      // The attempt's own context may precede the step that has closed the sender.
+      List<PendingTask> signals =
+          findContext()
+              .orElseThrow(
+                  () ->
+                      new PinlogException(
+                          ErrorCode.UNAVAILABLE,
+                          "Stream %s: task %s is no longer runnable"
+                              .formatted(task.getStreamId(), task.getTaskId())))
+              .pendingTasks()
+              .listSignalsAfterStart(task.getTaskId());
+      if (signals.isEmpty() || hasReceiver()) {
+        return;
+      }
+      for (PendingTask signal : signals) {
+        for (Task stored :
+            Futures.await(store.listTasks(task.getStreamId(), signal.getTaskId(), 1))
+                .getTasksList()) {
+          if (stored.getTaskId().equals(signal.getTaskId())) {
+            Futures.await(
+                store.refuseDelivery(
+                    Deliveries.fromTask(stored).toBuilder().setFailure(refusal).build()));
+          }
+        }
+      }
+    }
+
+    /** A deleted receiver counts, because it refuses each signal itself. */
+    private boolean hasReceiver() {
+      try {
+        return Futures.await(store.loadHead(task.getDecision().getName())).hasHead();
+      } catch (PinlogException e) {
+        if (e.getCode() != ErrorCode.STREAM_DELETED) {
+          throw e;
+        }
+        return true;
+      }
     }
 
     private void recordFailure(SignalRequest signal, Failure failure) {
