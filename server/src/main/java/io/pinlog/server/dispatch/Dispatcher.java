@@ -69,6 +69,7 @@ public final class Dispatcher {
   private final AccessControl access;
   private final MemoryBudget storeBudget;
   private final ResponseAdmission responseAdmission;
+  private final PendingSignals<WorkerCall> pendingSignals;
   private final RequestMetrics metrics;
 
   public Dispatcher(
@@ -89,6 +90,7 @@ public final class Dispatcher {
     this.access = access;
     this.storeBudget = storeBudget;
     this.responseAdmission = new ResponseAdmission(leaseBudget);
+    this.pendingSignals = new PendingSignals<>(storeBudget, workerLink::forwardCalls);
     this.metrics = new RequestMetrics(registry);
   }
 
@@ -326,7 +328,14 @@ public final class Dispatcher {
                             workerLink.forwardCalls(
                                 List.of(new WorkerCall(request, startNanos, checked)))));
       } else if (acceptToken(group, request)) {
-        calls.add(new WorkerCall(request, startNanos, fenceAttempt(group, request, callback)));
+        Consumer<Response> fenced = fenceAttempt(group, request, callback);
+        if (PendingSignals.canJoin(request) && group.isLeader()) {
+          pendingSignals
+              .admitAttempt(request, fenced, own -> new WorkerCall(request, startNanos, own))
+              .ifPresent(calls::add);
+        } else {
+          calls.add(new WorkerCall(request, startNanos, fenced));
+        }
       }
     }
 

@@ -69,6 +69,7 @@ final class PortListener implements AutoCloseable {
   private final ChannelGroup otherChannels;
 
   private final @Nullable NodeSecurity security;
+  private final LongSupplier fileLimit;
   private final ConnectionLimiter limiter;
   private @Nullable Server server;
 
@@ -83,6 +84,7 @@ final class PortListener implements AutoCloseable {
     this.loops = EventLoops.createGroup("pinlog-io", threadCount);
     this.otherChannels = new DefaultChannelGroup(loops.next(), true);
     this.security = security;
+    this.fileLimit = fileLimit;
     this.limiter = new ConnectionLimiter(fileLimit);
   }
 
@@ -149,7 +151,7 @@ final class PortListener implements AutoCloseable {
   private ServerChannel createServerChannel() {
     ServerChannel channel =
         new ReflectiveChannelFactory<>(EventLoops.getServerChannelType()).newChannel();
-    channel.pipeline().addLast(new AbandonedConnectionFilter(), limiter);
+    channel.pipeline().addLast(new AbandonedConnectionFilter(fileLimit), limiter);
     return channel;
   }
 
