@@ -21,7 +21,7 @@ Each core has one busy loop. The load is 900 Java signals/s and 200 HTTP calls/s
 
 | Build | Unfinished of 3,600 calls, per run | Slowest Java request, s |
 |---|---|---|
-| Before | 3,221, 2,504 | 9.6, 15.7 |
+| Before | 3,221, 2,504, 0 | 9.6, 15.7, 7.1 |
 | Joining alone | 3,125 | 6.9 |
 | Both, with late connections in a 32nd of the file limit (625) | 0, 135, 3,290 | 9.2, 8.6, 7.9 |
 | Both, with an eighth (chosen) | 0, 0, 3,059 | 9.3, 8.7, 7.5 |
