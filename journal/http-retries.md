@@ -7,7 +7,9 @@ Once a few partitions waited longer, segments rose from 4,000 to 10,000 a second
 
 The measurements have three nodes with one pinned core each, on a machine with a load average of about 60. A script with raw sockets followed the policy of `HttpCallers`, which had saturated its own core in `fleet local`.
 
-## The collapse has two loops
+## Two loops of feedback
+
+The first follows from the code, and the second from the accept queue's length and the latency of health checks.
 
 1. **The leader's queue.** A retry went to its end, so it timed out like the first attempt. The worker executes a duplicate as a new step, and after the refused append it discards the stream's state and looks the request up.
 2. **The accept queue.** [Dropping closed connections](bugs/abandoned-connections-fill-the-accept-queue.md) had limited its delay to the callers' timeout, and there it stayed: the node served only connections that were about to be closed. No HTTP call succeeded, even while Java clients waited at most 0.3 s.
@@ -26,7 +28,8 @@ Each core has one busy loop. The load is 900 Java signals/s and 200 HTTP calls/s
 | Both, with late connections in a 32nd of the file limit (625) | 0, 135, 3,290 | 9.2, 8.6, 7.9 |
 | Both, with an eighth (chosen) | 0, 0, 3,059 | 9.3, 8.7, 7.5 |
 
-**The collapse is not gone.** In two of the six runs with both changes, no HTTP call succeeded after the pause, although Java's slowest requests fell to 0.2 and 0.4 s. We blamed the limit on late connections, but the last run refutes that.
+**The collapse is not gone, and the gain is not proven.** The old build recovered in one of three runs, the fastest of all. Both changes together recovered in three of six, and nearly in a fourth. The runs did not strictly alternate.
+In two of the six runs with both changes, no HTTP call succeeded after the pause, although Java's slowest requests fell to 0.2 and 0.4 s. We blamed the limit on late connections, but the last run refutes that.
 The cause is unknown, and may be in the script. Even a run that recovers needs 13 to 16 s after the pause. An attempt to measure the CPU time of one HTTP signal failed, because 1,000 new connections a second overloaded the cold nodes.
 
 With three busy loops on each core, no build recovered: Java's slowest requests then take about 1 s without any retries. A profile of that state has half of the I/O thread in accepting and closing connections, mostly in the kernel.
