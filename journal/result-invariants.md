@@ -63,6 +63,20 @@ A reset has no such record yet: the previous release would have to replay the wh
 
 ## A takeover that misreads a stored state
 
-A takeover compares only the views of a state that its predecessor stored. If it changes the unit of a field outside the view without a new schema version, a workflow with a reset pays 10 cents instead of 100 after the finalization. This is open.
+A takeover compared only the views of a state that its predecessor stored. If it changed the unit of a field outside the view without a new schema version, a workflow with a reset [paid 10 cents instead of 100](bugs/takeover-misreads-hidden-field-of-reset.md).
 
-The finalization could compute each open stream's reset or migration again, and refuse a field that differs until `--accept-change` names it. It is not built. That check cannot tell a new unit from a fix of the migration or of a private field, nor from a state that stores its unit beside the value. Each of those needs no flag today, and the finalization would also have to replay the source of every migration.
+| Option | Outcome |
+|---|---|
+| Continue from the state that the new release computes, through its snapshot | Rejected from reading. A snapshot is a cache: short histories have none, and pruning, a restore and the background replay all return to the record. One stream would have two states |
+| Compute the reset at every load | Rejected. It changes the replays of engine version 1, and the steps since the reset were decided from the stored state |
+| Append a new reset in the takeover | Rejected. A refused takeover must change nothing, and the shadow would misread that record |
+| Refuse each field in which the computed and the stored state differ | Rejected. An added field would need a flag, and a named field would need it again in every later takeover |
+| Refuse it only if the previous release also computes another value than the new one | Chosen. The flag is needed once, by the takeover that causes the difference |
+
+The check cannot tell a new unit from the fix of a private field, or from a state that stores its unit beside the value, so those need the flag too. The transfer simulation's operator passes it.
+A new schema version passes, because its upcaster states what the fields mean, and may be unable to compute them all. A first version also had a rule for renamed fields, but decoding already refuses an unknown field.
+
+Discarded resets and those of closed streams count, because a later reset can restore their states. So do earlier ones: a reset to the position of another copies its state, which every release encodes alike.
+
+**Migrations stay open.** The same comparison was not built for them. Resets are rare, but one migration covers every stream of a version, so each later takeover would replay millions of sources, with several requests each, and in code that a hotfix may be [replacing](bugs/migration-runs-replaced-release.md).
+It should run only if the code that the `@Migration` method reaches has changed, which needs a fingerprint of that method. Every fix of a migration that has run would then need the flag.

@@ -5,11 +5,12 @@ import static io.pinlog.engine.json.JsonValueCodec.parseJson;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.FieldChange;
+import io.pinlog.api.v1.Payload;
 import io.pinlog.engine.json.JsonField;
 import io.pinlog.engine.loading.UserCode;
 import java.util.List;
 
-/** Compares two instances of one stream field by field. Every method calls user code. */
+/** Compares two instances of one stream field by field. Methods may call user code. */
 public final class StateComparison {
   private StateComparison() {}
 
@@ -36,6 +37,15 @@ public final class StateComparison {
             baseline,
             JsonField.createRoot(view.codec())
                 .compareValues(parseJson(view.json()), parseJson(json)));
+  }
+
+  /** Compares two encoded states. Only {@code oldState} must belong to {@code definition}. */
+  public static List<FieldChange> compareStates(
+      WorkflowDefinition definition, Payload oldState, Payload newState) {
+    return LargeStack.callWithRetry(
+        () ->
+            JsonField.createRoot(definition.getStateCodec())
+                .compareValues(parseJson(oldState.getData()), parseJson(newState.getData())));
   }
 
   /** These errors may not recur, so they do not show that the baseline is faulty. */

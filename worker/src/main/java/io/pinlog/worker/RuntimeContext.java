@@ -9,7 +9,9 @@ import io.pinlog.api.RequestValidator;
 import io.pinlog.api.Slots;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.Assignment;
+import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.HistoryStart;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Snapshot;
@@ -287,6 +289,16 @@ final class RuntimeContext implements WorkerContext {
             baselinesByHead);
     return replayer.runFinalCalls(
         runner -> results.stream().map(result -> createSummary(result, runner)).toList());
+  }
+
+  @Override
+  public List<FieldChange> compareResetState(
+      Deployment deployment,
+      String streamId,
+      StreamRecord reset,
+      ByteString release,
+      Baselines baselines) {
+    return streams.compareResetState(replayer, deployment, streamId, reset, release, baselines);
   }
 
   @Override

@@ -7,8 +7,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.v1.DeployOptions;
+import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.JobProgress;
 import io.pinlog.api.v1.JobRequest;
@@ -151,7 +153,8 @@ class RolloutResultTest {
     assertThat(worker.getBalance(STREAM)).isEqualTo(100);
 
     // This release computes another state, but its takeover has compared it.
-    assertCompleted(rollouts.deployRelease(compileRelease(version, 10, PLAIN, ""), "balance"));
+    assertCompleted(
+        rollouts.deployRelease(compileRelease(version, 10, PLAIN, ""), "balance", "units"));
     assertCompleted(rollouts.finalizeTakeover());
     assertThat(worker.sendDeposit(STREAM, 1).getPosition()).isPositive();
   }
@@ -281,11 +284,17 @@ class RolloutResultTest {
             DeployOptions.newBuilder().setRelease(hotfix).setSkipShadow(skipsShadow)));
     assertCompleted(rollouts.finalizeTakeover());
     storeState(Operation.RESET);
-    AtomicBoolean hasScanned = detectHistoryScan();
 
     // The second takeover lists the hotfix among the withdrawn releases, as a former shadow.
-    assertCompleted(rollouts.deployRelease(compileRelease(1, 10, PLAIN, OTHER_CODE)));
-    assertCompleted(rollouts.deployRelease(compileRelease(1, 10, PLAIN, OTHER_CODE + OTHER_CODE)));
+    for (String step : List.of(OTHER_CODE, OTHER_CODE + OTHER_CODE)) {
+      assertCompleted(rollouts.deployRelease(compileRelease(1, 10, PLAIN, step)));
+      Deployment deployment =
+          worker.runtime.getContext().getOwnedApplications().getFirst().deployment();
+      assertThat(Deployments.listWithdrawnWriters(deployment.getStreamTypes(0).getVersions(0)))
+          .isEmpty();
+    }
+    // A takeover scans the history itself, to compare the reset.
+    AtomicBoolean hasScanned = detectHistoryScan();
     worker.sendDeposit(STREAM, 1);
 
     assertThat(hasScanned).isFalse();
@@ -367,7 +376,7 @@ class RolloutResultTest {
   void laterStepsDoNotHideThatTheRestoredReleaseHasReadAState(int laterStepCount) {
     startStream(Operation.RESET);
     storeState(Operation.RESET);
-    assertCompleted(rollouts.deployRelease(compileRelease(1, 10, PLAIN, ""), "balance"));
+    assertCompleted(rollouts.deployRelease(compileRelease(1, 10, PLAIN, ""), "balance", "units"));
     long generation = rollouts.getGeneration();
     worker.sendDeposit(STREAM, 0);
     assertCompleted(rollouts.rollBack(0));

@@ -310,6 +310,9 @@ final class ApplicationOperator {
     request.setApplication(application).setRequestId(context.createRequestId(application));
     // The operator deploys variants in any order, and means each of them.
     if (request.hasDeploy()) {
+      // Every release stores its unit beside the balance, so each reads the others' resets. The
+      // view has neither field.
+      request.addAllAcceptedFields(List.of("units", "unitsPerCent"));
       request
           .getDeployBuilder()
           .addBinds("all=" + Hashes.formatHex(request.getDeploy().getRelease()));

@@ -3,6 +3,8 @@ package io.pinlog.worker.extension;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.Assignment;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
@@ -161,6 +163,17 @@ public interface WorkerContext {
    */
   List<ReplaySummary> prepareStreams(
       List<Preparation> preparations, Function<StreamHead, Baselines> baselinesByHead);
+
+  /**
+   * Returns the fields of the state in {@code reset} that {@code release} computes otherwise than
+   * its baseline and than it reads them, except those that {@code baselines} accepts.
+   */
+  List<FieldChange> compareResetState(
+      Deployment deployment,
+      String streamId,
+      StreamRecord reset,
+      ByteString release,
+      Baselines baselines);
 
   SnapshotAdvancer getSnapshotAdvancer();
 

@@ -15,6 +15,7 @@ import io.pinlog.api.v1.EventSchema;
 import io.pinlog.api.v1.LogicManifest;
 import io.pinlog.api.v1.MigrationCheck;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.Snapshot;
@@ -60,13 +61,19 @@ final class StoredStates {
   private record Check(long pinPosition, ByteString release, @Nullable WithdrawnWriter writer) {}
 
   private final StreamServices services;
+  private final HistoryReplayer replayer;
   private final Deployment deployment;
 
   /** A stored state may derive from an earlier one. The instance serves one stream. */
   private final Map<Check, Boolean> outcomes = new HashMap<>();
 
   StoredStates(StreamServices services, Deployment deployment) {
+    this(services, services.replayer(), deployment);
+  }
+
+  StoredStates(StreamServices services, HistoryReplayer replayer, Deployment deployment) {
     this.services = services;
+    this.replayer = replayer;
     this.deployment = deployment;
   }
 
@@ -256,27 +263,47 @@ final class StoredStates {
         return expected != null;
       }
       // The record may have a field that the release lacks, or another schema version.
-      long position = start.getPosition();
-      WorkflowInstance found =
-          replayPrefix(
-              HistoryReplayer.createHead(streamId, start.getPin(), position, position + 1),
-              release);
+      WorkflowInstance found = decodeState(streamId, start, release);
       return expected.equals(services.watchdog().runLogic(found::encodeState));
     } catch (PinlogException e) {
-      boolean isRefusal =
-          switch (e.getCode()) {
-            case CONFLICT, REJECTED, INVALID_ARGUMENT, LIMIT_EXCEEDED, NOT_FOUND -> true;
-            default -> HistoryReplayer.isDivergence(e);
-          };
-      if (!isRefusal) {
+      if (!isRefusal(e)) {
         throw e;
       }
       return false;
     }
   }
 
+  /** Returns whether {@code error} means that a release cannot repeat a reset or migration. */
+  static boolean isRefusal(PinlogException error) {
+    return switch (error.getCode()) {
+      case CONFLICT, REJECTED, INVALID_ARGUMENT, LIMIT_EXCEEDED, NOT_FOUND -> true;
+      default -> HistoryReplayer.isDivergence(error);
+    };
+  }
+
+  /** Returns the state that {@code start} stores, as {@code release} reads it. */
+  WorkflowInstance decodeState(String streamId, StreamRecord start, ByteString release) {
+    long position = start.getPosition();
+    return replayPrefix(
+        HistoryReplayer.createHead(streamId, start.getPin(), position, position + 1), release);
+  }
+
+  /** Returns the state at the target of {@code reset}, without the inputs that it reapplied. */
+  WorkflowInstance replayResetTarget(String streamId, StreamRecord reset, ByteString release) {
+    long targetPosition = reset.getReset().getTargetPosition();
+    long pinPosition =
+        scanPrefix(streamId, targetPosition + 1)
+            .filter(StreamRecord::hasPin)
+            .mapToLong(StreamRecord::getPosition)
+            .max()
+            .orElse(0);
+    Pin pin = readRecord(streamId, pinPosition).getPin();
+    return replaySource(
+        HistoryReplayer.createHead(streamId, pin, pinPosition, targetPosition + 1), release);
+  }
+
   /** Returns null if the record does not say how to repeat the reset. */
-  private @Nullable Payload computeReset(
+  @Nullable Payload computeReset(
       String streamId, StreamRecord start, ByteString release, Deployment converters) {
     ResetWorkflowRequest.Builder operation =
         WorkflowRequests.parseReset(start.getReset().getOperation());
@@ -382,7 +409,6 @@ final class StoredStates {
   /** The last snapshot of a restored release often precedes the stored state. */
   private WorkflowInstance replaySource(StreamHead head, ByteString release) {
     checkState(head, release);
-    HistoryReplayer replayer = services.replayer();
     Snapshot snapshot = replayer.loadStream(head.getStreamId(), release).snapshot();
     HydratedState restored =
         snapshot == null || snapshot.getPosition() >= head.getNextPosition()
@@ -400,7 +426,7 @@ final class StoredStates {
   }
 
   private WorkflowInstance replayPrefix(StreamHead head, ByteString release) {
-    return services.replayer().startPrefix(head, release).replayToHead().getInstance();
+    return replayer.startPrefix(head, release).replayToHead().getInstance();
   }
 
   private StreamRecord readRecord(String streamId, long position) {

@@ -9,6 +9,7 @@ import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.CancelWorkflowRequest;
 import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.Failure;
+import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.GetWorkflowResponse;
 import io.pinlog.api.v1.Parking;
 import io.pinlog.api.v1.Payload;
@@ -27,6 +28,7 @@ import io.pinlog.engine.Inputs;
 import io.pinlog.engine.MigrationDiff;
 import io.pinlog.engine.task.TaskHost;
 import io.pinlog.worker.link.StoreLink;
+import io.pinlog.worker.logic.Baselines;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ReleaseCache;
@@ -202,6 +204,18 @@ public final class StreamService {
   /** See {@link StoredStates#checkState}. Blocks. */
   public void checkStoredState(Deployment deployment, StreamHead head, ByteString release) {
     new StoredStates(scheduler.services, deployment).checkState(head, release);
+  }
+
+  /** See {@link ResetComparison#listUnacceptedChanges}. Blocks. */
+  public List<FieldChange> compareResetState(
+      HistoryReplayer replayer,
+      Deployment deployment,
+      String streamId,
+      StreamRecord reset,
+      ByteString release,
+      Baselines baselines) {
+    return new ResetComparison(scheduler.services, replayer, deployment, streamId, reset)
+        .listUnacceptedChanges(release, baselines);
   }
 
   public CompletableFuture<ResetWorkflowResponse> resetWorkflow(

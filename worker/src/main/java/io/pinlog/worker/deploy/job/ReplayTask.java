@@ -18,6 +18,7 @@ import io.pinlog.api.v1.ListStreamsRequest;
 import io.pinlog.api.v1.PartitionState;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.ReadStreamRequest;
+import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.ReplayJob;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
@@ -33,11 +34,14 @@ import io.pinlog.worker.logic.VersionReleases;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -187,8 +191,12 @@ final class ReplayTask implements StreamTask {
   public List<StreamResult> processStreams(List<StreamHead> heads) {
     if (replaysLastSegmentOnly()) {
       // The release has verified the records that its own earlier snapshot covers.
-      return prepareStreams(heads).stream()
-          .map(summary -> checkQueryResult(summary, summary.head().getNextPosition()))
+      List<ReplaySummary> summaries = prepareStreams(heads);
+      Set<String> resetStreamIds = findResetStreams(summaries);
+      return summaries.stream()
+          .map(
+              summary ->
+                  checkStream(summary, summary.head().getNextPosition(), resetStreamIds, Set.of()))
           .toList();
     } else if (job.getFromSnapshots()) {
       try {
@@ -239,16 +247,19 @@ final class ReplayTask implements StreamTask {
                 .map(summary -> summary.head().getPinPosition())
                 .orElse(-1L);
     Map<String, ReplaySummary> summaries = new HashMap<>(lastSegments);
+    Set<String> resetStreamIds = ConcurrentHashMap.newKeySet();
     context
         .verifyStreams(
             heads.stream()
                 .map(StreamHead::getStreamId)
                 .filter(streamId -> verifiedStart.apply(streamId) != 0)
                 .toList(),
-            (streamId, start) ->
-                start.getPosition() == verifiedStart.apply(streamId)
-                    ? ByteString.EMPTY
-                    : selectRelease(streamId, start.getPin()),
+            collectResetStreams(
+                resetStreamIds,
+                (streamId, start) ->
+                    start.getPosition() == verifiedStart.apply(streamId)
+                        ? ByteString.EMPTY
+                        : selectRelease(streamId, start.getPin())),
             head ->
                 head.getPinPosition() == verifiedStart.apply(head.getStreamId())
                     ? Baselines.NONE
@@ -258,7 +269,9 @@ final class ReplayTask implements StreamTask {
                 summaries.merge(summary.head().getStreamId(), summary, ReplayTask::mergeSummaries));
     return heads.stream()
         .map(head -> requireNonNull(summaries.get(head.getStreamId())))
-        .map(summary -> checkQueryResult(summary, summary.head().getNextPosition()))
+        .map(
+            summary ->
+                checkStream(summary, summary.head().getNextPosition(), resetStreamIds, Set.of()))
         .toList();
   }
 
@@ -273,17 +286,98 @@ final class ReplayTask implements StreamTask {
 
   /** Skips the segments that start at {@code skippedPositions}. */
   private List<StreamResult> verifyStreams(List<StreamHead> heads, Set<Long> skippedPositions) {
+    Set<String> resetStreamIds = ConcurrentHashMap.newKeySet();
     return context
         .verifyStreams(
             Lists.transform(heads, StreamHead::getStreamId),
-            (streamId, start) ->
-                skippedPositions.contains(start.getPosition())
-                    ? ByteString.EMPTY
-                    : selectRelease(streamId, start.getPin()),
+            collectResetStreams(
+                resetStreamIds,
+                (streamId, start) ->
+                    skippedPositions.contains(start.getPosition())
+                        ? ByteString.EMPTY
+                        : selectRelease(streamId, start.getPin())),
             this::createBaselines)
         .stream()
-        .map(summary -> checkQueryResult(summary, summary.recordCount()))
+        .map(
+            summary ->
+                checkStream(summary, summary.recordCount(), resetStreamIds, skippedPositions))
         .toList();
+  }
+
+  /** Makes {@code releaseBySegment} add each stream that has a reset to {@code streamIds}. */
+  private static BiFunction<String, StreamRecord, ByteString> collectResetStreams(
+      Set<String> streamIds, BiFunction<String, StreamRecord, ByteString> releaseBySegment) {
+    return (streamId, start) -> {
+      if (start.getKind() == RecordKind.RESET) {
+        streamIds.add(streamId);
+      }
+      return releaseBySegment.apply(streamId, start);
+    };
+  }
+
+  /** Returns the compared streams whose last segment begins with a reset. */
+  private Set<String> findResetStreams(List<ReplaySummary> summaries) {
+    Map<String, CompletableFuture<RecordKind>> kindsByStreamId = new HashMap<>();
+    for (ReplaySummary summary : summaries) {
+      StreamHead head = summary.head();
+      if (head.getPinPosition() > 0 && comparesResets(createBaselines(head))) {
+        kindsByStreamId.put(
+            head.getStreamId(),
+            store
+                .readRecord(head.getStreamId(), head.getPinPosition())
+                .thenApply(StreamRecord::getKind));
+      }
+    }
+    return kindsByStreamId.entrySet().stream()
+        .filter(entry -> await(entry.getValue()) == RecordKind.RESET)
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+
+  private boolean comparesResets(Baselines compared) {
+    return !job.getReportOnly() && !compared.listShadows().isEmpty();
+  }
+
+  /**
+   * Describes the first reset whose state a target may misread. That includes discarded ones and
+   * those of a closed stream, because a later reset can restore their states.
+   */
+  private @Nullable String findResetMismatch(StreamHead head, Set<Long> skippedPositions) {
+    if (job.getTargetsCount() == 0) {
+      return null;
+    }
+    String streamId = head.getStreamId();
+    Iterator<StreamRecord> records =
+        store.scanRecords(streamId, 0).limit(head.getPinPosition() + 1).iterator();
+    while (records.hasNext()) {
+      StreamRecord start = records.next();
+      long position = start.getPosition();
+      ByteString release = targets.getRelease(streamId, start.getPin());
+      if (start.getKind() != RecordKind.RESET
+          || skippedPositions.contains(position)
+          || release.isEmpty()
+          || release.equals(start.getRelease())) {
+        continue;
+      }
+      Baselines compared =
+          createBaselines(
+              HistoryReplayer.createHead(streamId, start.getPin(), position, position + 1));
+      if (!comparesResets(compared)) {
+        continue;
+      }
+      Deployment deployment = requireNonNull(deploymentsByType.get(StreamIds.getType(streamId)));
+      List<FieldChange> changes =
+          context.compareResetState(deployment, streamId, start, release, compared);
+      if (!changes.isEmpty()) {
+        return "Stream %s at position %d: a reset has stored a state that the new release computes otherwise, in %s, but it would continue from the stored one. If a field has a new meaning, raise the state's @Schema version and add an upcaster. To keep the stored values, pass --accept-change %s"
+            .formatted(
+                streamId,
+                position,
+                FieldChanges.describeChanges(changes),
+                FieldChanges.joinPaths(changes));
+      }
+    }
+    return null;
   }
 
   /** A finalization compares with every shadow, which covers the deferred ones too. */
@@ -318,8 +412,16 @@ final class ReplayTask implements StreamTask {
         : targets.getRelease(streamId, pin);
   }
 
-  private static StreamResult checkQueryResult(ReplaySummary summary, long recordCount) {
+  private StreamResult checkStream(
+      ReplaySummary summary,
+      long recordCount,
+      Set<String> resetStreamIds,
+      Set<Long> skippedPositions) {
+    String streamId = summary.head().getStreamId();
     String mismatch = summary.queryMismatch();
+    if (mismatch == null && resetStreamIds.contains(streamId)) {
+      mismatch = findResetMismatch(summary.head(), skippedPositions);
+    }
     StreamResult result =
         mismatch == null
             ? StreamResult.createSuccess(recordCount)

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""A takeover changes the unit of a field outside the view, and misreads the state that a reset has stored.
+"""A takeover changes the unit of a field outside the view, and misreads the state that a migration has stored.
 
-CONTROL=1 omits the reset, so the new release computes the state itself.
+CONTROL=1 starts the workflow on version 2, so the new release computes the state itself.
 """
 
 import os
@@ -15,9 +15,10 @@ record Deposit(long cents) {}
 record Wallet(long units, long paidCents) {}
 record WalletView(long paidCents) {}
 
-@Workflow(type = "wallet", version = 1, startsOn = Deposit.class)
+@Workflow(type = "wallet", version = %d, startsOn = Deposit.class)
 class WalletLogic implements Logic<Wallet, Deposit> {
   static final long UNITS_PER_CENT = %d;
+  %s
 
   public Wallet createInitialState() { return new Wallet(0, 0); }
 
@@ -32,15 +33,23 @@ class WalletLogic implements Logic<Wallet, Deposit> {
 }
 """
 
+MIGRATION = """
+  @Migration(from = 1)
+  static Wallet migrateState(Wallet old) { return new Wallet(UNITS_PER_CENT * old.units(), old.paidCents()); }
+"""
+
 
 def run_test(installation, work_directory):
     cluster = Cluster(installation, work_directory + "/cluster", BASE_PORT, 1).create_cluster(1)
-    cluster.run_checked("deploy", build_jar(installation, work_directory, "cents", SOURCE % 1))
-    cluster.send_checked("wallet/a", "deposit", "Deposit", {"cents": 100})
+    cluster.run_checked("deploy", build_jar(installation, work_directory, "first", SOURCE % (1, 1, "")))
     if not IS_CONTROL:
-        cluster.send_checked("wallet/a", "mistake", "Deposit", {"cents": 7})
-        cluster.run_checked("workflow", "reset", "wallet/a", "--to", "0", "--exact")
-    jar = build_jar(installation, work_directory, "mills", SOURCE % 10)
+        cluster.send_checked("wallet/a", "deposit", "Deposit", {"cents": 100})
+    cluster.run_checked("deploy", build_jar(installation, work_directory, "cents", SOURCE % (2, 1, MIGRATION)))
+    if IS_CONTROL:
+        cluster.send_checked("wallet/a", "deposit", "Deposit", {"cents": 100})
+    else:
+        cluster.run_checked("workflow", "migrate", "wallet", "--from=1", "--to=2")
+    jar = build_jar(installation, work_directory, "mills", SOURCE % (2, 10, MIGRATION))
     if cluster.run_command("deploy", jar, "--takeover")[0] != 0 or cluster.run_command("finalize", "wallet")[0] != 0:
         return True, "a refusal", "a refusal"
     cluster.send_checked("wallet/a", "payout", "Deposit", {"cents": 0})

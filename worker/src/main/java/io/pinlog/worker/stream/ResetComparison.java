@@ -1,0 +1,156 @@
+package io.pinlog.worker.stream;
+
+import com.google.common.base.Suppliers;
+import com.google.protobuf.ByteString;
+import io.pinlog.api.FieldChanges;
+import io.pinlog.api.PinlogException;
+import io.pinlog.api.StreamIds;
+import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.FieldChange;
+import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.engine.StateComparison;
+import io.pinlog.engine.WorkflowDefinition;
+import io.pinlog.engine.WorkflowInstance;
+import io.pinlog.worker.logic.Baselines;
+import io.pinlog.worker.logic.HistoryReplayer;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the fields of a reset's stored state that a takeover's release may misread, such as one
+ * whose unit it changes. Digests and query results do not cover a field outside the view, so both
+ * releases compute the reset again. Blocks.
+ */
+final class ResetComparison {
+  /** The throttle counts each replay as a whole page, and a bulk reset leaves thousands. */
+  private static final long MAX_UNTHROTTLED_RECORD_COUNT = 400;
+
+  /**
+   * What one release makes of the reset.
+   *
+   * @param computedState null if the release cannot repeat the reset's later inputs
+   * @param decodedState the stored state, as the release encodes it after its upcasters
+   * @param targetState the state at the reset's target position
+   */
+  private record Restoration(
+      WorkflowDefinition definition,
+      @Nullable Payload computedState,
+      Supplier<Payload> decodedState,
+      Supplier<Payload> targetState) {}
+
+  private final StreamServices services;
+  private final Deployment deployment;
+  private final StoredStates storedStates;
+  private final String streamId;
+  private final StreamRecord reset;
+
+  ResetComparison(
+      StreamServices services,
+      HistoryReplayer backgroundReplayer,
+      Deployment deployment,
+      String streamId,
+      StreamRecord reset) {
+    this.services = services;
+    this.deployment = deployment;
+    this.streamId = streamId;
+    this.reset = reset;
+    HistoryReplayer replayer =
+        reset.getPosition() > MAX_UNTHROTTLED_RECORD_COUNT
+            ? backgroundReplayer
+            : services.replayer();
+    storedStates = new StoredStates(services, replayer, deployment);
+  }
+
+  /** Returns the fields that {@code release} may misread, and that no takeover has named. */
+  List<FieldChange> listUnacceptedChanges(ByteString release, Baselines baselines) {
+    Restoration restoration;
+    try {
+      restoration = repeatReset(release);
+      Payload computed = restoration.computedState();
+      if (computed != null
+          && (computed.equals(reset.getPayload())
+              || computed.equals(restoration.decodedState().get()))) {
+        return List.of();
+      }
+    } catch (PinlogException e) {
+      if (!HistoryReplayer.isDivergence(e)) {
+        throw e;
+      }
+      // The replay of that segment decides: it refuses the finalization, or reports the stream.
+      return List.of();
+    }
+    Baselines.Baseline<Restoration> baseline =
+        baselines.selectBaseline(streamId, this::repeatReset, this::listMisreadFields);
+    return baseline == null
+        ? List.of()
+        : FieldChanges.listUnaccepted(
+            listMisreadFields(baseline.state(), restoration), baseline.acceptedFields());
+  }
+
+  /** Throws a replay failure if {@code release} cannot replay the history up to the target. */
+  private Restoration repeatReset(ByteString release) {
+    Supplier<Payload> targetState =
+        Suppliers.memoize(
+            () -> encodeState(storedStates.replayResetTarget(streamId, reset, release)));
+    Payload computed = null;
+    try {
+      computed = storedStates.computeReset(streamId, reset, release, deployment);
+    } catch (PinlogException e) {
+      if (!StoredStates.isRefusal(e)) {
+        throw e;
+      }
+    }
+    if (computed == null) {
+      var _ = targetState.get();
+    }
+    return new Restoration(
+        services
+            .releases()
+            .getRelease(release)
+            .getWorkflow(StreamIds.getType(streamId), reset.getPin().getLogicVersion()),
+        computed,
+        Suppliers.memoize(() -> encodeState(storedStates.decodeState(streamId, reset, release))),
+        targetState);
+  }
+
+  /**
+   * Returns the fields that {@code newer} computes otherwise than {@code older}, and otherwise than
+   * it reads them. So a difference that one takeover has named does not refuse the next. If either
+   * cannot repeat the reset, their states at its target decide.
+   */
+  private List<FieldChange> listMisreadFields(Restoration older, Restoration newer) {
+    Payload oldState = older.computedState();
+    Payload newState = newer.computedState();
+    if (oldState == null || newState == null) {
+      return compareStates(older, older.targetState().get(), newer.targetState().get());
+    }
+    List<FieldChange> staleFields = compareStates(newer, newer.decodedState().get(), newState);
+    return compareStates(older, oldState, newState).stream()
+        .filter(change -> overlapsAny(change, staleFields))
+        .toList();
+  }
+
+  private static boolean overlapsAny(FieldChange change, List<FieldChange> others) {
+    return others.stream()
+        .map(FieldChange::getPath)
+        .anyMatch(
+            path ->
+                FieldChanges.coversPath(path, change.getPath())
+                    || FieldChanges.coversPath(change.getPath(), path));
+  }
+
+  /** Between two schema versions, the upcasters state what each field means. */
+  private List<FieldChange> compareStates(Restoration owner, Payload oldState, Payload newState) {
+    return oldState.getSchemaVersion() != newState.getSchemaVersion()
+        ? List.of()
+        : services
+            .watchdog()
+            .runLogic(() -> StateComparison.compareStates(owner.definition(), oldState, newState));
+  }
+
+  private Payload encodeState(WorkflowInstance instance) {
+    return services.watchdog().runLogic(instance::encodeState);
+  }
+}
