@@ -64,8 +64,18 @@ The first history hashed each declared method, and left out what the compiler nu
 | Absence counts if the deploy changed nothing else | Rejected by reasoning. A later removal of the whole class would still count |
 | Hash the code that a call runs, and never compare what one side lacks | Chosen. Code that takes effect without a changed caller is an override, an initializer or a setting, and each of those has a value while it is undeclared |
 
+That rule [missed a fix whose member had another name](bugs/stale-branch-drops-fix-of-unmatched-member.md) in the bound code.
+
+| Option for a member that the bound code lacks | Result |
+|---|---|
+| Refuse it whenever a deploy has replaced its code | Rejected by reasoning. A toggle that returned `false`, then `true`, and was deleted could not be used again |
+| The same, if the bound code also has a member that the JAR lacks | Chosen. A renaming or a move always leaves one |
+| Count a member's removal as its replacement | Rejected by reasoning. It would cover a fix that renames what it corrects, but refuse the removal of an added field or record component, which restores a constructor's name. That fix stays unprotected |
+| One member for an initializer's statements that assign no field | Rejected by reasoning. Removing an added map with the block that fills it would count as a revert |
+| A statement belongs to the field that is its receiver | Chosen. A call such as `addFee(1)` has none, and stays unprotected after the last assignment if the fix also adds or removes a field |
+
 The SDK's interfaces first counted as a class's declaration, which refused a projection that went from JDBC to keyed rows and back.
-The first rule refused only a method that the bound one had replaced, and recorded neither reverts nor hotfixes. It [lost three kinds of fixes](bugs/stale-method-after-rollback-or-hotfix.md). Now a known method must have succeeded the bound one, and not the reverse. Only a replacement that passed this check or had a flag can make a known method a successor: a withdrawn entry, a ramp's pending projector or the conversion from 0.3.0 would record a revert that nobody chose.
+The first rule refused only a method that the bound one had replaced, and recorded neither reverts nor hotfixes. It [lost three kinds of fixes](bugs/stale-method-after-rollback-or-hotfix.md). Now a known method must have succeeded the bound one, and not the reverse. Only a replacement that passed this check or had a flag can make a known method a successor: a withdrawn entry or a ramp's pending projector would record a revert that nobody chose. The recall of earlier releases' deploys does record reverts, except with a lower logic version, whose JAR merely lacks a ramp's changes.
 Recording a change that comes with a new projection version refused the ordinary repair of that version in `BlockedRebuildTest`, and not recording it lost such a fix. An exemption for a JAR that only restores what a new version replaced admitted the same JAR from a stale branch. That repair is now a revert like any other, and needs `--bind`.
 The history costs up to 256 more successions, about 5 kB, for each handler, converter and projector.
 
