@@ -40,6 +40,8 @@ final class StarvationTest extends LeadershipPolicyFixture {
     assertThat(moves).extracting(Move::targetId).isEqualTo(successorIds);
     assertThat(moves).extracting(Move::timeMs).containsOnly(sampleMs);
     assertThat(getDecision(A).yieldsGroups()).isTrue();
+    assertThat(getDecision(A).report().getDegradation())
+        .isEqualTo(Degradation.DEGRADATION_UNSTABLE);
   }
 
   @ParameterizedTest

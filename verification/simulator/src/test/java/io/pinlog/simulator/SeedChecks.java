@@ -21,6 +21,11 @@ public record SeedChecks(
       Math.clamp(Runtime.getRuntime().availableProcessors() / 8, 1, 4);
 
   public void assertSeedsPassAndReachEveryPath(int seedCount) {
+    assertSeedsPassAndReachEveryPath(seedCount, 1);
+  }
+
+  /** More seeds need a higher {@code minHitCount}, or a path could become rarer unnoticed. */
+  public void assertSeedsPassAndReachEveryPath(int seedCount, int minHitCount) {
     Coverage coverage = new Coverage(List.of());
     try (ExecutorService executor = Executors.newFixedThreadPool(THREAD_COUNT)) {
       LongStream.rangeClosed(1, seedCount)
@@ -30,7 +35,8 @@ public record SeedChecks(
     }
     assertThat(coverage.getCounts())
         .isNotEmpty()
-        .allSatisfy((name, count) -> assertThat(count).as(name).isPositive());
+        .allSatisfy(
+            (name, count) -> assertThat(count).as(name).isGreaterThanOrEqualTo(minHitCount));
   }
 
   public void assertSeedsDetermineTheirTraces(int seedCount) throws Exception {

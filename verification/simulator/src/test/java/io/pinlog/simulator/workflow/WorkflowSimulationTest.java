@@ -8,7 +8,7 @@ class WorkflowSimulationTest {
 
   @Test
   void fixedSeedsPassAndReachEveryFaultAndPath() {
-    checks.assertSeedsPassAndReachEveryPath(250);
+    checks.assertSeedsPassAndReachEveryPath(250, 2);
   }
 
   @Test
