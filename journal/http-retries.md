@@ -1,5 +1,7 @@
 # HTTP callers that time out and retry
 
+**The changes below are not in the product,** because no run has shown their gain. They are in `experiments/http-retry-joining.patch`.
+
 ## Problem
 
 In the realistic [fleet schedule](../docs/fleet.md#the-realistic-schedule) on 24 one-core machines, 5% of the signals use HTTP, with a timeout of 1 s and then a new connection to another node.

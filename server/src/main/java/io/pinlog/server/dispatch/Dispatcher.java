@@ -69,7 +69,6 @@ public final class Dispatcher {
   private final AccessControl access;
   private final MemoryBudget storeBudget;
   private final ResponseAdmission responseAdmission;
-  private final PendingSignals<WorkerCall> pendingSignals;
   private final RequestMetrics metrics;
 
   public Dispatcher(
@@ -90,7 +89,6 @@ public final class Dispatcher {
     this.access = access;
     this.storeBudget = storeBudget;
     this.responseAdmission = new ResponseAdmission(leaseBudget);
-    this.pendingSignals = new PendingSignals<>(storeBudget, workerLink::forwardCalls);
     this.metrics = new RequestMetrics(registry);
   }
 
@@ -328,14 +326,7 @@ public final class Dispatcher {
                             workerLink.forwardCalls(
                                 List.of(new WorkerCall(request, startNanos, checked)))));
       } else if (acceptToken(group, request)) {
-        Consumer<Response> fenced = fenceAttempt(group, request, callback);
-        if (PendingSignals.canJoin(request) && group.isLeader()) {
-          pendingSignals
-              .admitAttempt(request, fenced, own -> new WorkerCall(request, startNanos, own))
-              .ifPresent(calls::add);
-        } else {
-          calls.add(new WorkerCall(request, startNanos, fenced));
-        }
+        calls.add(new WorkerCall(request, startNanos, fenceAttempt(group, request, callback)));
       }
     }
 

@@ -24,8 +24,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Marks a signal as forwarded, and gives it its first attempt in this process if the node leads its
- * partition.
+ * Gives a forwarded signal its first attempt in this process, if the node leads its partition.
  *
  * @param currentLoop returns the event loop of the calling thread, or null
  * @param timeout limits that attempt
@@ -38,12 +37,9 @@ public record LocalSignals(
     Duration timeout) {
   /** {@code router} has a node's rights, and gets every other request and attempt. */
   public RequestExecutor wrapExecutor(RequestExecutor router) {
-    return original -> {
-      if (!original.getWorkflow().hasSignal()) {
-        return router.execute(original);
-      }
-      Request request = original.toBuilder().setForwarded(true).build();
-      LocalGroup group = node.findGroupBySlot(request.getSlot());
+    return request -> {
+      LocalGroup group =
+          request.getWorkflow().hasSignal() ? node.findGroupBySlot(request.getSlot()) : null;
       EventExecutor loop = group != null && group.isLeader() ? currentLoop.get() : null;
       if (loop == null) {
         return router.execute(request);

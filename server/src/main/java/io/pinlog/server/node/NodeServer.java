@@ -22,7 +22,6 @@ import io.pinlog.server.forward.FanOutRelay;
 import io.pinlog.server.forward.ForwarderFactory;
 import io.pinlog.server.forward.PauseDetector;
 import io.pinlog.server.forward.RequestRelay;
-import io.pinlog.server.forward.StartupTimeout;
 import io.pinlog.server.grpc.AppendTruncation;
 import io.pinlog.server.grpc.CallAuthenticator;
 import io.pinlog.server.grpc.ClientConnections;
@@ -51,7 +50,6 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -212,10 +210,9 @@ public final class NodeServer implements AutoCloseable {
             .bindService());
     services.add(ProtoReflectionServiceV1.newInstance().bindService());
 
-    StartupTimeout startup =
-        new StartupTimeout(
-            () -> node.isReady() && workerLink.isAvailable(), this::doOnlyOthersLead);
-    services.add(addResource(new HealthReporter(startup::pollReadiness)).createService());
+    services.add(
+        addResource(new HealthReporter(() -> node.isReady() && workerLink.isAvailable()))
+            .createService());
 
     MemoryBudget forwardingBudget = metrics.createBudget("forwarding");
     RequestBudgets requestBudgets =
@@ -230,8 +227,7 @@ public final class NodeServer implements AutoCloseable {
     ForwarderFactory forwarders =
         new ForwarderFactory(
             client,
-            executor ->
-                startup.wrapExecutor(pauses.wrapExecutor(localSignals.wrapExecutor(executor))),
+            executor -> pauses.wrapExecutor(localSignals.wrapExecutor(executor)),
             access,
             forwardingBudget,
             metrics.createBudget("subscriptions"),
@@ -276,18 +272,6 @@ public final class NodeServer implements AutoCloseable {
     return node.findStandbyUrl().isPresent()
         ? List.of()
         : node.getLedGroups().stream().filter(group -> !group.getIsPassive()).toList();
-  }
-
-  /** Returns whether the node leads none of its groups, and knows the leader of one. */
-  private boolean doOnlyOthersLead() {
-    Set<Integer> hostedIds = node.getHostedGroupIds();
-    List<Long> leaderIds =
-        node.getClusterMap().getGroupsList().stream()
-            .filter(group -> hostedIds.contains(group.getGroupId()))
-            .map(group -> group.getLeaderNodeId())
-            .filter(leaderId -> leaderId != 0)
-            .toList();
-    return !leaderIds.isEmpty() && !leaderIds.contains(node.getNodeId());
   }
 
   private Optional<String> findReadinessProblem() {

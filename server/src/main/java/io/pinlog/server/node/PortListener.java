@@ -69,7 +69,6 @@ final class PortListener implements AutoCloseable {
   private final ChannelGroup otherChannels;
 
   private final @Nullable NodeSecurity security;
-  private final LongSupplier fileLimit;
   private final ConnectionLimiter limiter;
   private @Nullable Server server;
 
@@ -84,7 +83,6 @@ final class PortListener implements AutoCloseable {
     this.loops = EventLoops.createGroup("pinlog-io", threadCount);
     this.otherChannels = new DefaultChannelGroup(loops.next(), true);
     this.security = security;
-    this.fileLimit = fileLimit;
     this.limiter = new ConnectionLimiter(fileLimit);
   }
 
@@ -151,7 +149,7 @@ final class PortListener implements AutoCloseable {
   private ServerChannel createServerChannel() {
     ServerChannel channel =
         new ReflectiveChannelFactory<>(EventLoops.getServerChannelType()).newChannel();
-    channel.pipeline().addLast(new AbandonedConnectionFilter(fileLimit), limiter);
+    channel.pipeline().addLast(new AbandonedConnectionFilter(), limiter);
     return channel;
   }
 
