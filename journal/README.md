@@ -57,6 +57,13 @@ Each entry records a decision, its options and its failed attempts. Its figures 
 | [Where the time goes in the main job](time-budget.md) | Measured |
 | [One-core machines: the linger, the moves, and what broke at each size](fleet.md) | Holds. [rounds](rounds.md) replaces its linger |
 | [A thousand connections: the client's pacing](many-connections.md) | Holds |
+| [What a restart costs on one core](restart-cost.md) | Holds |
+| [Leaders that are starved or badly connected](starved-leaders.md) | Holds |
+| [HTTP callers that time out and retry](http-retries.md) | Open; not adopted |
+| [Idle indexes and subscriptions](idle-readers.md) | Holds |
+| [Counters after 0.4.0](counter-speed.md) | Measured; the goals are missed |
+| [The mix: its collector, its projection and the work that it leaves](mix-speed.md) | Measured; the goals are missed |
+| [Which conditions on replicas and clocks can be removed](indistinguishable-faults.md) | Holds |
 
 ## Workflows
 
@@ -234,6 +241,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [An empty `EnumSet` or `EnumMap` of a state could not be copied](bugs/empty-enum-collection-cannot-be-copied.md)
 - [An empty filter selected every workflow](bugs/empty-filter-selects-every-workflow.md)
 - [A second takeover revived the check of an old rollback](bugs/ended-stored-state-check-returns.md)
+- [A forward change of an enum was refused as a stale branch](bugs/enum-change-refused-as-stale.md)
 - [Commands exited with 0 after a failed write of their output](bugs/exit-0-after-failed-output.md)
 - [A failed fsync did not stop a standby's node](bugs/failed-fsync-does-not-stop-standby.md)
 - [One failed handoff made a worker repeat those of all applications](bugs/failed-handoff-repeats-all-handoffs.md)
@@ -525,6 +533,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A refused expiry erased a quarantined change](bugs/refused-expiry-erased-quarantine.md)
 - [A partly refused import rollback did not wait for the standbys](bugs/refused-import-rollback-skips-standby.md)
 - [A refused rebuild never ended, and a cancelled one reported success](bugs/refused-rebuild-never-ends.md)
+- [A refused nested start left an orphan](bugs/refused-start-left-orphan.md)
 - [A rejected signal was applied later, until `finalize-upgrade`](bugs/rejected-signal-applied-at-level-three.md)
 - [A delayed attempt was stored after its retry had been rejected](bugs/rejected-signal-is-stored-later.md)
 - [A relay waited for the S3 retries](bugs/relay-waits-for-s3-retries.md)
@@ -677,6 +686,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A split dropped a deleted stream from the live version](bugs/split-omits-deleted-stream-from-live-version.md)
 - [A split makes row reads fail if the live version has stopped at a record](bugs/split-with-stopped-live-version.md)
 - [A stale branch dropped a fix that 0.4.0 had deployed](bugs/stale-branch-drops-fix-of-previous-build.md)
+- [A stale branch dropped a fix whose member had another name, or a revert from before the upgrade](bugs/stale-branch-drops-fix-of-unmatched-member.md)
 - [A stale branch dropped a fix that changed no existing method](bugs/stale-branch-drops-fix-outside-methods.md)
 - [A stale branch reverted a patched library without a flag](bugs/stale-branch-reverts-patched-library.md)
 - [A stale branch with another change dropped a fix](bugs/stale-branch-with-another-change.md)
@@ -694,6 +704,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A standby was promoted with a corrupt store](bugs/standby-store-is-not-scrubbed.md)
 - [Requests got another client's mismatch](bugs/start-mismatch-fails-other-requests.md)
 - [The starter packed other libraries than its POM listed](bugs/starter-packs-wrong-libraries.md)
+- [A call that lacked CPU time stopped a schedule](bugs/starved-call-stopped-schedule.md)
 - [An accepted state could not be queried](bugs/state-exceeds-response.md)
 - [The status advised declaring the healthy target of a move lost](bugs/status-blames-target-of-move.md)
 - [A backlog of steps starved a worker's other virtual threads](bugs/step-backlog-starved-virtual-threads.md)
@@ -714,6 +725,7 @@ The [root causes](causes/README.md) group these, and the [leads](leads.md) are u
 - [A map key with an unpaired surrogate made a state read as null](bugs/surrogate-map-key.md)
 - [Takeovers mishandled failing views and states without a round trip](bugs/takeover-and-failing-views.md)
 - [A takeover could not fix a rejected timer or an oversized event](bugs/takeover-cannot-fix-parked-workflow.md)
+- [A takeover misread a field that a reset had stored](bugs/takeover-misreads-hidden-field-of-reset.md)
 - [A takeover got the result of a dry run](bugs/takeover-reuses-dry-run.md)
 - [A termination waited behind a failing signal, and could not stop a growing chain](bugs/termination-did-not-stop-children.md)
 - [A termination overtook a signal that the child could apply](bugs/termination-overtook-repairable-signal.md)

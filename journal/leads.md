@@ -20,6 +20,10 @@ The scripts and harnesses that older entries cite under `verification/known-issu
 | Tests | `HandlerProcessTest#handlerThatIgnoresItsInterruptLosesItsProcess` failed once at a load average of 130. Its timeout of 200 ms probably interrupted both attempts before they began to spin |
 | JVM cache | The cache holds machine code for method adapters. One made with AVX-512 loaded on a processor without it, and a command ran; a node was not tried |
 | Workers | On one core, handler processes run at niceness 5 and the store at 6, so eight of them that start together may starve the store. A restarted node once had 65% of its core outside its store and worker, and steps took 29 s |
+| Subscriptions | A cursor may never catch up if streams expire faster than it reads their archives |
+| Import | At feature level 4, a former primary may close the fences that a promoted cluster has reopened |
+| Children | A backup's cut between a start's `PARENT_CLOSED` and the refusal of the signals behind it may restore an orphan |
+| Takeovers | Each takeover and finalization computes every reset again, which is quadratic for a stream with many. It has not been timed |
 | Limits | A wait is charged 2 KiB, but held 11 to 15 kB of heap in one measurement |
 | Clients | The effect loops may resend a result without end if it exceeds 32 MiB and takes over 5 s to send |
 | Clients | The Python package `pinlog` hides a generated gRPC package `pinlog.v1` in the same environment |

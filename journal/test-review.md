@@ -356,3 +356,47 @@ Models read these. None reviewed its own change, except that of `OperationRulesT
 | `TransferSimulationTest` runs 150 projector seeds instead of 60 | Stricter on the invariants, and looser on coverage: each path needs one hit in 150 seeds. After changes to the schedule, seeds 1 to 60 passed but no longer reached `REBUILD_REFUSED` (10 times before). Seeds 61 to 300 reach it 35 times, against 27 before |
 | `StaleMethodTest` | Stricter, with one expectation deliberately reversed: repeating a reverted change needs `--bind` |
 | The replacements of `StoredStateModel` and `ResetTimerPropertyTest` | Stricter. Runs with an odd generation no longer have the ending with one takeover |
+
+## Changes between 73c18ab1 and 2337c2d2
+
+A model reviewer that wrote none of these changes read their diffs. It ran nothing, so the proposed edits are untested.
+
+### Looser
+
+| Change | What can now pass | Edit that restores it |
+|---|---|---|
+| `branching-recursion-outgrows-termination.py` is deleted | The script required a growing tree on two partitions to close within 12 s. `ChildTest` has one chain on one partition, and no bound. No pass of the script is recorded, and the [one measured tree](bugs/branching-recursion-outgrows-termination.md) took 20 s on three shared cores | Restore it as a fixed case, see below. If it misses 12 s, it stays a known issue |
+| `schedule-repeats-start-that-restarts-worker.py` is deleted | It [passed once](bugs/schedule-repeats-stuck-call.md). `ScheduleMachineTest` injects the failure and the generation. No test checks that a stuck start's failure reaches the schedule and is stored despite the worker's restart | Restore it as a fixed case |
+| `WorkflowSimulationTest` runs 250 seeds instead of 150 | Stricter on the invariants, but each path needs one hit in 250 seeds. The count was raised because the test failed: `MISMATCH_IN_VERIFICATION` fell from one hit to none in seeds 1 to 150. Seeds 151 to 250 had three | Give `assertSeedsPassAndReachEveryPath` a `minHitCount` in place of `isPositive`: 2 here, and 1 elsewhere. If a path misses that, make the workload reach it more often |
+| `StarvationTest` replaces two stall tests of `LeadershipPolicyTest` | A starved node that reports no degradation. The old test required `DEGRADATION_SLOW` | In `allPartitionsGoToTheirSuccessorsWithTheSecondSample`, assert that `getDecision(A).report().getDegradation()` is `DEGRADATION_UNSTABLE` |
+
+A fixed case is the unchanged script from 73c18ab1 with a line `# Fixed: `. For such a script, `verification/known-issues/run` must expect exit status 0 in a single run, and require no row in the known issues.
+
+### Deliberately different
+
+| Change | Verdict |
+|---|---|
+| `SlowMachineTest` | It follows [new thresholds](starved-leaders.md#stolen-time), and checks both sides of each. It no longer requires a handoff at 45 to 54% of stolen time, which is left to the rules for a delay |
+| The rules of the deleted stall tests | A stalled node now yields only with a delay of 300 ms, and then also with busy cores. Single pauses and a shortage of all nodes still move nothing |
+| `overloaded-leader-reports-no-delay-and-keeps-partition.py` is deleted | It was intermittent, so it could not fail the suite. `AdmissionQueueTest` and `SlowMachineTest` cover both causes, but not its limit of 2 s on real nodes. The [1.8 s after the fix](bugs/overloaded-leader-reports-no-delay.md) were measured with another set-up |
+| `deleted-stream-stops-resynchronization.py` is deleted | It expected a completed import. `SourceFailoverTest` requires a refusal that changes nothing, and a verified cutover once the rows are deleted. The same bug remains for a change log, without a test |
+
+### As strict or stricter
+
+| Change | Verdict |
+|---|---|
+| `ReadChecker.selectFields` clears `generation` | Accepted: only for HTTP, whose records lack that field, so the check failed a correct system. The other routes still compare it |
+| `MixChecker`, `QueryLog`, `HistoryAudit` | As strict: every query keeps its record count and the same CRC32C, and is compared with the same state. Nothing is sampled, and the index of stream IDs compares the whole ID. `MixAuditTest` injects wrong answers |
+| `DiskFaults` skips `.index` files | As strict: those files are new, so the same files are damaged as often. Only `StoredReleasesTest` damages an index |
+| `ChangeScan` of the test store stops at `lastLogIndex` | As strict: the real store has that bound, and the test store returned records beyond its own cursor |
+| The load simulation and all mutant files | Unchanged, with their limits. A policy that failed `NO_THRASHING` was reverted. The simulation reports no `CpuShortage`, so it does not cover the new rules for one |
+| `stale-branch-drops-added-override.py` is deleted | `StaleEditTest` has that edit and many more, with compiled JARs and the same message, but without a cluster |
+| `StaleMethodTest` | Stricter, with one expectation deliberately reversed: a raised projection version no longer exempts a revert |
+| `BlockedRebuildTest` repairs with another amount | As strict: the exact revert now needs `--bind`, and the total is still exact |
+| `RetentionTest` | Stricter: no expected failure, and three more assertions |
+| `bench faults`, `bench deploy` | Stricter: the limit of 2 s also applies to the warm-up, the load without faults and the gaps between phases |
+| The audit's concurrent final reads, `bench floor`, `--peak-only` with `--rate`, a fleet generator's heap | The same checks, limits and default workloads |
+| `CutCollectorTest`, `CpuSamplerTest`, `IndexBatchesTest`, `ScheduleMachineTest`, `ReplicaReplayTest`, `OperationRulesTest`, the simulator's `Network` | As strict: new signatures, operations or fixture fields, and no assertion was removed |
+
+The last two edits under "Looser" are made. Both deleted scripts then passed unchanged, once, but CI does not run them.
+Three later changes have had no review: the backoff in `ScheduleMachineTest`, the flag for hidden fields in `RolloutResultTest`, and the same flag in the transfer simulation, which therefore never meets that refusal.

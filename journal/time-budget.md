@@ -3,6 +3,73 @@
 The main job is the [full schedule](../docs/fleet.md#the-full-schedule): 400 one-core machines, 9M workflows and 120,000 steps/s, through an upgrade,
 a takeover, a rollback, an import of 50M rows and the loss of a zone. `fleet report` prints these figures from each machine's samples and log.
 
+## 400 nodes at level 5, before and after
+
+One run each of 73c18ab1 and of 4531a9ad, upgrading from 0.4.0, with 180 s for the takeover and 300 s for the import. **The machines differed, and the builds did not alternate.**
+The first set had a group whose three replicas were on two very slow machines and one with much stolen time. Without a fault, both sets had 6 to 7% stolen and were half idle.
+Neither run had a violation in 197M writes, or in 53M imported rows and changes. The columns and limits are those of the next section.
+
+| Phase | Build | Took | Limit | Half | 90% | Last | Computing | Sending | Stolen | Idle |
+|---|---|---|---|---|---|---|---|---|---|---|
+| A step, without a fault | Before | p50 39 ms, p99 247 ms | 7 and 42 ms | | | 1.9 s | 19% | 21% | 6% | 54% |
+| | After | p50 41 ms, p99 211 ms | 6 and 87 ms | | | 0.8 s | 20% | 23% | 7% | 50% |
+| Takeover, by node | Before | 316 s | 4 s | 28 s | 41 s | About 300 s | 37% | 26% | 7% | 29% |
+| | After | **34 s** | 4 s | 18 s | 22 s | 28 s | 40% | 29% | 7% | 24% |
+| Restart of a zone until ready, the worst of three | Before | Over 108 s | 4 s | 47 s | 64 s | Two nodes were not ready | 65% | 20% | 6% | 9% |
+| | After | **78 s** | 4 s | 21 s | 48 s | 78 s | 61% | 22% | 6% | 11% |
+| A zone killed for 10 s, until ready | Before | Over 113 s | 14 s | 49 s | 71 s | One node was not ready | 58% | 18% | 5% | 19% |
+| | After | 75 s | 14 s | 28 s | 54 s | 75 s | 52% | 18% | 5% | 25% |
+
+Disk waits were 0% throughout. A step's limit is the floor at 5 steps/s per node, beside the load: for the last 296 s of the first run, and for all of the second.
+
+| | Before | After | Goal |
+|---|---|---|---|
+| Worst step | 6.0 s | **4.1 s** | Under 2 s |
+| The floor's worst step | 0.67 s | 1.2 s | |
+| Episodes above 2 s | 63, in nine phases | 22, at four moments | |
+| Worst step in the takeover phase; p99 | 2.4 s; 243 ms | 1.9 s; 221 ms | |
+| Rollback command | 17 s, during the import | 7 s | |
+| Cutover; longest that a claim was unwritable | 44 s; 1.2 s | 35 s; 0.8 s | |
+| Planned leadership moves in the whole run | 8,603 | 8,137 | |
+
+**All three goals are missed:** 2 s, a takeover in 30 s, and a restart in 20 s.
+
+| Why the last were last | Before | After |
+|---|---|---|
+| Takeover | Two partitions had a leader that its steps alone saturated. Their idle follower led nothing, and so got no job. A move of leadership then discarded the progress | [Shared replay](takeover-tail.md#shares-and-followers-that-lead-nothing). The last nodes were 88 to 91% busy, with 10 to 19% stolen. The command ends 6 s after the last of them |
+| Restart | The scratch cluster, and 28 s of precompilation on the slowest machines | [Most nodes skip the scratch cluster](restart-cost.md). 71 starts in the last four phases did not, of about 530. The last nodes were 95% busy for over a minute |
+
+Each of the four moments had a zone down or just restarted, and a second replica on a machine that lost over half of its CPU time to the host:
+
+| Phase | Worst | What the report shows |
+|---|---|---|
+| The first zone's upgrade | 3.1 s | A replica on 0.4.0 lost 68%, and its sampler stalled for 2.5 s |
+| `restart=0` | 2.9 s | The leader lost 53%, and handed over to the restarted node, which was 98% busy. **The third voter was 22% busy** |
+| `restart=2` | 2.7 s | One of the two live replicas lost 59%. Leadership moved to it and back within 0.2 s |
+| `kill=0` | 4.1 s | The leader was healthy. One follower lost 77%, and the other had just restarted and was 98% busy. The leader was elected twice more. The floor waited 1.0 s for that first follower |
+
+The floor never waited over 1.2 s, so it excuses none of them. But its groups always had three running replicas.
+
+### The realistic schedule on 24 nodes
+
+Each node had 5,000 counters and 17,500 workflows of the mix, in four applications. Both runs were audited to the end. The nodes were about 60% busy without a fault.
+
+| Worst step | 73c18ab1, 260 releases | 4531a9ad, 1,040 releases |
+|---|---|---|
+| While the releases were deployed, and until the first phase | 2.3 s | 6.9 s |
+| Takeover and rollback | 0.8 s | 1.1 s |
+| A lost node | 4.9 s | 3.0 s |
+| Power failure of a zone; half of it ready after | 14.3 s; 76 s | 4.3 s; 94 s |
+| The next zone's restart, and the backlog | **135 s** | **152 s, and about 10,700 calls failed** |
+
+**The last phase collapsed in both runs.** The zone that had lost its power was still 98% busy when the next one stopped. Once steps passed 1 s, the [HTTP callers' retries](http-retries.md) saturated every node.
+
+The first run had no violation in 6.6M writes. The second lost none of 9.5M. Its described failures are all HTTP calls that were still unanswered at their deadline.
+Each of its four projections also exceeded the sum of the acknowledged amounts, which the audit counts as `WRONG_STATE`. The excess equals 2,017, 2,484, 2,784 and 2,346 mean amounts, against 2,034, 2,483, 2,756 and 2,334 failed calls, with a standard deviation of 24.
+So those calls were stored, as their error allows. That is a statistical match: the audit does not yet compare a projection with the stored records.
+
+With 1,040 releases, the machines' 4 GiB were nearly full by the audit: one had 1,773 MiB in its worker, 976 in its store and 200 in each of four handler processes. One worker was killed then, with status 137.
+
 ## 400 nodes, commit 235f00ab
 
 One run. Times count from the start of the phase. The shares are means over the machines that take part, until 90% of them had finished.
@@ -81,5 +148,7 @@ The limits are counted as above: 185M records on the idle 53% of 1,000 cores, an
 ## What stands in the way
 
 - **A client on a starved machine.** No server can help it. It is most of the worst figures in both runs.
-- **The takeover is 47 times its limit.** Replay gets a small share of a busy node by design, so that steps do not wait. The tail needs idle machines to take a share of a partition's streams, instead of repeating all of them.
-- **A restarted node is cold.** It needs 80 s to be ready under load, and still has not compiled the applications' code: the realistic schedule had [steps of 17.5 s](slow-machines.md#what-stands-in-the-way).
+- **A second slow replica while a zone is cold.** Every commit then waits for a starved or a compiling follower, and leadership has nowhere better to go. One of the four cases did have an idle voter.
+- **The takeover is 8 times its limit.** Half of the nodes need 18 s, on cores that are three quarters busy, and [several seconds pass before any job starts](takeover-tail.md#what-stands-in-the-way).
+- **A restart is compilation.** [Precompiling takes two thirds](restart-cost.md#what-stands-in-the-way) of a typical one. With the mix, a node stays saturated for over two minutes.
+- **Throughput.** The profiles of [counters](counter-speed.md) and of [the mix](mix-speed.md) are flat.
