@@ -53,7 +53,7 @@ Nine variants ran two or three times each on the idle machine, three clusters si
 
 ## What stands in the way
 
-Both goals are missed, and no gain in the rate is shown: the finished build did not alternate with the earlier one on an idle machine. The profile is flat, and mostly cache misses: the largest pass that could be removed, a snapshot's round trip, is 1.6 µs.
+Both goals are missed, and no gain in the rate is shown: see the [alternating runs](time-budget.md#one-machine-against-040). The profile is flat, and mostly cache misses: the largest pass that could be removed, a snapshot's round trip, is 1.6 µs.
 
 - At 14,000/s on the idle machine a signal took about 330 µs: the stores 150, the workers' own threads 105, compilers 40, handlers 12 and the workers' collectors 10. Of the workers' 105, the background replay has 20,
   because each of the three nodes takes 2% of the same six cores. We did not lower that budget, since it would check fewer records.

@@ -70,6 +70,33 @@ So those calls were stored, as their error allows. That is a statistical match: 
 
 With 1,040 releases, the machines' 4 GiB were nearly full by the audit: one had 1,773 MiB in its worker, 976 in its store and 200 in each of four handler processes. One worker was killed then, with status 137.
 
+## One machine, against 0.4.0
+
+Release 0.4.0 and a build of 0.5.0 alternated three times on an idle 32-core virtual machine. Every run passed its audit. **No gain is shown, and every goal is missed.**
+
+| `steps --mix --runs 1 --seconds 10`, and `steps --only PINLOG --runs 1 --seconds 6` | 249ee94a | 3cee13af | Ratio of medians | Goal |
+|---|---|---|---|---|
+| CPU time that the host withheld, s | 0.4; 0.9; 197 | 1.5; 0.7; 45 | | |
+| Mix at a p99 of 25 ms | 13,513; 11,597; 9,827 | 13,239; 15,650; 9,786 | 1.14 | 2 |
+| Mix, peak | 43,244; 41,239; 39,309 | 35,305; 50,083; **22,369** | **0.86** | 1.5 |
+| Its CPU time, µs | 138; 142; 152 | 166; 119; **263** | 1.17 | |
+| Work left after it, s | 13.9; 7.6; 12.1 | 9.3; 10.6; 16.6 | | |
+| Counters at a p99 of 25 ms | 49,886; 63,811; 29,958 | 61,776; 57,793; 40,984 | 1.16 | 2 |
+| Counters, peak | 106,424; 120,117; 79,889 | 131,791; 97,336; 87,435 | 0.91 | 1.5 |
+| Its CPU time, µs | 49; 49; 70 | 45; 60; 63 | 1.22 | |
+
+The mix's peak varies far more than that of 0.4.0, and its median is below that release's range. [Runs on busy cores](mix-speed.md#changes) also had twice the cost. So a regression is possible, and its cause is unknown.
+
+| `deploy --seconds 5` | 249ee94a | 2337c2d2 | Goal |
+|---|---|---|---|
+| Withheld, s | 9; 41; 3 | 10; 30; 14 | |
+| Worst step before the takeover, with the warm-up, ms | 220; 119; 107 | 112; **1,206**; **582** | |
+| Worst step from the takeover on, ms | 1,584; 1,015; 855 | 924; 1,227; 891 | 250 |
+| p99 from the takeover on, ms | 1,153; 516; 547 | 539; 827; 484 | |
+| Takeover, s | 50; 42; 44 | 44; 49; 45 | |
+
+Nothing was changed for this scenario. The two slow warm-ups were not traced.
+
 ## 400 nodes, commit 235f00ab
 
 One run. Times count from the start of the phase. The shares are means over the machines that take part, until 90% of them had finished.
