@@ -10,6 +10,6 @@ Found by a model tester of imports.
 
 **Rejected.** Completing the import. Copying the row would bring a deleted stream back. Skipping it would leave an entity that neither system can write, and whose data is only in the source. Each breaks a promise, and only the operator knows whether the row or the deletion is the mistake.
 
-**Cost and limits.** One scan of the keys. A change log is not scanned, and a node of release 0.4.0 cannot answer; the importer then still stops.
+**Cost and limits.** One scan of the keys, or of the change log. A log is refused also if it deletes the row later, because an import stores each change. A node of release 0.4.0 cannot answer; the importer then still stops.
 
-**Test.** `SourceFailoverTest#resynchronizationRefusesTheRowsOfADeletedStreamBeforeItChangesAnything`.
+**Test.** `SourceFailoverTest#resynchronizationRefusesTheRowsOfADeletedStreamBeforeItChangesAnything` and `ImportRetentionTest#resynchronizationRefusesTheChangesOfADeletedStream`.

@@ -58,7 +58,7 @@ final class DeletedStreamCheck {
     if (deletedRowCount > 0) {
       throw new PinlogException(
           ErrorCode.STREAM_DELETED,
-          "Import %s is unchanged: the source has %d rows of deleted streams, whose IDs cannot be used again, such as %s. Delete those rows and run pinlog import resync, or import under another name and streamPrefix"
+          "Import %s is unchanged: the source has %d rows of deleted streams, whose IDs cannot be used again, such as %s. Delete those rows (a change log then needs a new snapshot) and run pinlog import resync, or import under another name and streamPrefix"
               .formatted(
                   buckets.getNamespace().getImportName(),
                   deletedRowCount,

@@ -25,6 +25,7 @@ import io.pinlog.importer.state.BucketClient;
 import io.pinlog.importer.state.ImportRegistry;
 import io.pinlog.importer.state.VerificationStore;
 import io.pinlog.importer.verify.MappingCheck;
+import java.nio.file.Files;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -123,6 +124,27 @@ final class ImportRetentionTest extends ChangeLogTestBase {
     completeImport();
     deleteStream(PREFIX + 1);
     assertThat(verifyImport().mismatches()).isEmpty();
+  }
+
+  @Test
+  void resynchronizationRefusesTheChangesOfADeletedStream() throws Exception {
+    appendText(formatEvent("c", 1, null, "a"));
+    RunningImporter importer = startImporter();
+    assertVerified();
+    importer.stopImporter();
+    administrator.abandonImport();
+    deleteStream(PREFIX + 1);
+
+    assertFails(ErrorCode.STREAM_DELETED, PREFIX + 1, this::resynchronizeImport);
+    // The importer would still store both changes.
+    appendText(formatEvent("d", 2, "a", null));
+    assertFails(ErrorCode.STREAM_DELETED, "a new snapshot", this::resynchronizeImport);
+    assertThat(administrator.getStatus().phase()).isEqualTo(ImportStatus.Phase.ABANDONED);
+
+    Files.writeString(logFile, "");
+    resynchronizeImport();
+    startImporter();
+    assertVerified();
   }
 
   private void deleteStream(String streamId) {

@@ -18,8 +18,8 @@ public interface ChangeSource extends AutoCloseable {
   CheckReport checkPreconditions(SourceSetup setup);
 
   /**
-   * Passes the stream ID of each existing row, possibly several times, without changing the source.
-   * A source that has no rows apart from its feed passes none.
+   * Passes the stream ID of each row that a new import would store, possibly several times, without
+   * changing the source.
    */
   default void scanStreamIds(SourceSetup setup, Consumer<String> consumer) {}
 

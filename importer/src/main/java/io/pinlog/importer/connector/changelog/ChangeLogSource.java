@@ -57,11 +57,7 @@ public final class ChangeLogSource implements ChangeSource, Fence.Manual {
   @Override
   public CheckReport checkPreconditions(SourceSetup setup) {
     List<String> warnings = new ArrayList<>();
-    LogFormat format =
-        new LogFormat(
-            /* hasRowChecksums= */ true,
-            /* identifiesByGtid= */ true,
-            setup.exemptions().excludedColumns());
+    LogFormat format = createFormat(setup);
     EnvelopeDecoder decoder = new EnvelopeDecoder(mapping, format);
     LogState state = new LogState(file, decoder, Map.of(), warnings::add);
     LogReader reader = new LogReader(file, decoder, 0);
@@ -98,6 +94,30 @@ public final class ChangeLogSource implements ChangeSource, Fence.Manual {
       warnings.add("The last line of the change log is incomplete; the import waits for the rest");
     }
     return new CheckReport(List.of(), warnings, "");
+  }
+
+  /** Includes the rows that the log deletes later, because an import stores each change. */
+  @Override
+  public void scanStreamIds(SourceSetup setup, Consumer<String> consumer) {
+    LogReader.visitEntries(
+        file,
+        new EnvelopeDecoder(mapping, createFormat(setup)),
+        0,
+        file.getSize(),
+        entry -> {
+          if (entry.event() instanceof LogEvent.Change change) {
+            change
+                .parts()
+                .forEach(part -> consumer.accept(mapping.streamPrefix() + part.change().getKey()));
+          }
+        });
+  }
+
+  private static LogFormat createFormat(SourceSetup setup) {
+    return new LogFormat(
+        /* hasRowChecksums= */ true,
+        /* identifiesByGtid= */ true,
+        setup.exemptions().excludedColumns());
   }
 
   @Override
