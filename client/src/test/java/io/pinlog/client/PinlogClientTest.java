@@ -480,6 +480,28 @@ class PinlogClientTest {
   }
 
   @Test
+  void timeoutOnAReachableNodeKeepsTheEarlierFailureAndReportsNoSilence() {
+    ScriptedNode node = nodes.get(0);
+    node.handler =
+        request ->
+            node.requestCount.get() == 1
+                ? completedFuture(Failures.createResponse(ErrorCode.UNAVAILABLE, "no quorum"))
+                : new CompletableFuture<>();
+
+    // On a starved machine, the node can really miss its pings.
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () -> {
+              node.requestCount.set(0);
+              assertThatThrownBy(
+                      () -> Futures.await(client.execute(createRequest(0), Duration.ofMillis(500))))
+                  .hasMessageContainingAll("has not completed", "no quorum")
+                  .hasMessageNotContaining("did not respond");
+            });
+  }
+
+  @Test
   void boundsPendingRequestsAndFailsThemOnClose() {
     nodes.get(0).handler = request -> new CompletableFuture<>();
     client.close();

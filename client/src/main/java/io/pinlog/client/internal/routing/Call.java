@@ -2,6 +2,7 @@ package io.pinlog.client.internal.routing;
 
 import com.google.common.primitives.Ints;
 import io.pinlog.api.Edits;
+import io.pinlog.api.Failures;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Protocol;
 import io.pinlog.api.v1.ErrorCode;
@@ -85,6 +86,18 @@ public final class Call implements SendWindow.Item {
   void recordFailure(Failure failure) {
     lastFailure = failure;
     outcomeUnknown |= failure.getCode() == ErrorCode.UNAVAILABLE;
+  }
+
+  /** Includes the previous attempt's failure, which is more likely to name the cause. */
+  Failure createUnfinishedFailure(String address) {
+    return Failures.createFailure(
+        ErrorCode.UNAVAILABLE,
+        "Node %s has not completed the request%s"
+            .formatted(
+                address,
+                lastFailure == null
+                    ? ""
+                    : ". The previous attempt got: " + lastFailure.getMessage()));
   }
 
   synchronized void addAbandonedAttempts(int delta) {

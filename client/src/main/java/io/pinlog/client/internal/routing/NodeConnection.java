@@ -466,7 +466,9 @@ public final class NodeConnection {
       sendWaitingCalls();
     }
     for (Call call : calls) {
-      call.recordFailure(createSilenceFailure());
+      // A node that answers pings may be waiting for others, as for a quorum.
+      call.recordFailure(
+          responsive ? call.createUnfinishedFailure(address) : createSilenceFailure());
       call.failWithTimeout(describeSilence(), nowNanos);
     }
   }
