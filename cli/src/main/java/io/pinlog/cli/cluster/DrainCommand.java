@@ -4,7 +4,6 @@ import io.pinlog.api.v1.ClusterMap;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.GroupStatus;
 import io.pinlog.client.ClusterClient;
-import io.pinlog.client.Futures;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -23,7 +22,8 @@ public final class DrainCommand extends NodeChangeCommand {
 
   @Override
   protected void changeNodes(ClusterClient cluster, ClusterMap map, Set<Long> nodeIds) {
-    ClusterMap updated = Futures.await(cluster.setDraining(nodeIds, !cancel));
+    ClusterMap updated =
+        createPoller(cluster).retryRequest(() -> cluster.setDraining(nodeIds, !cancel));
     Stream<GroupInfo> groups =
         cancel
             ? updated.getGroupsList().stream()

@@ -1,5 +1,7 @@
 package io.pinlog.cli.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ClusterMap;
@@ -8,6 +10,7 @@ import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.NodeInfo;
 import io.pinlog.api.v1.ScrubReport;
+import io.pinlog.api.v1.ScrubStatus;
 import io.pinlog.api.v1.SplitPhase;
 import io.pinlog.cli.ClientCommand;
 import io.pinlog.client.ClusterClient;
@@ -17,12 +20,14 @@ import io.pinlog.local.cluster.Polling;
 import io.pinlog.server.http.ApiJson;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import picocli.CommandLine.Command;
@@ -35,6 +40,7 @@ public final class ScrubCommand extends ClientCommand {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
   private static final Duration REBUILD_TIMEOUT = Duration.ofHours(1);
   private static final Duration SPLIT_TIMEOUT = Duration.ofMinutes(5);
+  private static final Duration STATUS_TIMEOUT = Duration.ofSeconds(10);
 
   private final Map<Integer, ScrubReport> groupReports = new TreeMap<>();
   private final ScrubReport.Builder total = ScrubReport.newBuilder().setDone(true);
@@ -46,19 +52,23 @@ public final class ScrubCommand extends ClientCommand {
         address -> new ClusterClient(request -> client.executeOnNode(address, request)));
   }
 
-  void scrubCluster(ClusterClient cluster, Function<String, ClusterClient> nodeConnector) {
+  ScrubReport scrubCluster(ClusterClient cluster, Function<String, ClusterClient> nodeConnector) {
     ClusterMap map = Futures.await(cluster.getClusterMap());
     long scrubId = ThreadLocalRandom.current().nextLong();
-    runScrubs(
-            "nodes",
-            map.getNodesList().stream().map(NodeInfo::getAddress).toList(),
-            address -> nodeConnector.apply(address).pollNodeScrub(scrubId))
+    List<String> addresses = map.getNodesList().stream().map(NodeInfo::getAddress).toList();
+    Map<String, ScrubStatus> initialStatuses = fetchStatuses(addresses, nodeConnector);
+    runScrubs("nodes", addresses, address -> nodeConnector.apply(address).pollNodeScrub(scrubId))
         .forEach((address, report) -> addReport("Node " + address + ": ", report));
     // The child of a split takes over runs that the parent's scrub may not have read.
     while (!listUnscrubbedGroupIds(map).isEmpty()) {
       scrubAndConfirmRepairs(cluster, listUnscrubbedGroupIds(map), scrubId);
       map = waitForSplits(cluster);
     }
+    fetchStatuses(initialStatuses.keySet(), nodeConnector)
+        .forEach(
+            (address, status) ->
+                addUnreportedRepairs(
+                    address, requireNonNull(initialStatuses.get(address)), status));
 
     List<String> problems =
         Stream.concat(
@@ -84,6 +94,52 @@ public final class ScrubCommand extends ClientCommand {
     printResult(
         ApiJson.formatMessage(total.build()).retain("scrubbedBytes", "repairs"),
         String.join("\n", lines));
+    return total.build();
+  }
+
+  /** Omits the nodes that do not answer. */
+  private static Map<String, ScrubStatus> fetchStatuses(
+      Collection<String> addresses, Function<String, ClusterClient> nodeConnector) {
+    Map<String, CompletableFuture<Optional<ScrubStatus>>> requests = new TreeMap<>();
+    for (String address : addresses) {
+      requests.put(
+          address,
+          nodeConnector
+              .apply(address)
+              .getNodeStatus()
+              .thenApply(status -> Optional.of(status.getScrub()))
+              .orTimeout(STATUS_TIMEOUT.toSeconds(), TimeUnit.SECONDS)
+              .exceptionally(_ -> Optional.empty()));
+    }
+    Map<String, ScrubStatus> statuses = new TreeMap<>();
+    requests.forEach(
+        (address, request) ->
+            Futures.await(request).ifPresent(status -> statuses.put(address, status)));
+    return statuses;
+  }
+
+  /**
+   * A leader's report is lost with its leadership, as when it rebuilds its own replica. Its
+   * successor finds that replica intact, so only the node's counters have the repair.
+   */
+  private void addUnreportedRepairs(String address, ScrubStatus initial, ScrubStatus current) {
+    long reportedCount =
+        total.getRepairsList().stream()
+            .filter(
+                repair ->
+                    repair.startsWith("Node " + address + ": ")
+                        || repair.contains(" (" + address + ") "))
+            .count();
+    long unreportedCount = countRepairs(current) - countRepairs(initial) - reportedCount;
+    for (long index = 0; index < unreportedCount; index++) {
+      total.addRepairs(
+          "Node %s: a repair that no group's report has. The node's last one: %s"
+              .formatted(address, current.getLastRepair()));
+    }
+  }
+
+  private static long countRepairs(ScrubStatus status) {
+    return status.getCorruptionCount() + status.getDivergenceCount();
   }
 
   private List<Integer> listUnscrubbedGroupIds(ClusterMap map) {

@@ -38,14 +38,15 @@ public final class SplitCommand extends ClientCommand {
   protected void runCommand(PinlogClient client) {
     ClusterClient cluster = new ClusterClient(client);
     GroupInfo parent = selectGroup(Futures.await(cluster.listPartitions()).stream());
-    long mapVersion = Futures.await(cluster.splitPartition(parent)).getVersion();
+    StatusPoller poller =
+        new StatusPoller(cluster, this::printProgress, Duration.ofSeconds(timeoutSeconds));
+    long mapVersion = poller.retryRequest(() -> cluster.splitPartition(parent)).getVersion();
     ClusterStatus result =
-        new StatusPoller(cluster, this::printProgress, Duration.ofSeconds(timeoutSeconds))
-            .waitUntilDone(
-                status ->
-                    status.getMapVersion() < mapVersion
-                        ? Optional.of("map version " + mapVersion + " to spread")
-                        : describePendingStep(selectGroup(status)));
+        poller.waitUntilDone(
+            status ->
+                status.getMapVersion() < mapVersion
+                    ? Optional.of("map version " + mapVersion + " to spread")
+                    : describePendingStep(selectGroup(status)));
     if (selectGroup(result).getSlots().equals(parent.getSlots())) {
       String refusal = selectGroup(result).getSplitRefusal();
       throw new PinlogException(

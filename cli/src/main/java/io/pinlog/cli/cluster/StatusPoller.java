@@ -8,8 +8,10 @@ import io.pinlog.client.Futures;
 import io.pinlog.local.cluster.Polling;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * Waits for a change that the cluster makes in the background, also through retryable failures.
@@ -20,6 +22,24 @@ record StatusPoller(
     ClusterClient cluster, Consumer<String> progressListener, Duration progressTimeout) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
   private static final Duration POLL_INTERVAL_PER_NODE = Duration.ofMillis(2);
+
+  /** Repeats {@code request}, which must be idempotent, while it fails with {@code UNAVAILABLE}. */
+  <T> T retryRequest(Supplier<CompletableFuture<T>> request) {
+    long startNanos = System.nanoTime();
+    while (true) {
+      try {
+        return Futures.await(request.get());
+      } catch (PinlogException e) {
+        if (e.getCode() != ErrorCode.UNAVAILABLE
+            || System.nanoTime() - startNanos >= progressTimeout.toNanos()) {
+          throw e;
+        }
+        progressListener.accept(
+            "Waiting for the cluster to answer: " + e.getFailure().getMessage());
+      }
+      Polling.sleepFor(POLL_INTERVAL);
+    }
+  }
 
   /** Returns the first status for which {@code pendingWork} describes nothing. */
   ClusterStatus waitUntilDone(Function<ClusterStatus, Optional<String>> pendingWork) {

@@ -34,6 +34,25 @@ final class StatusPollerTest {
         .hasMessageContaining("attempt 1");
   }
 
+  @Test
+  void requestIsRepeatedOnlyWhileUnavailableAndUntilTheTimeout() {
+    assertThat(requestUntilAttempt(2, ErrorCode.UNAVAILABLE, Duration.ofMinutes(15))).isEqualTo(2);
+    assertThatThrownBy(() -> requestUntilAttempt(4, ErrorCode.UNAVAILABLE, Duration.ZERO))
+        .hasMessageContaining("attempt 3");
+    assertThatThrownBy(() -> requestUntilAttempt(5, ErrorCode.CONFLICT, Duration.ofMinutes(15)))
+        .hasMessageContaining("attempt 4");
+  }
+
+  private int requestUntilAttempt(int lastAttempt, ErrorCode code, Duration timeout) {
+    return new StatusPoller(new ClusterClient(_ -> new CompletableFuture<>()), _ -> {}, timeout)
+        .retryRequest(
+            () ->
+                attemptCount.incrementAndGet() < lastAttempt
+                    ? CompletableFuture.failedFuture(
+                        new PinlogException(code, "attempt " + attemptCount))
+                    : CompletableFuture.completedFuture(attemptCount.get()));
+  }
+
   private void pollUntilAttempt(int lastAttempt, ErrorCode code, Duration timeout) {
     ClusterClient cluster =
         new ClusterClient(_ -> CompletableFuture.completedFuture(Response.getDefaultInstance()));
