@@ -5,12 +5,17 @@ Needs the cluster that LanguageClientsTest starts, with its workflow type pyjob.
 
 import logging
 import multiprocessing
+import os
+import subprocess
+import sys
+import tempfile
 import threading
 import unittest
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import closing
 from datetime import date
 from decimal import Decimal
+from pathlib import Path
 from unittest.mock import patch
 
 from node_proxy import Proxy
@@ -82,6 +87,21 @@ class FaultTest(unittest.TestCase):
             return effect["attempt"]
 
         self.assertEqual(self.run_effect(client, render), 1)
+
+    def test_oversized_result_is_refused_without_a_node(self) -> None:
+        """On a slow link, a node closes the connection before its refusal can be read."""
+        self.proxy.is_paused = True
+        client = self.enterContext(Client(self.proxy.address, timeout_seconds=1))
+        with self.assertRaisesRegex(PinlogError, "LIMIT_EXCEEDED"):
+            client.complete_effect("pyjob", "render", "token", Event("Done", "x" * (32 << 20)))
+
+    def test_generated_grpc_package_can_be_imported(self) -> None:
+        directory = self.enterContext(tempfile.TemporaryDirectory())
+        Path(directory, "pinlog/v1").mkdir(parents=True)
+        Path(directory, "pinlog/v1/services_pb2.py").touch()
+        source = "import pinlog.v1.services_pb2; from pinlog import Client"
+        environment = {**os.environ, "PYTHONPATH": os.pathsep.join([directory, *sys.path])}
+        subprocess.run([sys.executable, "-B", "-c", source], env=environment, check=True)
 
     def test_handler_learns_that_its_lease_has_run_out(self) -> None:
         client = self.enterContext(Client(self.proxy.address))

@@ -12,6 +12,8 @@ const RESPONSE_TIMEOUT_MS = 20_000;
 /** A paused node must not use up a lease. It doubles with each attempt, for a slow cluster. */
 const FIRST_LEASE_TIMEOUT_MS = 1_000;
 const MAX_BACKOFF_MS = 2_000;
+/** A node's limit. On a slow link, its refusal of a larger body would look like a lost connection. */
+const MAX_BODY_BYTES = 32 << 20;
 const RETRYABLE_STATUSES = [429, 502, 503, 504];
 
 export interface ClientOptions {
@@ -123,6 +125,11 @@ export class Transport {
     readBody: (response: IncomingMessage, nodeIndex: number) => Promise<Result>,
   ): Promise<Result> {
     const content = call.body && formatJson(call.body);
+    const bodyBytes = Buffer.byteLength(content ?? "");
+    if (bodyBytes > MAX_BODY_BYTES) {
+      const message = `Expected a body of at most ${MAX_BODY_BYTES} bytes, found ${bodyBytes}`;
+      throw new PinlogError({ code: "LIMIT_EXCEEDED", message });
+    }
     const waitMs = call.waitMs ?? 0;
     const deadline = performance.now() + waitMs + this.#timeoutMs;
     let responseTimeoutMs = call.holdsLease ? FIRST_LEASE_TIMEOUT_MS : RESPONSE_TIMEOUT_MS;

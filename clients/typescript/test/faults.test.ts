@@ -97,6 +97,17 @@ test("a result is kept through an outage", async (context) => {
   assert.equal(amount, 1);
 });
 
+// On a slow link, a node closes the connection before its refusal can be read.
+test("an oversized result is refused without a node", async (context) => {
+  const proxy = await startProxy(context);
+  proxy.isPaused = true;
+  const result = { type: "Done", data: "x".repeat(32 << 20) };
+  await assert.rejects(
+    openClient(context, proxy.address, 1_000).completeEffect("tsfault", "render", "token", result),
+    { code: "LIMIT_EXCEEDED" },
+  );
+});
+
 test("a handler learns that its lease has run out", async (context) => {
   const proxy = await startProxy(context);
   const abortCounts: number[] = [];

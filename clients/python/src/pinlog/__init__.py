@@ -1,5 +1,7 @@
 """A client for Pinlog's HTTP API."""
 
+from pkgutil import extend_path
+
 from ._client import Client
 from ._loops import EffectContext, NonRetryableError, run_consumer, run_effects
 from ._transport import PinlogError
@@ -17,6 +19,9 @@ from ._types import (
     SignalResult,
     Workflow,
 )
+
+# The code that protoc generates for the gRPC API is the package pinlog.v1, in any directory.
+__path__ = extend_path(__path__, __name__)
 
 __all__ = [
     "Batch",

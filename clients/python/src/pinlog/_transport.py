@@ -20,6 +20,8 @@ _CONNECT_TIMEOUT_SECONDS = 3.0
 # A node retries for 15 s before it answers, and a consistent search adds a wait of its own.
 _RESPONSE_TIMEOUT_SECONDS = 20.0
 _MAX_BACKOFF_SECONDS = 2.0
+# A node's limit. On a slow link, its refusal of a larger body would look like a lost connection.
+_MAX_BODY_BYTES = 32 << 20
 # A paused node must not use up a lease. The timeout doubles with each attempt, for a slow cluster.
 _FIRST_LEASE_TIMEOUT_SECONDS = 1.0
 # Starts the strings that stand for decimals. It never leaves this module.
@@ -93,6 +95,9 @@ class Transport:
         With `holds_lease`, the request leaves an unresponsive node sooner.
         """
         content = None if body is None else _format_json(body)
+        if content is not None and len(content) > _MAX_BODY_BYTES:
+            message = f"Expected a body of at most {_MAX_BODY_BYTES} bytes, found {len(content)}"
+            raise PinlogError({"code": "LIMIT_EXCEEDED", "message": message})
 
         def attempt_request(node_index: int, timeout_seconds: float) -> Any:
             pool = self._pools[node_index]
