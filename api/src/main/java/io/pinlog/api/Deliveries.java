@@ -27,6 +27,9 @@ public final class Deliveries {
 
   public static final String RECEIVER_DELETED_REASON = "WORKFLOW_DELETED";
 
+  /** The reason with which a nested start, and the signals behind it, are refused. */
+  public static final String PARENT_CLOSED_REASON = "PARENT_CLOSED";
+
   /** The order of one sender's signals. */
   public static final Comparator<DeliveryId> ORDER =
       Comparator.comparingLong(DeliveryId::getPosition)

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.CancelTaskRequest;
 import io.pinlog.api.v1.DecisionKind;
 import io.pinlog.api.v1.ErrorCode;
@@ -21,6 +22,7 @@ import io.pinlog.api.v1.StreamTypeDeployment;
 import io.pinlog.api.v1.Task;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -236,6 +238,30 @@ class ChildTest extends FamilyTestBase {
     } else {
       assertThat(partition.getHead(CHILD).getNextPosition()).isZero();
     }
+  }
+
+  /** A backup's cut includes each refusal of a delivery whose outcome it includes. */
+  @Test
+  void nestedStartIsRefusedAgainAfterTheSignalsBehindIt() {
+    deployActions("case \"send\" -> context.sendSignal(words[1], new Run(List.of()));");
+    String parentId = startChain(STREAM, "first", "second");
+    List<Integer> decisionIndexes = new CopyOnWriteArrayList<>();
+    RequestExecutor network = worker.network;
+    worker.network =
+        request -> {
+          if (request.getStoreCommand().hasRefuseDelivery()) {
+            decisionIndexes.add(
+                request.getStoreCommand().getRefuseDelivery().getId().getDecisionIndex());
+          }
+          return network.execute(request);
+        };
+
+    runActions(
+        parentId, "start %s TERMINATE note_start".formatted(CHILD), "send " + CHILD, "complete");
+    waitForTasks(parentId);
+
+    int startIndex = decisionIndexes.getFirst();
+    assertThat(decisionIndexes).containsSubsequence(startIndex, startIndex + 1, startIndex);
   }
 
   /** Returns the ID of the last of the nested children. */

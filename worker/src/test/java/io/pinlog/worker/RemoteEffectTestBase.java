@@ -25,6 +25,12 @@ abstract class RemoteEffectTestBase extends WorkerTestBase {
                     public Event createCancellationEvent(String reason) { return new Deposit(0); }
                   """)
               .replace(
+                  "context.scheduleEffect(call.effect(), call);",
+                  """
+                  int count = call.mode().isEmpty() ? 1 : Integer.parseInt(call.mode());
+                  for (int index = 0; index < count; index++) context.scheduleEffect(call.effect(), call);
+                  """)
+              .replace(
                   "public static final class HourlyHandler extends Handler {}",
                   """
               public static final class HourlyHandler extends Handler {}

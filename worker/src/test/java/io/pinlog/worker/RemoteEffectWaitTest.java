@@ -82,6 +82,21 @@ class RemoteEffectWaitTest extends RemoteEffectTestBase {
         .containsExactly(keepsOrder ? "account/1" : "account/3");
   }
 
+  /** The step has more effects than a task quota admits, or a queue buffers. */
+  @Test
+  void effectsOfOneStepAreLeasedInTheOrderOfTheirDecisions() {
+    int effectCount = 300;
+    partition.featureLevel = FeatureLevels.FIFTH_LEVEL;
+    leaseEffect(effects);
+    worker.sendSignal(
+        STREAM, "Call", "{'effect':'remote','mode':'%d','logFile':''}".formatted(effectCount));
+
+    assertThat(pollEffects(effectCount))
+        .extracting(lease -> Integer.parseInt(lease.getTaskId().replaceAll(".*:", "")))
+        .isSorted()
+        .doesNotHaveDuplicates();
+  }
+
   @Test
   void retryThatExceedsItsQuotaStillEndsTheBackoff() {
     int effectCount = 800;

@@ -9,6 +9,7 @@ import io.pinlog.api.Hashes;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.TaskKind;
 import io.pinlog.api.Tasks;
+import io.pinlog.api.v1.Decision;
 import io.pinlog.api.v1.EffectName;
 import io.pinlog.api.v1.EffectQueuePage;
 import io.pinlog.api.v1.QueuedEffect;
@@ -18,10 +19,12 @@ import io.pinlog.api.v1.UpdateEffectCommand;
 import io.pinlog.core.history.HistoryView;
 import io.pinlog.core.history.KeyBuilder;
 import io.pinlog.core.history.Keys;
+import io.pinlog.core.history.StoredMessages;
 import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.history.Table;
 import io.pinlog.core.replica.CorruptDataException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -29,8 +32,14 @@ import java.util.List;
  * the effect, and the task's key. So a queue grows at its end, and a reader with a cursor neither
  * misses an effect nor passes deleted keys again. Only an effect with a {@code former_queue_index}
  * returns to its position, and the worker that queues it rewinds its cursor.
+ *
+ * <p>From feature level 5, one command queues all effects that a step has scheduled for a handler,
+ * and their ranks within that step follow the log index.
  */
 final class EffectQueues {
+  /** A stream has fewer pending tasks than this many bits can number. */
+  private static final int RANK_BITS = 21;
+
   private EffectQueues() {}
 
   static ByteString createKeyPrefix(Task task) {
@@ -61,7 +70,11 @@ final class EffectQueues {
       // A new owner lists the queues once, so a former one must not add to them.
       Values.checkOwner(context, command.getApplication(), command.getOwner(), stream.getSlot());
       long formerIndex = keepsOrder ? task.getRemote().getFormerQueueIndex() : 0;
-      next.getRemoteBuilder().setQueueIndex(formerIndex == 0 ? context.logIndex : formerIndex);
+      long newIndex = keepsOrder ? context.logIndex << RANK_BITS : context.logIndex;
+      next.getRemoteBuilder().setQueueIndex(formerIndex == 0 ? newIndex : formerIndex);
+      if (keepsOrder && command.getQueuesStep() && isUnstarted(task)) {
+        queueOtherEffects(context, stream, task, next);
+      }
     }
     if (keepsOrder && next.getRemote().hasLease()) {
       next.getRemoteBuilder().clearFormerQueueIndex();
@@ -69,6 +82,55 @@ final class EffectQueues {
       next.getRemoteBuilder().setFormerQueueIndex(task.getRemote().getQueueIndex());
     }
     return PendingTasks.replaceRemoteEffect(context.transaction, stream, task, next);
+  }
+
+  /** Also adds the rank of {@code task} to the queue index of {@code next}. */
+  private static void queueOtherEffects(
+      CommandContext context, StreamKey stream, Task task, Task.Builder next) {
+    Task template = next.build();
+    List<Task> effects = listUnstartedEffects(context, stream, task);
+    for (int rank = 0; rank < effects.size(); rank++) {
+      Task effect = effects.get(rank);
+      long queueIndex = template.getRemote().getQueueIndex() + rank;
+      if (effect.getTaskId().equals(task.getTaskId())) {
+        next.getRemoteBuilder().setQueueIndex(queueIndex);
+      } else {
+        Task.Builder queued =
+            effect.toBuilder()
+                .setDueTimeMs(template.getDueTimeMs())
+                .setRemote(template.getRemote().toBuilder().setQueueIndex(queueIndex));
+        PendingTasks.replaceRemoteEffect(context.transaction, stream, effect, queued);
+      }
+    }
+  }
+
+  /** Returns those with the step and the handler of {@code task}, in the order of the decisions. */
+  private static List<Task> listUnstartedEffects(
+      CommandContext context, StreamKey stream, Task task) {
+    String stepPrefix = task.getTaskId().substring(0, task.getTaskId().lastIndexOf(':') + 1);
+    List<Task> effects = new ArrayList<>();
+    context.transaction.scanPrefix(
+        Table.TASKS,
+        PendingTasks.createTaskKey(stream, stepPrefix),
+        (_, value) -> {
+          Task effect = StoredMessages.parseMessage(Task.parser(), value);
+          if (isUnstarted(effect) && haveSameHandler(effect.getDecision(), task.getDecision())) {
+            effects.add(effect);
+          }
+          return true;
+        });
+    effects.sort(Comparator.comparingInt(effect -> Tasks.parseDecisionIndex(effect.getTaskId())));
+    return effects;
+  }
+
+  private static boolean isUnstarted(Task task) {
+    return !task.hasRemote() && !task.hasAttempts();
+  }
+
+  private static boolean haveSameHandler(Decision first, Decision second) {
+    return first.getName().equals(second.getName())
+        && first.getPayload().getType().equals(second.getPayload().getType())
+        && first.getPayload().getSchemaVersion() == second.getPayload().getSchemaVersion();
   }
 
   static EffectQueuePage readPage(HistoryView view, ReadEffectQueueRequest request) {

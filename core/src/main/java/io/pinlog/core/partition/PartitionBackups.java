@@ -194,11 +194,14 @@ public final class PartitionBackups {
   }
 
   /**
-   * Must precede the refusal. Unlike an applied delivery, it has no record that a cut could see.
+   * Must precede the refusal. Unlike an applied delivery, it has no record that a cut could see. A
+   * closed parent repeats the refusal of its start after those of the signals behind it, so that no
+   * cut has the start's outcome without them.
    */
   void noteRefusal(CommandContext context, StreamKey receiver, Delivery delivery) {
-    if (DeliveryOutcomes.getOutcome(context.transaction, receiver, delivery).getStatus()
-        == DeliveryStatus.DELIVERY_PENDING) {
+    if (delivery.getFailure().getReason().equals(Deliveries.PARENT_CLOSED_REASON)
+        || DeliveryOutcomes.getOutcome(context.transaction, receiver, delivery).getStatus()
+            == DeliveryStatus.DELIVERY_PENDING) {
       unrecordedEvents.add(
           SignalEvents.createEvent(
               SignalEvent.Stage.DELIVERED,

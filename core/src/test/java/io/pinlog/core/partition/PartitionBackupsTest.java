@@ -134,6 +134,30 @@ class PartitionBackupsTest extends PartitionFixture {
   }
 
   @Test
+  void holdReportsTheRepeatedRefusalOfANestedStart() {
+    DeliveryId id = DeliveryId.newBuilder().setSenderId("claim/2").build();
+    Delivery.Builder start =
+        Deliveries.createDelivery(id, CLAIM, Payload.getDefaultInstance(), 1).toBuilder();
+    start
+        .getFailureBuilder()
+        .setCode(ErrorCode.REJECTED)
+        .setReason(Deliveries.PARENT_CLOSED_REASON);
+    Request refusal = createRequest(StoreCommand.newBuilder().setRefuseDelivery(start));
+    applySuccessfully(refusal);
+
+    try (CutHold hold = machine.getBackups().openHold()) {
+      applySuccessfully(refusal);
+
+      assertThat(hold.describeCommits(/* seals= */ true).getEventsList())
+          .containsExactly(
+              SignalEvents.createEvent(
+                  SignalEvent.Stage.DELIVERED,
+                  Deliveries.createRequestId(id),
+                  machine.getAppliedIndex()));
+    }
+  }
+
+  @Test
   void holdReportsTheDecisionAndTheStartOfAScheduledRun() {
     Schedule schedule = Schedule.newBuilder().setStreamType("claim").setName("daily").build();
     String runId = Schedules.createStreamId(schedule, 1_000);

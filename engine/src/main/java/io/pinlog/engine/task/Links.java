@@ -3,6 +3,7 @@ package io.pinlog.engine.task;
 import static io.pinlog.engine.json.JsonValueCodec.createPayload;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Deliveries;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.TaskKind;
@@ -44,7 +45,6 @@ public final class Links {
   /** From this {@code child_depth}, a termination stops the starts of a recursion. */
   private static final int MIN_RECURSION_DEPTH = 2;
 
-  private static final String PARENT_CLOSED_REASON = "PARENT_CLOSED";
   private static final String DEPTH_FIELD = "depth";
   private static final String LINK_FIELD = "link";
   private static final String REASON_FIELD = "reason";
@@ -134,7 +134,7 @@ public final class Links {
       throw new PinlogException(
           Failure.newBuilder()
               .setCode(ErrorCode.REJECTED)
-              .setReason(PARENT_CLOSED_REASON)
+              .setReason(Deliveries.PARENT_CLOSED_REASON)
               .setMessage(
                   "Stream %s: expected a running parent for a nested child with the policy TERMINATE, found that it has closed"
                       .formatted(delivery.getStreamId()))
@@ -155,7 +155,7 @@ public final class Links {
   /** Returns whether {@code failure} refuses a start because its sender has closed. */
   static boolean isParentClosedRefusal(Failure failure) {
     return failure.getCode() == ErrorCode.REJECTED
-        && failure.getReason().equals(PARENT_CLOSED_REASON);
+        && failure.getReason().equals(Deliveries.PARENT_CLOSED_REASON);
   }
 
   private static ParentClosePolicy getPolicy(Decision link) {

@@ -83,6 +83,11 @@ final class RemoteTasks {
    * Returns the stored task, or nothing if it has finished.
    */
   Optional<Task> replaceTask(Task task, Task next) throws InterruptedException {
+    return replaceTask(task, next, /* queuesStep= */ false);
+  }
+
+  /** {@code queuesStep} is described in {@link UpdateEffectCommand}. */
+  Optional<Task> replaceTask(Task task, Task next, boolean queuesStep) throws InterruptedException {
     UpdateEffectCommand command =
         UpdateEffectCommand.newBuilder()
             .setTask(next.toBuilder().clearDecision())
@@ -92,6 +97,7 @@ final class RemoteTasks {
                     ? getDeployment(EffectRequests.getName(task)).getApplication()
                     : "")
             .setOwner(partition.getOwner())
+            .setQueuesStep(queuesStep)
             .build();
     Task stored = executeUpdate(command);
     if (stored.getTaskId().isEmpty()) {

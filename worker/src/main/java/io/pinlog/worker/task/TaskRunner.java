@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.ConcurrentHashMultiset;
+import com.google.common.collect.Multiset;
 import io.pinlog.api.ClockLimits;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.Deployments;
@@ -98,7 +100,12 @@ final class TaskRunner {
   private final Cache<DeliveryId, CompletableFuture<IntUnaryOperator>> childDepths =
       Caffeine.newBuilder().maximumSize(MAX_CACHED_STEP_COUNT).executor(Runnable::run).build();
 
+  /** The step of each running attempt that has a local handler. */
+  private final Multiset<StepKey> localSteps = ConcurrentHashMultiset.create();
+
   private volatile long handoffNanos;
+
+  private record StepKey(String streamId, long position) {}
 
   TaskRunner(
       OwnedPartition partition,
@@ -134,7 +141,14 @@ final class TaskRunner {
     if (!TaskTable.isTimer(task) || partition.getApplications().size() == 1) {
       streams.yieldToFailoverBacklog(partition);
     }
-    return TaskMachine.runAttempt(task, attempt, new Attempt(task, queue, attempt));
+    Attempt host = new Attempt(task, queue, attempt);
+    try {
+      return TaskMachine.runAttempt(task, attempt, host);
+    } finally {
+      if (host.isLocal) {
+        localSteps.remove(host.createStepKey());
+      }
+    }
   }
 
   private int getChildDepth(DeliveryId start) {
@@ -186,6 +200,7 @@ final class TaskRunner {
     private final TaskQueue queue;
     private final int number;
     private @Nullable TaskContext context;
+    private boolean isLocal;
 
     Attempt(Task task, TaskQueue queue, int number) {
       this.queue = queue;
@@ -296,7 +311,12 @@ final class TaskRunner {
       // A wrong clock must not end a lease.
       partition.getEnvironment().getRecordTimeMs(task.getStreamId());
       var remote = next.getRemote().toBuilder().setGeneration(getDeployment().getGeneration());
-      remoteTasks.replaceTask(task, next.toBuilder().setRemote(remote).build());
+      // The store cannot tell an effect that a former, local handler still runs from an unstarted
+      // one.
+      remoteTasks.replaceTask(
+          task,
+          next.toBuilder().setRemote(remote).build(),
+          /* queuesStep= */ !localSteps.contains(createStepKey()));
     }
 
     private RecordAttemptsRequest createRequest(TaskAttempts attempts) {
@@ -311,10 +331,20 @@ final class TaskRunner {
     public Handler findHandler() {
       TaskContext prepared = requireNonNull(context);
       // A deploy during the wait for a permit may have replaced the handler.
-      return effects
-          .findHandler(
-              prepared, task, queue, () -> findContext().filter(prepared::equals).isPresent())
-          .orElseThrow(() -> createMissingHandlerException(task));
+      Handler handler =
+          effects
+              .findHandler(
+                  prepared, task, queue, () -> findContext().filter(prepared::equals).isPresent())
+              .orElseThrow(() -> createMissingHandlerException(task));
+      if (!handler.isRemote() && !isLocal) {
+        isLocal = true;
+        localSteps.add(createStepKey());
+      }
+      return handler;
+    }
+
+    private StepKey createStepKey() {
+      return new StepKey(task.getStreamId(), task.getPosition());
     }
 
     @Override
@@ -397,12 +427,19 @@ final class TaskRunner {
             Futures.await(store.listTasks(task.getStreamId(), signal.getTaskId(), 1))
                 .getTasksList()) {
           if (stored.getTaskId().equals(signal.getTaskId())) {
-            Futures.await(
-                store.refuseDelivery(
-                    Deliveries.fromTask(stored).toBuilder().setFailure(refusal).build()));
+            refuseDelivery(stored, refusal);
           }
         }
       }
+      // This changes nothing, but a backup that has the start's outcome then has those refusals
+      // too.
+      refuseDelivery(task, refusal);
+    }
+
+    private void refuseDelivery(Task signal, Failure refusal) {
+      Futures.await(
+          store.refuseDelivery(
+              Deliveries.fromTask(signal).toBuilder().setFailure(refusal).build()));
     }
 
     /** A deleted receiver counts, because it refuses each signal itself. */
