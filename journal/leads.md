@@ -11,22 +11,17 @@ The scripts and harnesses that older entries cite under `verification/known-issu
 | Import | With several hosts in `source.url`, a frozen standby that is listed first may delay the first reopening of a fence by 10 s |
 | Import | Exchanged enum labels, or a column's `GRANT` before `VACUUM FULL`, may give a false gap |
 | Import | The marker SQL's key checks have not run on MariaDB |
-| Retention | A deletion that waited for a stopped standby once timed out with "Node did not respond" instead of its cause |
 | Resets | `workflow reset --type` of 100 states of 17 MB once timed out after one workflow, on loaded cores |
 | Projections | A JDBC page ends at 8 MiB of statements, but one record's statements, or the pages of many partitions at once, may exhaust the heap of the process that runs the application's effects |
 | Resets | Nothing is known to bound the memory of concurrent background resets |
 | Workers | Three concurrent readers of a state of over 100 MB once delayed a signal to that stream by 60 s |
-| Commands | `cluster drain` and `cluster split` each exited once with "Request timed out" after 2 to 3 s during a fault, instead of waiting |
 | Tests | `HandlerProcessTest#handlerThatIgnoresItsInterruptLosesItsProcess` failed once at a load average of 130. Its timeout of 200 ms probably interrupted both attempts before they began to spin |
 | JVM cache | The cache holds machine code for method adapters. One made with AVX-512 loaded on a processor without it, and a command ran; a node was not tried |
 | Workers | On one core, handler processes run at niceness 5 and the store at 6, so eight of them that start together may starve the store. A restarted node once had 65% of its core outside its store and worker, and steps took 29 s |
-| Subscriptions | A cursor may never catch up if streams expire faster than it reads their archives |
+| Subscriptions | A cursor may never catch up if streams expire faster than it reads their archives. By reading, it takes one stream at a time in a partition, and a worker runs two such reads at once, so reading ahead would gain little. Neither rate has been measured. A consumer group holds the deletions instead |
 | Import | At feature level 4, a former primary may close the fences that a promoted cluster has reopened |
-| Children | A backup's cut between a start's `PARENT_CLOSED` and the refusal of the signals behind it may restore an orphan |
 | Takeovers | Each takeover and finalization computes every reset again, which is quadratic for a stream with many. It has not been timed |
 | Limits | A wait is charged 2 KiB, but held 11 to 15 kB of heap in one measurement |
-| Clients | The effect loops may resend a result without end if it exceeds 32 MiB and takes over 5 s to send |
-| Clients | The Python package `pinlog` hides a generated gRPC package `pinlog.v1` in the same environment |
 | Console | It once showed "Healthy" for a standby that could not follow |
 | Standby | `cluster init --standby-of` on one node once failed until `--partitions` matched the primary's |
 

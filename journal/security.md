@@ -41,6 +41,20 @@ The protocol detector runs twice: on the raw bytes, then on the decrypted ones. 
 reaches only gRPC here, so the server prefers `http/1.1`; gRPC clients do not offer it. Plaintext connections are answered
 instead of closed, because "connection reset" does not tell a user that `PINLOG_CA_FILE` is missing.
 
+## A release can read the node's keys
+
+A `deploy` token uploads code, which the worker and the handler processes run as the node's operating-system user. These were compared by reasoning, and none was built.
+
+| Option | Verdict |
+|---|---|
+| The determinism scan refuses file access | Handlers and JDBC drivers need files and sockets, and may use reflection |
+| A Java security manager | The JDK has had none since version 24 |
+| The node deletes or encrypts its key files after its start | It could not restart without a second secret, which the same user could read. The data directory would stay readable |
+| Handler processes run as another user | The node needs root or a setuid helper. Logic and projectors still run in the worker, which holds a node certificate |
+| A sandbox for each application's worker and handlers, with credentials for only that application | Sound, but it replaces the shared worker and its rights |
+
+A partial measure would suggest a boundary that does not exist. So the [reference](../docs/reference/security.md) says that a release is trusted code.
+
 ## What went wrong
 
 - The routing client treats a closed stream as an unresponsive node, so a bad token would have surfaced as a timeout.
