@@ -24,7 +24,6 @@ import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.history.Table;
 import io.pinlog.core.replica.CorruptDataException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -34,16 +33,34 @@ import java.util.List;
  * returns to its position, and the worker that queues it rewinds its cursor.
  *
  * <p>From feature level 5, one command queues all effects that a step has scheduled for a handler,
- * and their ranks within that step follow the log index.
+ * and a key has the decision's position and index before the task ID, whose text has another order.
  */
 final class EffectQueues {
-  /** A stream has fewer pending tasks than this many bits can number. */
-  private static final int RANK_BITS = 21;
+  /** Precedes a decision's position. No task ID starts with it. */
+  private static final ByteString DECISION_MARKER = ByteString.copyFrom(new byte[] {1});
 
   private EffectQueues() {}
 
-  static ByteString createKeyPrefix(Task task) {
-    return startKey(EffectRequests.getName(task)).addLong(task.getRemote().getQueueIndex()).build();
+  static ByteString createKey(StreamKey stream, Task task) {
+    KeyBuilder key =
+        startKey(EffectRequests.getName(task))
+            .addLong(task.getRemote().getQueueIndex())
+            .addBytes(stream.toBytes());
+    if (task.getRemote().getHasDecisionKey()) {
+      key.addBytes(DECISION_MARKER)
+          .addLong(task.getPosition())
+          .addInt(Tasks.parseDecisionIndex(task.getTaskId()));
+    }
+    return key.addBytes(ByteString.copyFromUtf8(task.getTaskId())).build();
+  }
+
+  /** {@code suffix} is the part of a queue's key after the log index. */
+  private static ByteString parseTaskKey(ByteString suffix) {
+    ByteString stream = StreamKey.fromPrefix(suffix).toBytes();
+    ByteString rest = suffix.substring(stream.size());
+    return rest.startsWith(DECISION_MARKER)
+        ? stream.concat(rest.substring(DECISION_MARKER.size() + Long.BYTES + Integer.BYTES))
+        : suffix;
   }
 
   private static KeyBuilder startKey(EffectName effect) {
@@ -70,10 +87,11 @@ final class EffectQueues {
       // A new owner lists the queues once, so a former one must not add to them.
       Values.checkOwner(context, command.getApplication(), command.getOwner(), stream.getSlot());
       long formerIndex = keepsOrder ? task.getRemote().getFormerQueueIndex() : 0;
-      long newIndex = keepsOrder ? context.logIndex << RANK_BITS : context.logIndex;
-      next.getRemoteBuilder().setQueueIndex(formerIndex == 0 ? newIndex : formerIndex);
+      next.getRemoteBuilder()
+          .setQueueIndex(formerIndex == 0 ? context.logIndex : formerIndex)
+          .setHasDecisionKey(keepsOrder);
       if (keepsOrder && command.getQueuesStep() && isUnstarted(task)) {
-        queueOtherEffects(context, stream, task, next);
+        queueOtherEffects(context, stream, next.build());
       }
     }
     if (keepsOrder && next.getRemote().hasLease()) {
@@ -84,43 +102,29 @@ final class EffectQueues {
     return PendingTasks.replaceRemoteEffect(context.transaction, stream, task, next);
   }
 
-  /** Also adds the rank of {@code task} to the queue index of {@code next}. */
-  private static void queueOtherEffects(
-      CommandContext context, StreamKey stream, Task task, Task.Builder next) {
-    Task template = next.build();
-    List<Task> effects = listUnstartedEffects(context, stream, task);
-    for (int rank = 0; rank < effects.size(); rank++) {
-      Task effect = effects.get(rank);
-      long queueIndex = template.getRemote().getQueueIndex() + rank;
-      if (effect.getTaskId().equals(task.getTaskId())) {
-        next.getRemoteBuilder().setQueueIndex(queueIndex);
-      } else {
-        Task.Builder queued =
-            effect.toBuilder()
-                .setDueTimeMs(template.getDueTimeMs())
-                .setRemote(template.getRemote().toBuilder().setQueueIndex(queueIndex));
-        PendingTasks.replaceRemoteEffect(context.transaction, stream, effect, queued);
-      }
-    }
-  }
-
-  /** Returns those with the step and the handler of {@code task}, in the order of the decisions. */
-  private static List<Task> listUnstartedEffects(
-      CommandContext context, StreamKey stream, Task task) {
-    String stepPrefix = task.getTaskId().substring(0, task.getTaskId().lastIndexOf(':') + 1);
+  /** Queues the unstarted effects that share the step and the handler of {@code queued}. */
+  private static void queueOtherEffects(CommandContext context, StreamKey stream, Task queued) {
+    String taskId = queued.getTaskId();
     List<Task> effects = new ArrayList<>();
     context.transaction.scanPrefix(
         Table.TASKS,
-        PendingTasks.createTaskKey(stream, stepPrefix),
+        PendingTasks.createTaskKey(stream, taskId.substring(0, taskId.lastIndexOf(':') + 1)),
         (_, value) -> {
           Task effect = StoredMessages.parseMessage(Task.parser(), value);
-          if (isUnstarted(effect) && haveSameHandler(effect.getDecision(), task.getDecision())) {
+          if (!effect.getTaskId().equals(taskId)
+              && isUnstarted(effect)
+              && haveSameHandler(effect.getDecision(), queued.getDecision())) {
             effects.add(effect);
           }
           return true;
         });
-    effects.sort(Comparator.comparingInt(effect -> Tasks.parseDecisionIndex(effect.getTaskId())));
-    return effects;
+    for (Task effect : effects) {
+      PendingTasks.replaceRemoteEffect(
+          context.transaction,
+          stream,
+          effect,
+          effect.toBuilder().setDueTimeMs(queued.getDueTimeMs()).setRemote(queued.getRemote()));
+    }
   }
 
   private static boolean isUnstarted(Task task) {
@@ -147,7 +151,9 @@ final class EffectQueues {
         (key, _) -> {
           Task task =
               view.getMessage(
-                  Table.TASKS, key.substring(prefix.size() + Long.BYTES), Task.parser());
+                  Table.TASKS,
+                  parseTaskKey(key.substring(prefix.size() + Long.BYTES)),
+                  Task.parser());
           if (task == null) {
             throw new CorruptDataException(
                 "Expected a task for the queue key " + Hashes.formatHex(key) + ", found none");

@@ -283,10 +283,8 @@ final class PendingTasks implements Tasks.Listener {
   }
 
   private ByteString createIndexKey(Task task) {
-    ByteString prefix =
-        Tasks.isQueued(task)
-            ? EffectQueues.createKeyPrefix(task)
-            : Keys.encodeLong(task.getDueTimeMs());
-    return prefix.concat(createTaskKey(task.getTaskId()));
+    return Tasks.isQueued(task)
+        ? EffectQueues.createKey(stream, task)
+        : Keys.encodeLong(task.getDueTimeMs()).concat(createTaskKey(task.getTaskId()));
   }
 }
