@@ -81,7 +81,8 @@ final class CanonicalCode {
   static String formatField(FieldNode field) {
     return (field.access & (Opcodes.ACC_STATIC | Opcodes.ACC_VOLATILE | Opcodes.ACC_TRANSIENT))
         + " "
-        + field.value
+        // A constructor assigns the constant of an instance.
+        + ((field.access & Opcodes.ACC_STATIC) == 0 ? null : field.value)
         + formatAnnotations(field.visibleAnnotations);
   }
 

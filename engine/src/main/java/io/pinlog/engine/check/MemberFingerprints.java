@@ -4,37 +4,26 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.pinlog.api.Hashes;
-import io.pinlog.engine.check.CanonicalCode.Instruction;
 import io.pinlog.engine.check.ClassHierarchy.MethodBody;
 import io.pinlog.engine.check.ClassHierarchy.MethodSignature;
 import io.pinlog.engine.loading.ReleaseArchive;
 import io.pinlog.sdk.Effect;
 import java.lang.reflect.Method;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.AnnotationNode;
 import org.objectweb.asm.tree.ClassNode;
-import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
-import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
-import org.objectweb.asm.tree.analysis.Analyzer;
-import org.objectweb.asm.tree.analysis.AnalyzerException;
-import org.objectweb.asm.tree.analysis.BasicInterpreter;
-import org.objectweb.asm.tree.analysis.BasicValue;
-import org.objectweb.asm.tree.analysis.Frame;
 
 /**
  * Divides the code of a handler, converter or projector into members, and hashes each.
@@ -124,8 +113,7 @@ final class MemberFingerprints {
 
   /**
    * An initializer's name has the class's fields, so that the removal of one restores no earlier
-   * initializer. The assignments and mutations of each field are a member too, which other fields
-   * do not affect.
+   * initializer. Its {@link InitializerMembers parts} are members too.
    */
   private void addInitializers(ClassNode node) {
     String staticName = ".<clinit>" + formatFieldNames(node, /* isStatic= */ true);
@@ -140,116 +128,12 @@ final class MemberFingerprints {
             node,
             isStatic ? staticName : ".<init>" + method.desc + formatFieldNames(node, false),
             code.formatMethod(node, method));
-        addAssignments(node, method, isStatic ? "" : " in <init>" + method.desc);
+        String suffix = isStatic ? "" : " in <init>" + method.desc;
+        new InitializerMembers(hierarchy, node, method)
+            .formatMembers(code.listInstructions(node, method))
+            .forEach((name, text) -> addMember(node, "." + name + suffix, text));
       }
     }
-  }
-
-  private void addAssignments(ClassNode node, MethodNode initializer, String suffix) {
-    Map<String, StringBuilder> assignments = new TreeMap<>();
-    // The statements since the last assignment, which may compute the next one's value.
-    List<Instruction> pending = new ArrayList<>();
-    for (List<Instruction> statement : listStatements(node, initializer)) {
-      FieldNode receiver = findReceiverField(node, statement);
-      if (receiver != null) {
-        // A call of forEach only reads its receiver, usually to fill another field.
-        if (!(statement.get(statement.size() - 1).node() instanceof MethodInsnNode call
-            && call.name.equals("forEach"))) {
-          appendAssignment(assignments, receiver, statement);
-        }
-        continue;
-      }
-      for (Instruction instruction : statement) {
-        pending.add(instruction);
-        FieldNode field = findField(node, instruction.node(), Opcodes.PUTFIELD, Opcodes.PUTSTATIC);
-        if (field != null) {
-          appendAssignment(assignments, field, removeOrdinal(field, pending));
-        }
-        if (field != null
-            || (instruction.node() instanceof MethodInsnNode call
-                && initializer.name.equals("<init>")
-                && call.name.equals("<init>")
-                && call.owner.equals(node.superName))) {
-          pending.clear();
-        }
-      }
-    }
-    assignments.forEach((name, text) -> addMember(node, "." + name + suffix, text.toString()));
-  }
-
-  private void appendAssignment(
-      Map<String, StringBuilder> assignments, FieldNode field, List<Instruction> instructions) {
-    if (!isStatic(field) || reachability.isAccessed(field)) {
-      StringBuilder text = assignments.computeIfAbsent(field.name, name -> new StringBuilder());
-      instructions.forEach(instruction -> text.append(instruction.text()).append('\n'));
-    }
-  }
-
-  /** Splits {@code method} wherever its operand stack is empty. */
-  private List<List<Instruction>> listStatements(ClassNode node, MethodNode method) {
-    List<Instruction> instructions = code.listInstructions(node, method);
-    Frame<BasicValue>[] frames;
-    try {
-      frames = new Analyzer<>(new BasicInterpreter()).analyze(node.name, method);
-    } catch (AnalyzerException e) {
-      // The JVM's verifier rejects such a class, so none of its statements runs.
-      return List.of(instructions);
-    }
-    List<List<Instruction>> statements = new ArrayList<>();
-    for (Instruction instruction : instructions) {
-      Frame<BasicValue> frame = frames[method.instructions.indexOf(instruction.node())];
-      if (frame == null || frame.getStackSize() == 0) {
-        statements.add(new ArrayList<>());
-      }
-      statements.get(statements.size() - 1).add(instruction);
-    }
-    return statements;
-  }
-
-  /**
-   * Finds the field of a statement such as {@code RATES.put(key, value)} or {@code rates[0] = 1}.
-   */
-  private @Nullable FieldNode findReceiverField(ClassNode node, List<Instruction> statement) {
-    AbstractInsnNode last = statement.get(statement.size() - 1).node();
-    int opcode = last.getOpcode();
-    boolean isMutation =
-        last instanceof MethodInsnNode call
-            ? !call.name.equals("<init>")
-            : opcode == Opcodes.POP
-                || opcode == Opcodes.POP2
-                || (opcode >= Opcodes.IASTORE && opcode <= Opcodes.SASTORE);
-    if (!isMutation || statement.size() < 2) {
-      return null;
-    }
-    int index = statement.get(0).node().getOpcode() == Opcodes.ALOAD ? 1 : 0;
-    return findField(node, statement.get(index).node(), Opcodes.GETFIELD, Opcodes.GETSTATIC);
-  }
-
-  /**
-   * An enum constant's ordinal, which follows its name, changes with the other constants. The
-   * enum's initializer covers their order.
-   */
-  private static List<Instruction> removeOrdinal(FieldNode field, List<Instruction> assignment) {
-    if ((field.access & Opcodes.ACC_ENUM) != 0) {
-      for (int index = 0; index < assignment.size(); index++) {
-        if (assignment.get(index).node() instanceof LdcInsnNode name
-            && field.name.equals(name.cst)) {
-          List<Instruction> result = new ArrayList<>(assignment);
-          result.remove(index + 1);
-          return result;
-        }
-      }
-    }
-    return assignment;
-  }
-
-  private @Nullable FieldNode findField(
-      ClassNode node, AbstractInsnNode instruction, int instanceOpcode, int staticOpcode) {
-    return instruction instanceof FieldInsnNode access
-            && (access.getOpcode() == instanceOpcode || access.getOpcode() == staticOpcode)
-            && access.owner.equals(node.name)
-        ? hierarchy.resolveField(access)
-        : null;
   }
 
   /** A method's fingerprint is that of the code which a call runs, whichever class declares it. */
@@ -286,7 +170,7 @@ final class MemberFingerprints {
 
   private static String formatFieldNames(ClassNode node, boolean isStatic) {
     return node.fields.stream()
-        .filter(field -> isStatic(field) == isStatic && field.value == null)
+        .filter(field -> isStatic(field) == isStatic && (!isStatic || field.value == null))
         .map(field -> field.name)
         .sorted()
         .collect(Collectors.joining(", ", " of {", "}"));
@@ -296,7 +180,7 @@ final class MemberFingerprints {
     return (field.access & Opcodes.ACC_STATIC) != 0;
   }
 
-  private static long computeHash(byte[] bytes) {
+  static long computeHash(byte[] bytes) {
     return ByteBuffer.wrap(Hashes.createSha256().digest(bytes)).getLong();
   }
 }

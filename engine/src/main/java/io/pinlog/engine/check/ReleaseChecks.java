@@ -60,11 +60,15 @@ public final class ReleaseChecks {
   public static ReleaseManifest createManifest(Release release, boolean includesPermits) {
     ClassHierarchy hierarchy = new ClassHierarchy(release.getArchive());
     ReleaseArchive archive = release.getArchive();
+    DeclaredMethods declarations = new DeclaredMethods(List.of());
     Function<Reachability, Map<String, Long>> members =
-        code ->
-            includesPermits
-                ? Map.of()
-                : MemberFingerprints.computeFingerprints(code, hierarchy, archive);
+        code -> {
+          if (includesPermits) {
+            return Map.of();
+          }
+          declarations.addMethods(code);
+          return MemberFingerprints.computeFingerprints(code, hierarchy, archive);
+        };
     ReleaseManifest.Builder manifest = release.getManifest().toBuilder();
     for (LogicManifest.Builder logic : manifest.getLogicBuilderList()) {
       WorkflowDefinition workflow =
@@ -135,6 +139,10 @@ public final class ReleaseChecks {
             Fingerprints.computeFingerprint(code, archive, /* includesPermits= */ false));
       }
       projector.putAllMemberFingerprints(members.apply(code));
+    }
+    if (!includesPermits) {
+      declarations.addClassNames(archive);
+      manifest.addAllDeclarationHashes(declarations.getHashes());
     }
     return manifest.setLibraryFingerprint(release.getArchive().computeLibraryHash()).build();
   }

@@ -8,6 +8,7 @@ import io.pinlog.api.v1.CodeHistory;
 import io.pinlog.api.v1.CodeHistory.Succession;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -15,7 +16,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * Which code has succeeded which. New code is taken to include what it replaces. Code that was
@@ -45,6 +48,12 @@ final class CodeHistories {
 
   /** Followed by the name of another history: the members of that code. */
   private static final String MEMBERS_PREFIX = "members/";
+
+  /**
+   * Followed by the name of another history: each deleted method precedes its deploy, which
+   * precedes the methods that it has added.
+   */
+  private static final String DELETIONS_PREFIX = MEMBERS_PREFIX + "deleted/";
 
   /** The content hashes that patches have replaced. No number of deploys displaces them. */
   private static final String PATCHED_LIBRARIES = "patched-libraries";
@@ -98,7 +107,7 @@ final class CodeHistories {
    */
   Optional<String> findStaleMember(ByteString release, ByteString bound, BindingKey key) {
     List<Succession> history = getHistory(MEMBERS_PREFIX + getName(key));
-    if (history.isEmpty()
+    if ((history.isEmpty() && getHistory(DELETIONS_PREFIX + getName(key)).isEmpty())
         || code.haveSameMembers(release, bound, key)
         || (isKnown(release, key) && !code.haveSameClasses(release, bound, key))) {
       return Optional.empty();
@@ -115,7 +124,79 @@ final class CodeHistories {
                         true))
         .map(MemberChange::name)
         .findFirst()
-        .or(() -> findRenamedMember(release, bound, key, history));
+        .or(() -> findRenamedMember(release, bound, key, history))
+        .or(() -> findRestoredMethod(release, bound, key, history));
+  }
+
+  /**
+   * Finds a method of {@code release} that a deploy has deleted with exactly this code, if {@code
+   * release} also lacks what that deploy has added. A renaming that keeps the code loses nothing.
+   */
+  private Optional<String> findRestoredMethod(
+      ByteString release, ByteString bound, BindingKey key, List<Succession> memberHistory) {
+    List<Succession> deletions = getHistory(DELETIONS_PREFIX + getName(key));
+    List<Succession> history = Stream.concat(deletions.stream(), memberHistory.stream()).toList();
+    Map<String, Long> dropped = listOwnMethods(bound, release, key);
+    Map<String, Long> suspects = new TreeMap<>();
+    listOwnMethods(release, bound, key)
+        .forEach(
+            (name, fingerprint) -> {
+              if (!dropped.containsValue(fingerprint)) {
+                suspects.put(name, computeSalt(name) ^ fingerprint);
+              }
+            });
+    Set<Long> successors = saltMembers(dropped);
+    // A successor may have got the name of the deleted method again.
+    Map<String, Long> boundVersions = new HashMap<>();
+    for (MemberChange change : listMemberChanges(bound, release, key)) {
+      suspects.put(change.name(), change.later());
+      boundVersions.put(change.name(), change.earlier());
+    }
+    return suspects.entrySet().stream()
+        .filter(
+            method -> deletions.stream().anyMatch(step -> step.getEarlier() == method.getValue()))
+        .filter(
+            method -> {
+              Set<Long> reached = listSuccessors(history, method.getValue(), true);
+              Long boundVersion = boundVersions.get(method.getKey());
+              return boundVersion != null
+                  ? reached.contains(boundVersion)
+                  : !Collections.disjoint(reached, successors);
+            })
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
+  /** Returns the fingerprints of the methods of {@code release} that {@code other} lacks. */
+  private Map<String, Long> listOwnMethods(ByteString release, ByteString other, BindingKey key) {
+    Map<String, Long> methods = new TreeMap<>(code.getMemberFingerprints(release, key));
+    methods
+        .keySet()
+        .removeIf(
+            name ->
+                !code.getDeclaredMethods(release).containsMethod(name)
+                    || !code.getDeclaredMethods(other).lacksMethod(name));
+    return methods;
+  }
+
+  private static Set<Long> saltMembers(Map<String, Long> fingerprints) {
+    Set<Long> salted = new TreeSet<>();
+    fingerprints.forEach((name, fingerprint) -> salted.add(computeSalt(name) ^ fingerprint));
+    return salted;
+  }
+
+  private void recordDeletions(ByteString release, BindingKey key, Predecessor predecessor) {
+    String name = DELETIONS_PREFIX + getName(key);
+    Set<Long> deleted = saltMembers(listOwnMethods(predecessor.release(), release, key));
+    Set<Long> added = saltMembers(listOwnMethods(release, predecessor.release(), key));
+    if (!predecessor.isChecked()) {
+      added.removeIf(method -> isKnown(getHistory(name), method));
+    }
+    if (!deleted.isEmpty() && !added.isEmpty()) {
+      long deploy = shorten(predecessor.release().concat(release));
+      deleted.forEach(method -> append(name, method, deploy, false));
+      added.forEach(method -> append(name, deploy, method, false));
+    }
   }
 
   /**
@@ -170,6 +251,7 @@ final class CodeHistories {
     String name = MEMBERS_PREFIX + getName(key);
     List<Succession> before = List.copyOf(getHistory(name));
     for (Predecessor other : predecessors) {
+      recordDeletions(release, key, other);
       for (MemberChange change : listMemberChanges(other.release(), release, key)) {
         if (other.isChecked() || !isKnown(before, change.later())) {
           append(name, change.earlier(), change.later(), false);
@@ -367,6 +449,12 @@ final class CodeHistories {
 
   private static boolean precedes(
       List<Succession> history, long earlier, long later, boolean followsForced) {
+    return listSuccessors(history, earlier, followsForced).contains(later);
+  }
+
+  /** Includes {@code earlier}. */
+  private static Set<Long> listSuccessors(
+      List<Succession> history, long earlier, boolean followsForced) {
     Set<Long> reached = new HashSet<>(Set.of(earlier));
     for (int count = 0; count < reached.size(); ) {
       count = reached.size();
@@ -376,7 +464,7 @@ final class CodeHistories {
         }
       }
     }
-    return reached.contains(later);
+    return reached;
   }
 
   /** A projector has one history for all its projection versions. */

@@ -14,6 +14,7 @@ import io.pinlog.api.v1.ProjectorManifest;
 import io.pinlog.api.v1.ReleaseManifest;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.engine.check.ConverterGraph;
+import io.pinlog.engine.check.DeclaredMethods;
 import io.pinlog.engine.check.DeployedLogic;
 import io.pinlog.engine.check.SchemaCheck;
 import io.pinlog.engine.check.SchemaKey;
@@ -34,6 +35,7 @@ final class ReleaseCode {
   private final Function<ByteString, Map<String, ByteString>> libraries;
   private final Map<ByteString, Map<BindingKey, ByteString>> declarations = new HashMap<>();
   private final Map<ByteString, ReleaseManifest> analyzedManifests = new HashMap<>();
+  private final Map<ByteString, DeclaredMethods> declaredMethods = new HashMap<>();
 
   /** {@code analyzer} loads a JAR, for fingerprints that a new signal type does not change. */
   ReleaseCode(
@@ -133,6 +135,12 @@ final class ReleaseCode {
           .forEach(found -> members.putAll(found.getMemberFingerprintsMap()));
     }
     return members;
+  }
+
+  /** It loads the JAR. */
+  DeclaredMethods getDeclaredMethods(ByteString release) {
+    return declaredMethods.computeIfAbsent(
+        release, id -> new DeclaredMethods(getAnalyzedManifest(id).getDeclarationHashesList()));
   }
 
   private ReleaseManifest getAnalyzedManifest(ByteString release) {

@@ -231,6 +231,16 @@ class StaleEditTest {
             "static { FEES[0] = 1; }",
             "static final Long EURO = 2L; static { FEES[0] = EURO; }"),
         new Edit(
+            "a static block's call of a method with an added field",
+            "static final List<Object> FEES = new ArrayList<>(); static void addFee(Object fee) { FEES.add(fee); } static Object getFee() { return FEES; } #",
+            "static { addFee(1); }",
+            "static final Long EURO = 2L; static { addFee(1); addFee(EURO); }"),
+        new Edit(
+            "a static block's call of the JDK with an added field",
+            "static Object getFee() { return 1; } #",
+            "static { Month.of(1); }",
+            "static final Long EURO = 2L; static { Month.of(2); }"),
+        new Edit(
             "an argument of an enum constant",
             "enum Fee { #; final int cents; Fee(int cents) { this.cents = cents; } } static Object getFee() { return Fee.EURO.cents; }",
             "EURO(1)",
@@ -343,6 +353,40 @@ class StaleEditTest {
             "static Object getFee() { return List.of(FEES, TAX); }",
             "static final Set<Object> ALL = new HashSet<>(); static { ALL.add(FEES); FEES.forEach(ALL::add); } static Object getFee() { return List.of(ALL, TAX); }",
             "static Object getFee() { return List.of(TAX, FEES); }"),
+        createTemporaryFieldEdit("a loop", "for (int day = 0; day < 5; day++) DAYS.add(day);"),
+        createTemporaryFieldEdit(
+            "a static call", "addDay(1); } static void addDay(int day) { DAYS.add(day);"),
+        createTemporaryFieldEdit("a call of the JDK", "Collections.addAll(DAYS, 1);"),
+        new Edit(
+            "an added and removed field in another's loop",
+            "static final Set<Long> FEES = new HashSet<>(); #",
+            "static { for (long day = 0; day < 5; day++) FEES.add(day); } static Object getFee() { return FEES; }",
+            "static final Set<Long> DAYS = new HashSet<>(); static { for (long day = 0; day < 5; day++) { DAYS.add(day); FEES.add(day); } } static Object getFee() { return DAYS; }",
+            "static { for (long day = 0; day < 5; day++) FEES.add(day); } static Object getFee() { return List.of(FEES); }"),
+        new Edit(
+            "an added and removed constant of an instance",
+            FEE + "static class Fee { # long cents = 1; }",
+            "long get() { return cents; }",
+            "final long tax = 2; long get() { return cents + tax; }",
+            "long get() { return cents + 3; }"),
+        new Edit(
+            "a method that is renamed, and renamed back",
+            "#",
+            "static Object getFee() { return get(); } static long get() { return 1; }",
+            "static Object getFee() { return read(); } static long read() { return 1; }",
+            "static Object getFee() { return get() + 1; } static long get() { return 1; }"),
+        new Edit(
+            "a class that is unused for a time",
+            "static class Fee { static long get() { return 1; } } #",
+            "static Object getFee() { return Fee.get(); }",
+            "static Object getFee() { return read(); } static long read() { return 2; }",
+            "static Object getFee() { return Fee.get() + 1; }"),
+        new Edit(
+            "a record's name that is used again",
+            "#",
+            "record Fee(long cents) {} static Object getFee() { return new Fee(1).cents(); }",
+            "static Object getFee() { return read(); } static long read() { return 2; }",
+            "record Fee(long cents) {} static Object getFee() { return new Fee(3).cents(); }"),
         new Edit(
             "a method that is changed, renamed, and renamed back",
             "#",
@@ -434,6 +478,17 @@ class StaleEditTest {
     assertRefused(
         createSource(code, "return 0;").replace("/*SETTINGS*/", ", timeoutMs = 5000"),
         "PayHandler @Effect.maxAttempts");
+  }
+
+  private static Edit createTemporaryFieldEdit(String name, String statements) {
+    return new Edit(
+        "an added and removed field that " + name + " fills",
+        "# static final Long TAX = 1L;",
+        "static Object getFee() { return TAX; }",
+        "static final Set<Integer> DAYS = new HashSet<>(); static { "
+            + statements
+            + " } static Object getFee() { return DAYS; }",
+        "static Object getFee() { return TAX + 1; }");
   }
 
   private static Edit createBodyEdit(String name, String body, String before, String after) {

@@ -226,6 +226,53 @@ class StaleMethodTest {
         .hasMessageNotContaining("revert");
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void fixThatRenamesItsMethodIsProtected(boolean isFromPreviousBuild) {
+    deployRelease(createCaller("computeRate", 1, 0), NO_DISCOUNT, NO_DISCOUNT);
+    deployRelease(createCaller("findRate", 2, 0), NO_DISCOUNT, NO_DISCOUNT);
+    if (isFromPreviousBuild) {
+      removeMemberHistories();
+    }
+
+    ReleaseManifest.Builder branch =
+        compileRelease(createCaller("computeRate", 1, 1), NO_DISCOUNT, NO_DISCOUNT);
+    assertThatThrownBy(() -> model.startDeploy(branch))
+        .hasMessageContainingAll("PayHandler.computeRate", "--bind");
+    bindRelease(branch, "all");
+    deployRelease(createCaller("computeRate", 1, 2), NO_DISCOUNT, NO_DISCOUNT);
+  }
+
+  @Test
+  void renamingCanBeOmittedAndRepeatedAfterItsRollback() {
+    deployRelease(createCaller("computeRate", 1, 0), NO_DISCOUNT, NO_DISCOUNT);
+    deployRelease(createCaller("findRate", 2, 0), NO_DISCOUNT, NO_DISCOUNT);
+    model.startRollback(0, false).completeJobs();
+    deployRelease(createCaller("computeRate", 1, 1), NO_DISCOUNT, NO_DISCOUNT);
+    deployRelease(createCaller("findRate", 2, 1), NO_DISCOUNT, NO_DISCOUNT);
+  }
+
+  @Test
+  void hotfixThatRenamesItsMethodIsMergedWithoutAFlagAndThenProtected() {
+    deployRelease(createCaller("computeRate", 1, 0), NO_DISCOUNT, NO_DISCOUNT);
+    logicVersion = 2;
+    deployRelease(createCaller("computeRate", 1, 0), NO_DISCOUNT, NO_DISCOUNT);
+    logicVersion = 1;
+    bindRelease(compileRelease(createCaller("findRate", 2, 0), NO_DISCOUNT, NO_DISCOUNT), "all");
+    logicVersion = 2;
+    deployRelease(createCaller("findRate", 2, 0), NO_DISCOUNT, NO_DISCOUNT);
+
+    assertRefused(compileRelease(createCaller("computeRate", 1, 1), NO_DISCOUNT, NO_DISCOUNT));
+  }
+
+  private static String createCaller(String methodName, int rate, int surcharge) {
+    return HANDLER
+        .replace("new Filed(", "new Filed(%s() + %d + ".formatted(methodName, surcharge))
+        .replace(
+            "public Filed createFailureEvent",
+            "long %s() { return %d; } public Filed createFailureEvent".formatted(methodName, rate));
+  }
+
   private void removeMemberHistories() {
     // Release 0.4.0 has only the histories of whole fingerprints.
     model.state =
