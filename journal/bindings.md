@@ -70,9 +70,9 @@ That rule [missed a fix whose member had another name](bugs/stale-branch-drops-f
 |---|---|
 | Refuse it whenever a deploy has replaced its code | Rejected by reasoning. A toggle that returned `false`, then `true`, and was deleted could not be used again |
 | The same, if the bound code also has a member that the JAR lacks | Chosen. A renaming or a move always leaves one |
-| Count a member's removal as its replacement | Rejected by reasoning. It would cover a fix that renames what it corrects, but refuse the removal of an added field or record component, which restores a constructor's name. That fix stays unprotected |
+| Count a member's removal as its replacement | Rejected by reasoning. It would cover a fix that renames what it corrects, but refuse the removal of an added field or record component, which restores a constructor's name. A narrower form was [chosen later](#deleted-methods) |
 | One member for an initializer's statements that assign no field | Rejected by reasoning. Removing an added map with the block that fills it would count as a revert |
-| A statement belongs to the field that is its receiver | Chosen. A call such as `addFee(1)` has none, and stays unprotected after the last assignment if the fix also adds or removes a field |
+| A statement belongs to the field that is its receiver | Chosen, and [extended](#initializers): a loop or a call such as `addFee(1)` has none |
 
 The SDK's interfaces first counted as a class's declaration, which refused a projection that went from JDBC to keyed rows and back.
 The first rule refused only a method that the bound one had replaced, and recorded neither reverts nor hotfixes. It [lost three kinds of fixes](bugs/stale-method-after-rollback-or-hotfix.md). Now a known method must have succeeded the bound one, and not the reverse. Only a replacement that passed this check or had a flag can make a known method a successor: a withdrawn entry or a ramp's pending projector would record a revert that nobody chose. The recall of earlier releases' deploys does record reverts, except with a lower logic version, whose JAR merely lacks a ramp's changes.
@@ -80,3 +80,31 @@ Recording a change that comes with a new projection version refused the ordinary
 The history costs up to 256 more successions, about 5 kB, for each handler, converter and projector.
 
 The rest has no fix. Let a fix replace method `m0` by `m1`, and let the next JAR have `m2`. One author wrote `m2` from `m0`, and lacks the fix. Another wrote the same `m2` from `m1`, because the fix is no longer needed or is made elsewhere. The cluster gets the same JARs and commands in both cases, so it either admits the first or refuses the second. The second is every ordinary change of a method that has changed before.
+
+### Initializers
+
+Each extension of the check had refused an ordinary deploy, so `StaleEditModelTest` came first. Its linear histories never return to a body, and must need no flag. Beside them, a branch without a fix must be refused. A refusal needs a member whose fingerprint returns to an earlier value, so the invariant is: **a member's text returns only if its own source does.**
+
+| Owner of a statement that assigns no field | Result |
+|---|---|
+| The next assignment | The first rule. It [refused the removal of a field with its loop](bugs/removed-initializer-loop-refused.md) |
+| Nobody | Rejected by reasoning. It misses a fix in a local map that is then copied into the field, if the fix adds a field |
+| One member for each statement | Rejected by reasoning. `index = 0` recurs in unrelated loops |
+| Its block, which belongs to the fields that it or its callees may write | Chosen. The other fields and the callees are in the member's name, so that a block which moves between members is no change. Blocks that write no field are grouped by their calls, and their count is in the name |
+
+Two pairs of histories have the same JARs, so one of each is judged wrongly:
+
+- A deploy adds `YEN` and `RATES.put("yen", YEN)`, and the next JAR has neither. That is a branch without the rate, or its deliberate removal. It restores the content of `RATES`, so it counts as a revert, like the removal of a line that was added to a method.
+- A deploy adds a field and a block that writes no other field, and the next JAR has neither. That is the ordinary removal of a field, and needs no flag, although the block could have been a fix.
+
+### Deleted methods
+
+A fix that renames its method, or changes its signature, [changed no common member](bugs/stale-branch-drops-fix-without-common-member.md).
+
+| A JAR has a method that the bound code lacks | Result |
+|---|---|
+| Refuse it if it was a member before | Rejected by reasoning. Members are the reachable methods, so a handler could not call a utility again |
+| Refuse it if a deploy has deleted it from the JAR | Rejected by reasoning. A helper could not be restored for new code |
+| The same, if the JAR also lacks a successor of a method that this deploy added, and no such method has the same code | Chosen. That JAR reverts the deploy. A renaming without a change can be undone freely |
+
+A fix that leaves the faulty method in the JAR, and calls another, stays unprotected against a branch that has edited the callers: that branch is the same JAR as a next change that calls the first method again. Constructors are omitted, because the removal of an added record component restores one exactly. Fields were not attempted: an assignment's text has the field's name, so it cannot show that a renaming has kept the code.
