@@ -21,6 +21,7 @@ final class Candidate implements Requester {
   private long round;
   private long deadlineMs;
   private long resendMs;
+  private boolean refused;
 
   Candidate(RaftContext context, boolean preVote) {
     this.context = context;
@@ -55,8 +56,12 @@ final class Candidate implements Requester {
     if (!context.isHardStateDurable()) {
       // The requests have not been sent yet.
       deadlineMs = now + context.drawElectionTimeout();
-    } else if (now >= deadlineMs) {
+    } else if (now >= deadlineMs && (preVote || refused)) {
       context.becomeCandidate(/* preVote= */ true);
+    } else if (now >= deadlineMs) {
+      // The voters may still be syncing their votes, which a new term would void again and again.
+      deadlineMs = now + context.drawElectionTimeout();
+      startRound();
     } else if (now >= resendMs) {
       sendRequests();
     }
@@ -78,10 +83,12 @@ final class Candidate implements Requester {
       grants.put(voterId, health);
       countVotes();
     } else if (!preVote) {
-      // The vote is probably split, so retry well before the election timeout.
+      // The vote is probably split, so retry once the other voters have had time to sync theirs.
       int heartbeatMs = context.options.heartbeatMs();
       long delayMillis = context.environment.getRandom().nextInt(heartbeatMs / 2, 3 * heartbeatMs);
-      deadlineMs = Math.min(deadlineMs, context.getTimeMillis() + delayMillis);
+      long retryMs = context.getTimeMillis() + context.estimateWriteMs() + delayMillis;
+      deadlineMs = refused ? Math.min(deadlineMs, retryMs) : retryMs;
+      refused = true;
     }
   }
 

@@ -69,6 +69,9 @@ final class Follower implements RoleState {
       if (context.getTimeMillis() - leaderContactMs >= context.options.minElectionMs()) {
         onLeaderDown("sent nothing for " + context.options.minElectionMs() + " ms");
       }
+    } else if (!context.isHardStateDurable()) {
+      // The candidate has not received this replica's response yet.
+      resetElectionTimer();
     } else if (context.getTimeMillis() >= electionDeadlineMs) {
       maybeCampaign(/* preVote= */ true);
     }

@@ -198,7 +198,9 @@ public final class Leader implements Requester {
     context.environment.reportLeadershipEvent(
         "transferring to node %016x, because %s".formatted(voterId, reason));
     transferTargetId = voterId;
-    transferDeadlineMs = context.getTimeMillis() + options.minElectionMs();
+    // The target writes the last entries and then its vote. A further entry would make it lose.
+    transferDeadlineMs =
+        context.getTimeMillis() + options.minElectionMs() + 2 * context.estimateWriteMs();
     timeoutNowDue = true;
   }
 

@@ -44,6 +44,8 @@ final class RaftContext {
   private long hardStateVersion;
   private long syncingHardStateVersion;
   private long durableHardStateVersion;
+  private long syncStartMs;
+  private long lastSyncMs;
 
   RaftContext(
       long nodeId,
@@ -104,6 +106,14 @@ final class RaftContext {
     return isLeadershipAvoided() ? timeout + options.minElectionMs() / 2L : timeout;
   }
 
+  /**
+   * Returns how long a write takes on a disk like this replica's: the sync in progress, and its
+   * own. The limit keeps a single stall from delaying elections.
+   */
+  long estimateWriteMs() {
+    return 2 * Math.min(lastSyncMs, options.maxElectionMs());
+  }
+
   Follower becomeFollower() {
     Follower follower = new Follower(this);
     roleState = follower;
@@ -152,11 +162,13 @@ final class RaftContext {
   }
 
   void beginSync() {
+    syncStartMs = getTimeMillis();
     syncingHardStateVersion = hardStateVersion;
     log.beginSync();
   }
 
   void completeSync() {
+    lastSyncMs = getTimeMillis() - syncStartMs;
     durableHardStateVersion = syncingHardStateVersion;
     log.completeSync();
     while (!withheldMessages.isEmpty()

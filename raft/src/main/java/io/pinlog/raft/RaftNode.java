@@ -384,7 +384,8 @@ public final class RaftNode {
     } else {
       HardState vote = new HardState(getTerm(), candidateId, message.nonce());
       granted &= context.getHardState().votedFor() == 0 || context.getHardState().equals(vote);
-      if (granted) {
+      // A candidate that receives nothing repeats its request, which must not delay its rivals.
+      if (granted && !context.getHardState().equals(vote)) {
         context.saveHardState(vote);
         (state instanceof Follower follower ? follower : context.becomeFollower())
             .resetElectionTimer();

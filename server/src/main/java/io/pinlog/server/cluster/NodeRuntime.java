@@ -229,7 +229,9 @@ final class NodeRuntime implements ClusterNode, PeerListener {
     scrubs.addTarget(new LogScrubTarget(log.getScrubber()));
     scrubs.addTarget((_, report) -> report.addAllRepairs(directory.repairNodeFiles()));
     scrubs.addTarget((_, report) -> report.addAllRepairs(membership.repairClusterIdFile()));
-    leadership = new LeadershipManager(membership, groups, transport, host, threads, getClockMs());
+    leadership =
+        new LeadershipManager(
+            membership, groups, transport, host, threads, disk::getDiskStatus, getClockMs());
     resources =
         new ResourceMonitor(
             new CoreSpeed(directory.getCoreSpeedFile(), CoreSpeed::timeCompressions),

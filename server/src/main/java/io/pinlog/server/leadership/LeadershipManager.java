@@ -2,6 +2,7 @@ package io.pinlog.server.leadership;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.pinlog.api.Protocol;
+import io.pinlog.api.v1.DiskStatus;
 import io.pinlog.api.v1.GroupInfo;
 import io.pinlog.api.v1.LeadershipReport;
 import io.pinlog.api.v1.LeadershipState;
@@ -26,6 +27,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -54,6 +56,7 @@ public final class LeadershipManager {
   private final PeerTransport transport;
   private final ReplicaHost host;
   private final NodeThreads threads;
+  private final Supplier<DiskStatus> diskStatus;
   private final LeadershipPolicy policy;
   private final Map<Integer, GroupLoadSampler> samplers = new HashMap<>();
   // Each requirement is a distinct object, which its thread compares to detect a cancellation.
@@ -78,12 +81,14 @@ public final class LeadershipManager {
       PeerTransport transport,
       ReplicaHost host,
       NodeThreads threads,
+      Supplier<DiskStatus> diskStatus,
       long nowMs) {
     this.membership = membership;
     this.groups = groups;
     this.transport = transport;
     this.host = host;
     this.threads = threads;
+    this.diskStatus = diskStatus;
     policy = new LeadershipPolicy(nowMs);
     preparationStartMs = nowMs;
   }
@@ -276,8 +281,7 @@ public final class LeadershipManager {
   private NodeObservation observeNode(long stallMs, long nowMs) {
     List<GroupInfo> infos = membership.getHostedGroups();
     List<NodeObservation.HostedGroup> hostedGroups = new ArrayList<>();
-    // The requests in the sockets have waited for the whole stall.
-    long delayMillis = Math.max(worker.getQueueDelayMs(), stallMs);
+    long delayMillis = worker.getQueueDelayMs();
     for (GroupInfo info : infos) {
       GroupRuntime runtime = groups.findGroup(info.getGroupId());
       if (runtime == null) {
@@ -305,12 +309,19 @@ public final class LeadershipManager {
         membership.getNodeId(),
         membership.canServe(),
         membership.isLeadershipEligible(),
-        delayMillis,
+        // The requests in the sockets have waited for the whole stall.
+        Math.max(stallMs, delayMillis - estimateCommitMs()),
         cpu.getPercent(),
         cpu.getStolenPercent(),
         hostedGroups,
         readPeerReports(),
         transport.getRoundTripsMs());
+  }
+
+  private long estimateCommitMs() {
+    return CommonDiskDelay.estimateCommitMs(
+        diskStatus.get(),
+        transport.getHeartbeats().values().stream().map(PeerHeartbeat::getDisk).toList());
   }
 
   /** Omits the peers whose first heartbeat has not arrived. */

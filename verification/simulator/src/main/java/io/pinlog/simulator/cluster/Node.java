@@ -33,6 +33,7 @@ final class Node {
   long pausedUntilMs;
   long congestedUntilMs;
   long diskStalledUntilMs;
+  long logDelayMs;
   long stateMachineStalledUntilMs;
 
   private final Cluster cluster;

@@ -63,7 +63,11 @@ final class NodeProcess implements Transport, SplitHandler {
         SegmentedLog.open(
             node.disk.logDirectory(),
             settings.logOptions(),
-            task -> runInBackground(node.diskStalledUntilMs, settings.maxDiskMs(), task),
+            task ->
+                runInBackground(
+                    Math.max(node.diskStalledUntilMs, scheduler.getTimeMillis() + node.logDelayMs),
+                    settings.maxDiskMs(),
+                    task),
             scheduler.random);
     if (log.isCorruptionDetected()) {
       cluster.onLogCorruptAtOpen(node);
