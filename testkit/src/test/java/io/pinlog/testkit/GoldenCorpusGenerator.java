@@ -32,8 +32,12 @@ public final class GoldenCorpusGenerator {
     Path ledgerJar =
         Files.write(
             outputDirectory.resolve("ledger.jar"),
-            ReleaseCompiler.compileRelease(Ledgers.readSource()));
-    List<StreamChange> changes = new ArrayList<>(runLedger(Release.load(ledgerJar)));
+            ReleaseCompiler.compileRelease(
+                Ledgers.readSource()
+                    + Files.readString(Ledgers.GOLDEN_DIRECTORY.resolve("Basket.java.txt"))));
+    Release ledgerRelease = Release.load(ledgerJar);
+    List<StreamChange> changes = new ArrayList<>(runLedger(ledgerRelease));
+    changes.addAll(runBasket(ledgerRelease));
     changes.addAll(runFreight(freightReleases.get(0), freightReleases.get(1)));
     HistoryFile.writeChanges(outputDirectory.resolve("streams.history"), changes.iterator());
     Files.writeString(
@@ -52,6 +56,19 @@ public final class GoldenCorpusGenerator {
       tester.advanceTime(Duration.ofSeconds(1));
       tester.cancelWorkflow("ledger/imported", "duplicate");
       return listChanges(tester, Ledgers.STREAM_ID, "ledger/imported");
+    }
+  }
+
+  private static List<StreamChange> runBasket(Release release) {
+    List<String> sizes = List.of("LARGE", "SMALL", "MEDIUM");
+    try (WorkflowTester tester = WorkflowTester.fromRelease(release)) {
+      for (int step = 0; step < 50; step++) {
+        String json =
+            "{'sku':'s%d','note':'n%d','price':%d.5%s,'size':'%s'}"
+                .formatted(step % 7, step, step % 3, "0".repeat(step % 2), sizes.get(step % 3));
+        tester.sendSignal("basket/1", Ledgers.createPayload("Add", 1, json));
+      }
+      return listChanges(tester, "basket/1");
     }
   }
 
