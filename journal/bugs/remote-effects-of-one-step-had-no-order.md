@@ -12,4 +12,4 @@ Found by a model tester of tasks.
 
 **Cost and limits.** One scan of the step's tasks for each of its handlers, and 13 bytes in each key. The store cannot tell that a local handler is running an effect, so a step is queued singly, without an order, while a deploy has left such an attempt running. So is a step whose stream parks during that command. Two steps of one workflow that commit before either is queued can still change places.
 
-**Test.** `RemoteEffectWaitTest#effectsOfOneStepAreLeasedInTheOrderOfTheirDecisions`.
+**Test.** `RemoteEffectWaitTest#effectsOfOneStepAreLeasedInTheOrderOfTheirDecisions` and `#effectThatStillRunsLocallyIsNotQueuedWithItsStep`.

@@ -15,49 +15,48 @@ import java.util.concurrent.CompletableFuture;
 
 /** Deploys a release with the remote effect {@code remote}, and leases one attempt. */
 abstract class RemoteEffectTestBase extends WorkerTestBase {
-  private static final ByteString REMOTE_HANDLER =
-      AccountReleases.compileRelease(
-          AccountReleases.SOURCE
-              .replace(
-                  "AccountLogic implements ImportLogic<State, Event> {",
-                  """
+  static final String SOURCE =
+      AccountReleases.SOURCE
+          .replace(
+              "AccountLogic implements ImportLogic<State, Event> {",
+              """
                   AccountLogic implements ImportLogic<State, Event>, CancellationHandler<Event> {
                     public Event createCancellationEvent(String reason) { return new Deposit(0); }
                   """)
-              .replace(
-                  "context.scheduleEffect(call.effect(), call);",
-                  """
+          .replace(
+              "context.scheduleEffect(call.effect(), call);",
+              """
                   int count = call.mode().isEmpty() ? 1 : Integer.parseInt(call.mode());
                   for (int index = 0; index < count; index++) context.scheduleEffect(call.effect(), call);
                   """)
-              .replace(
-                  "public static final class HourlyHandler extends Handler {}",
-                  """
+          .replace(
+              "public static final class HourlyHandler extends Handler {}",
+              """
               public static final class HourlyHandler extends Handler {}
               @Effect(type = "account", name = "remote", timeoutMs = 86_400_000, heartbeatTimeoutMs = 600_000)
               public static final class RemoteHandler implements RemoteEffectHandler<Call, Deposit> {
                 public Deposit createFailureEvent(Call call, String message) { return new Deposit(1); }
               }
-              """));
+              """);
+  static final ByteString REMOTE_HANDLER = AccountReleases.compileRelease(SOURCE);
 
-  /** Returns the lease's token. */
-  String leaseEffect(EffectClient effects) {
+  void installHandler(ByteString release, long generation) {
     var deployment =
         Deployment.newBuilder()
             .setApplication("account")
-            .setGeneration(1_000)
-            .setCurrentRelease(REMOTE_HANDLER);
+            .setGeneration(generation)
+            .setCurrentRelease(release);
     deployment
         .addStreamTypesBuilder()
         .setStreamType("account")
         .setStartVersion(1)
-        .addVersions(TestPartition.assignVersion(1, REMOTE_HANDLER));
+        .addVersions(TestPartition.assignVersion(1, release));
     deployment
         .getBindingTableBuilder()
         .addBindingsBuilder()
         .setMinVersion(1)
         .setMaxVersion(1)
-        .setRelease(REMOTE_HANDLER)
+        .setRelease(release)
         .getKeyBuilder()
         .setKind(BindingKind.BINDING_HANDLER)
         .setStreamType("account")
@@ -65,6 +64,11 @@ abstract class RemoteEffectTestBase extends WorkerTestBase {
         .setEvent("Call")
         .setSchemaVersion(1);
     await(partition.store.installDeployment(TestPartition.GROUP_ID, deployment.build()));
+  }
+
+  /** Returns the lease's token. */
+  String leaseEffect(EffectClient effects) {
+    installHandler(REMOTE_HANDLER, 1_000);
     restartWorker();
     worker.network = this::routeRequest;
     worker.sendDeposit(STREAM, 0);

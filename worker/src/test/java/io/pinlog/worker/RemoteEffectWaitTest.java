@@ -12,6 +12,9 @@ import io.pinlog.api.v1.ReadEffectQueueRequest;
 import io.pinlog.api.v1.RetryTaskRequest;
 import io.pinlog.api.v1.Task;
 import io.pinlog.client.EffectClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -95,6 +99,42 @@ class RemoteEffectWaitTest extends RemoteEffectTestBase {
         .extracting(lease -> Integer.parseInt(lease.getTaskId().replaceAll(".*:", "")))
         .isSorted()
         .doesNotHaveDuplicates();
+  }
+
+  /** Two effects run locally, and the third waits for a permit until after the deploy. */
+  @Test
+  void effectThatStillRunsLocallyIsNotQueuedWithItsStep(@TempDir Path files) throws IOException {
+    String localSource =
+        SOURCE
+            .replace("heartbeatTimeoutMs = 600_000", "maxConcurrency = 2")
+            .replace(
+                "RemoteEffectHandler<Call, Deposit> {",
+                """
+                EffectHandler<Call, Deposit> {
+                  public Deposit runEffect(Call call, EffectContext context) throws Exception {
+                    Path file = Files.createTempFile(Path.of(call.logFile()), "running", "");
+                    while (Files.exists(file)) Thread.sleep(10);
+                    return new Deposit(100);
+                  }
+                """);
+    partition.featureLevel = FeatureLevels.FIFTH_LEVEL;
+    installHandler(AccountReleases.compileRelease(localSource), 999);
+    restartWorker();
+    worker.network = this::routeRequest;
+    worker.sendDeposit(STREAM, 0);
+    worker.sendSignal(
+        STREAM, "Call", "{'effect':'remote','mode':'3','logFile':'%s'}".formatted(files));
+    waitUntil(() -> files.toFile().list().length == 2);
+    installHandler(REMOTE_HANDLER, 1_000);
+    partition.sendAssignment();
+    scheduleEffect(STREAM);
+    waitUntil(() -> listTasks().stream().anyMatch(Tasks::isQueued));
+
+    Files.delete(files.toFile().listFiles()[0].toPath());
+    waitUntil(
+        () -> listTasks().size() == 3 && listTasks().stream().filter(Tasks::isQueued).count() >= 2);
+
+    assertThat(listTasks()).filteredOn(Tasks::isQueued).hasSize(2);
   }
 
   @Test
