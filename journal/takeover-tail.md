@@ -98,6 +98,5 @@ The phase was 38 s long after the change and 56 s before it, so the percentiles 
 - **The start.** The command's JVM and the coordinator's cold checks take 2.5 to 4 s here, and 8 s on 400 machines, before any job begins.
 - **A leadership move** keeps only the finished pages at the partition's start. Shares, and the streams behind an unfinished long history, are scanned again.
 - The standby's catch-up and the gate run only on the leader. On one whose worker ran a quarter of the time, they once took 80 s. That was not measured again.
-- A follower that leads nothing has no deployment for `checkStoredState`, so it stalls at a migrated or reset stream until the leader repeats its share.
 - Two equally fast replicas both replay a long history to its end, because neither falls a round behind.
 - The throttle still follows the latency of appends, which includes the faster follower's.

@@ -2,6 +2,7 @@ package io.pinlog.worker;
 
 import com.google.common.collect.Lists;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
@@ -49,9 +50,13 @@ import io.pinlog.worker.ownership.OwnedPartition;
 import io.pinlog.worker.stream.SnapshotAdvancer;
 import io.pinlog.worker.stream.Standby;
 import io.pinlog.worker.stream.StreamService;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -74,6 +79,11 @@ final class RuntimeContext implements WorkerContext {
   private final ComparingReplayer comparingReplayer;
   private final HistoryReplayer foregroundReplayer;
   private final SnapshotAdvancer advancer;
+
+  /** The partition that a replay reads from the local replica, which need not be the leader. */
+  private volatile OptionalInt replicaGroupId = OptionalInt.empty();
+
+  private final Map<String, Deployment> replicaDeploymentsByType = new ConcurrentHashMap<>();
 
   RuntimeContext(
       WorkerEnvironment environment,
@@ -318,19 +328,22 @@ final class RuntimeContext implements WorkerContext {
           query.getStoreQueryBuilder().setMinAppliedIndex(minAppliedIndex);
           return link.queryReplica(groupId, query.build());
         };
-    return new RuntimeContext(
-        environment,
-        replica,
-        link,
-        owner,
-        partitions,
-        releases,
-        watchdog,
-        handlers,
-        streams,
-        replayer.withStore(new StoreClient(replica)),
-        foregroundReplayer,
-        advancer);
+    RuntimeContext context =
+        new RuntimeContext(
+            environment,
+            replica,
+            link,
+            owner,
+            partitions,
+            releases,
+            watchdog,
+            handlers,
+            streams,
+            replayer.withStore(new StoreClient(replica)),
+            foregroundReplayer,
+            advancer);
+    context.replicaGroupId = OptionalInt.of(groupId);
+    return context;
   }
 
   @Override
@@ -363,20 +376,50 @@ final class RuntimeContext implements WorkerContext {
         HistoryVerifier.describeMismatch(result));
   }
 
-  /** A copy of another partition's job runs here too, so any partition's deployment may serve. */
   private void checkStoredState(StreamHead head, ByteString release) {
     if (head.getPinPosition() > 0) {
-      String streamType = StreamIds.getType(head.getStreamId());
-      int slot = Slots.computeSlot(head.getStreamId());
-      List<OwnedPartition> owned = partitions.listPartitions();
-      OwnedPartition partition =
-          owned.stream()
-              .filter(candidate -> Slots.containsSlot(candidate.getSlots(), slot))
-              .findAny()
-              .or(() -> owned.stream().findAny())
-              .orElseGet(() -> partitions.getPartitionOfSlot(slot));
-      streams.checkStoredState(partition.awaitApplication(streamType).deployment(), head, release);
+      streams.checkStoredState(getDeployment(head.getStreamId()), head, release);
     }
+  }
+
+  /** A copy of another node's job runs here too, even if this node leads no partition. */
+  private Deployment getDeployment(String streamId) {
+    String streamType = StreamIds.getType(streamId);
+    int slot = Slots.computeSlot(streamId);
+    List<OwnedPartition> owned = partitions.listPartitions();
+    Optional<OwnedPartition> partition =
+        owned.stream()
+            .filter(candidate -> Slots.containsSlot(candidate.getSlots(), slot))
+            .findAny();
+    if (partition.isEmpty() && replicaGroupId.isPresent()) {
+      return getReplicaDeployment(replicaGroupId.getAsInt(), streamType);
+    }
+    return partition
+        .or(() -> owned.stream().findAny())
+        .orElseGet(() -> partitions.getPartitionOfSlot(slot))
+        .awaitApplication(streamType)
+        .deployment();
+  }
+
+  /** Asks the partition's leader once for each job. */
+  private Deployment getReplicaDeployment(int groupId, String streamType) {
+    Deployment deployment = replicaDeploymentsByType.get(streamType);
+    if (deployment == null) {
+      deployment =
+          Futures.await(new StoreClient(executor).getPartitionConfiguration(groupId))
+              .getApplicationsList()
+              .stream()
+              .map(application -> application.getDeploymentsList().getLast())
+              .filter(latest -> Deployments.findStreamType(latest, streamType) != null)
+              .max(Comparator.comparingLong(Deployment::getGeneration))
+              .orElseThrow(
+                  () ->
+                      new PinlogException(
+                          ErrorCode.NOT_FOUND,
+                          "No deployed application has the stream type " + streamType));
+      replicaDeploymentsByType.put(streamType, deployment);
+    }
+    return deployment;
   }
 
   /** A state that is too large or has no round trip runs without snapshots under any release. */

@@ -19,6 +19,7 @@ import io.pinlog.api.v1.JobRequest;
 import io.pinlog.api.v1.ReplayJob;
 import io.pinlog.api.v1.ReplicaReplayJob;
 import io.pinlog.api.v1.Request;
+import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.RolloutPhase;
 import io.pinlog.api.v1.SlotRange;
@@ -36,6 +37,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -300,6 +302,60 @@ class ReplicaReplayTest extends WorkerTestBase {
     startPreparation(FIXED);
 
     assertThat(awaitPreparation().getStreamCount()).isEqualTo(SHORT_STREAM_COUNT);
+  }
+
+  @Test
+  void followerThatLeadsNothingChecksTheStateOfAReset() {
+    createShortStreams();
+    sendDeposits(List.of(STREAM, STREAM));
+    Futures.await(
+        worker.client.resetWorkflow(
+            ResetWorkflowRequest.newBuilder()
+                .setStreamId(STREAM)
+                .setRequestId("reset")
+                .setToPosition(0)
+                .build()));
+    replica.sendAssignment(Assignment.getDefaultInstance());
+    replicaJobs.setLedGroups(Set.of());
+    interceptReads(_ -> true, () -> readsAllowed);
+    startPreparation(FIXED);
+
+    JobProgress outcome = awaitPreparation();
+
+    assertThat(outcome.getFailuresList()).isEmpty();
+    assertThat(outcome.getStreamCount()).isEqualTo(SHORT_STREAM_COUNT + 1);
+  }
+
+  /** The replica's first page never completes, but it reports more streams at every poll. */
+  @Test
+  void leaderFinishesBesideAReplicaThatIsAheadWithoutACheckpoint() {
+    createShortStreams();
+    AtomicLong pollCount = new AtomicLong();
+    worker.network =
+        request -> {
+          if (request.getDeploy().getJob().hasReplicaReplay()) {
+            Response.Builder response = Response.newBuilder();
+            response
+                .getDeployBuilder()
+                .getJobBuilder()
+                .setEstimatedScanCount(SHORT_STREAM_COUNT)
+                .setUncheckpointedStreamCount(SHORT_STREAM_COUNT + pollCount.incrementAndGet());
+            return new CompletableFuture<Response>()
+                .completeOnTimeout(response.build(), 200, TimeUnit.MILLISECONDS);
+          } else if (request.getStoreQuery().hasReadHistories()) {
+            // Several reports arrive during each read of the resumed scan.
+            return (pollCount.get() == 0 ? readsAllowed : startDelay())
+                .thenCompose(_ -> partition.execute(request));
+          }
+          return routeRequest(request);
+        };
+    startPreparation(FIXED);
+
+    JobProgress outcome = awaitPreparation();
+
+    assertThat(outcome.getFailuresList()).isEmpty();
+    assertThat(outcome.getStreamCount()).isEqualTo(SHORT_STREAM_COUNT);
+    assertThat(pollCount).hasValueGreaterThan(1);
   }
 
   @Test

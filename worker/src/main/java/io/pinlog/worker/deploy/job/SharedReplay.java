@@ -57,7 +57,7 @@ final class SharedReplay {
   /** The time that a share's nodes have before one more repeats their work. */
   private static final Duration REPETITION_DELAY = Duration.ofMillis(1_500);
 
-  /** The leader resumes a share in which a replica is ahead if that has stalled for this long. */
+  /** The leader resumes a share in which a replica is ahead after this long without checkpoint. */
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(10);
 
   /** A share costs several round trips, whatever its size. */
@@ -348,14 +348,26 @@ final class SharedReplay {
           : hasElapsed(REPETITION_DELAY, joinNanos);
     }
 
-    /** The leader stops while a replica is ahead, which leaves its CPU time to steps. */
+    /**
+     * The leader stops while a replica is ahead, which leaves its CPU time to steps. A scan resumes
+     * without the uncheckpointed streams, so those stop the leader only once, and only a later
+     * checkpoint extends the wait.
+     */
     void adoptIfAhead(JobProgress report) {
-      if (countStreams(report) > countStreams(getProgress())) {
-        isLeaderOvertaken |= local != null;
-        stopLocalScan();
-        checkpoint = report;
+      JobProgress known = getProgress();
+      boolean isLeaderScanning = local != null;
+      long reportedCount =
+          isLeaderScanning && isLeaderOvertaken ? report.getScannedCount() : countStreams(report);
+      if (reportedCount <= countStreams(known)
+          || report.getScannedCount() < known.getScannedCount()) {
+        return;
+      }
+      if (isLeaderScanning || report.getScannedCount() > known.getScannedCount()) {
         checkpointNanos = environment.getNanoTime();
       }
+      isLeaderOvertaken |= isLeaderScanning;
+      stopLocalScan();
+      checkpoint = report;
     }
 
     void finishShare(JobProgress result) {
