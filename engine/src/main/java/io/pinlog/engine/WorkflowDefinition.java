@@ -280,6 +280,10 @@ public final class WorkflowDefinition {
     return Stream.concat(converterClasses.stream(), classes.stream()).distinct().toList();
   }
 
+  public List<Converter> listMigrations() {
+    return migrations.stream().map(MigrationRange::converter).toList();
+  }
+
   /** Returns the release's classes that a state can hold. */
   public Set<Class<?>> listStateClasses() {
     Set<Class<?>> classes = new LinkedHashSet<>();

@@ -2,37 +2,46 @@ package io.pinlog.worker.stream;
 
 import com.google.common.base.Suppliers;
 import com.google.protobuf.ByteString;
+import io.pinlog.api.Deployments;
 import io.pinlog.api.FieldChanges;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.StreamIds;
 import io.pinlog.api.v1.Deployment;
+import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.FieldChange;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.RecordKind;
+import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.engine.StateComparison;
+import io.pinlog.engine.StepResult;
 import io.pinlog.engine.WorkflowDefinition;
 import io.pinlog.engine.WorkflowInstance;
 import io.pinlog.worker.logic.Baselines;
 import io.pinlog.worker.logic.HistoryReplayer;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the fields of a reset's stored state that a takeover's release may misread, such as one
- * whose unit it changes. Digests and query results do not cover a field outside the view, so both
- * releases compute the reset again. Blocks.
+ * Finds the fields of the state in a reset's or migration's record that a takeover's release may
+ * misread, such as one whose unit it changes. Digests and query results do not cover a field
+ * outside the view, so both releases compute it again. Blocks.
  */
 final class ResetComparison {
   /** The throttle counts each replay as a whole page, and a bulk reset leaves thousands. */
   private static final long MAX_UNTHROTTLED_RECORD_COUNT = 400;
 
   /**
-   * What one release makes of the reset.
+   * What one release makes of the record.
    *
    * @param computedState null if the release cannot repeat the reset's later inputs
    * @param decodedState the stored state, as the release encodes it after its upcasters
-   * @param targetState the state at the reset's target position
+   * @param targetState the state at a reset's target position
    */
   private record Restoration(
       WorkflowDefinition definition,
@@ -44,33 +53,38 @@ final class ResetComparison {
   private final Deployment deployment;
   private final StoredStates storedStates;
   private final String streamId;
-  private final StreamRecord reset;
+  private final StreamRecord start;
+  private final Supplier<StreamHead> sourceHead;
 
   ResetComparison(
       StreamServices services,
       HistoryReplayer backgroundReplayer,
       Deployment deployment,
       String streamId,
-      StreamRecord reset) {
+      StreamRecord start) {
     this.services = services;
     this.deployment = deployment;
     this.streamId = streamId;
-    this.reset = reset;
+    this.start = start;
     HistoryReplayer replayer =
-        reset.getPosition() > MAX_UNTHROTTLED_RECORD_COUNT
+        start.getPosition() > MAX_UNTHROTTLED_RECORD_COUNT
             ? backgroundReplayer
             : services.replayer();
     storedStates = new StoredStates(services, replayer, deployment);
+    sourceHead = Suppliers.memoize(() -> storedStates.findSourceHead(streamId, start));
   }
 
   /** Returns the fields that {@code release} may misread, and that no takeover has named. */
   List<FieldChange> listUnacceptedChanges(ByteString release, Baselines baselines) {
     Restoration restoration;
     try {
-      restoration = repeatReset(release);
+      restoration =
+          isMigration()
+              ? repeatMigration(release, /* isTarget= */ true, baselines)
+              : repeatReset(release);
       Payload computed = restoration.computedState();
       if (computed != null
-          && (computed.equals(reset.getPayload())
+          && (computed.equals(start.getPayload())
               || computed.equals(restoration.decodedState().get()))) {
         return List.of();
       }
@@ -82,7 +96,13 @@ final class ResetComparison {
       return List.of();
     }
     Baselines.Baseline<Restoration> baseline =
-        baselines.selectBaseline(streamId, this::repeatReset, this::listMisreadFields);
+        baselines.selectBaseline(
+            streamId,
+            older ->
+                isMigration()
+                    ? repeatMigration(older, /* isTarget= */ false, baselines)
+                    : repeatReset(older),
+            this::listMisreadFields);
     return baseline == null
         ? List.of()
         : FieldChanges.listUnaccepted(
@@ -93,10 +113,10 @@ final class ResetComparison {
   private Restoration repeatReset(ByteString release) {
     Supplier<Payload> targetState =
         Suppliers.memoize(
-            () -> encodeState(storedStates.replayResetTarget(streamId, reset, release)));
+            () -> encodeState(storedStates.replayResetTarget(streamId, start, release)));
     Payload computed = null;
     try {
-      computed = storedStates.computeReset(streamId, reset, release, deployment);
+      computed = storedStates.computeReset(streamId, start, release, deployment);
     } catch (PinlogException e) {
       if (!StoredStates.isRefusal(e)) {
         throw e;
@@ -106,13 +126,74 @@ final class ResetComparison {
       var _ = targetState.get();
     }
     return new Restoration(
-        services
-            .releases()
-            .getRelease(release)
-            .getWorkflow(StreamIds.getType(streamId), reset.getPin().getLogicVersion()),
+        getDefinition(release),
         computed,
-        Suppliers.memoize(() -> encodeState(storedStates.decodeState(streamId, reset, release))),
+        Suppliers.memoize(() -> encodeState(storedStates.decodeState(streamId, start, release))),
         targetState);
+  }
+
+  private boolean isMigration() {
+    return start.getKind() == RecordKind.MIGRATED;
+  }
+
+  /** The stored state counts as the result of a release that lacks or refuses the migration. */
+  private Restoration repeatMigration(ByteString release, boolean isTarget, Baselines baselines) {
+    Supplier<Payload> decodedState =
+        Suppliers.memoize(() -> encodeState(storedStates.decodeState(streamId, start, release)));
+    WorkflowDefinition definition = getDefinition(release);
+    WorkflowInstance source =
+        definition.listMigrations().isEmpty() ? null : findSource(release, isTarget, baselines);
+    StepResult result =
+        source == null ? null : storedStates.migrateSource(streamId, start, source, release);
+    if (result instanceof StepResult.Refused(Failure failure)
+        && failure.getCode() == ErrorCode.LOGIC_FAILED
+        && !failure.getFromServingRelease()) {
+      // It has lacked time or memory.
+      throw new PinlogException(failure.toBuilder().setReason(Baselines.NOT_COMPARED).build());
+    }
+    return new Restoration(
+        definition,
+        result instanceof StepResult.Accepted accepted
+            ? accepted.record().getPayload()
+            : decodedState.get(),
+        decodedState,
+        decodedState);
+  }
+
+  /**
+   * Replays the history before the migration. A release's own source version comes first only if it
+   * takes that version over or shadows it, since a hotfix may have replaced any other. Returns null
+   * if no release can replay it, as after the version's retirement.
+   */
+  private @Nullable WorkflowInstance findSource(
+      ByteString release, boolean isTarget, Baselines baselines) {
+    StreamHead head = sourceHead.get();
+    VersionAssignment assignment = StoredStates.getAssignment(deployment, head);
+    Set<ByteString> candidates = new LinkedHashSet<>();
+    if (isTarget || Deployments.listShadows(assignment).contains(release)) {
+      candidates.add(release);
+    }
+    candidates.add(assignment.getRelease());
+    candidates.add(release);
+    candidates.addAll(baselines.listShadows());
+    candidates.remove(ByteString.EMPTY);
+    for (ByteString candidate : candidates) {
+      try {
+        return storedStates.replaySource(head, candidate);
+      } catch (PinlogException e) {
+        if (!StoredStates.isRefusal(e)) {
+          throw e;
+        }
+      }
+    }
+    return null;
+  }
+
+  private WorkflowDefinition getDefinition(ByteString release) {
+    return services
+        .releases()
+        .getRelease(release)
+        .getWorkflow(StreamIds.getType(streamId), start.getPin().getLogicVersion());
   }
 
   /**

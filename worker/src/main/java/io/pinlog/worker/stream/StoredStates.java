@@ -341,9 +341,25 @@ final class StoredStates {
     WorkflowInstance stored = restoreSource(streamId, start.getMigrationCheck(), writer);
     WorkflowInstance replayed =
         stored != null ? stored : findMigrationSource(streamId, start, writer);
-    if (replayed == null) {
-      return null;
-    }
+    return replayed != null
+            && migrateSource(streamId, start, replayed, release)
+                instanceof StepResult.Accepted accepted
+        ? accepted.record().getPayload()
+        : null;
+  }
+
+  /** Returns the head of the segment that the migration in {@code start} has ended. */
+  StreamHead findSourceHead(String streamId, StreamRecord start) {
+    ResetWorkflowRequest previous =
+        ResetWorkflowRequest.newBuilder().setToPosition(start.getPosition() - 1).build();
+    return createHead(
+        streamId,
+        ResetTarget.findTarget(previous, scanPrefix(streamId, start.getPosition()).iterator()));
+  }
+
+  /** Repeats the migration in {@code start} with {@code release}. */
+  StepResult migrateSource(
+      String streamId, StreamRecord start, WorkflowInstance replayed, ByteString release) {
     WorkflowInstance source =
         replayed.restoreTimerOrder(position -> readRecord(streamId, position));
     WorkflowDefinition target =
@@ -351,14 +367,11 @@ final class StoredStates {
             .releases()
             .getRelease(release)
             .getWorkflow(StreamIds.getType(streamId), start.getPin().getLogicVersion());
-    StepResult result =
-        services
-            .watchdog()
-            .runLogic(
-                () ->
-                    source.migrateTo(
-                        target, start.getPin(), start.getRequestId(), start.getTimeMs()));
-    return result instanceof StepResult.Accepted accepted ? accepted.record().getPayload() : null;
+    return services
+        .watchdog()
+        .runLogic(
+            () ->
+                source.migrateTo(target, start.getPin(), start.getRequestId(), start.getTimeMs()));
   }
 
   /** Returns null unless the release that decides the source has stored a readable one. */
@@ -385,12 +398,7 @@ final class StoredStates {
   /** Replays the history before a migration. Returns null if no release can. */
   private @Nullable WorkflowInstance findMigrationSource(
       String streamId, StreamRecord start, @Nullable WithdrawnWriter writer) {
-    ResetWorkflowRequest previous =
-        ResetWorkflowRequest.newBuilder().setToPosition(start.getPosition() - 1).build();
-    StreamHead sourceHead =
-        createHead(
-            streamId,
-            ResetTarget.findTarget(previous, scanPrefix(streamId, start.getPosition()).iterator()));
+    StreamHead sourceHead = findSourceHead(streamId, start);
     VersionAssignment assignment = getAssignment(deployment, sourceHead);
     ByteString sourceRelease =
         getSourceRelease(streamId, sourceHead.getPin().getLogicVersion(), writer);
@@ -407,7 +415,7 @@ final class StoredStates {
   }
 
   /** The last snapshot of a restored release often precedes the stored state. */
-  private WorkflowInstance replaySource(StreamHead head, ByteString release) {
+  WorkflowInstance replaySource(StreamHead head, ByteString release) {
     checkState(head, release);
     Snapshot snapshot = replayer.loadStream(head.getStreamId(), release).snapshot();
     HydratedState restored =
@@ -442,7 +450,7 @@ final class StoredStates {
         streamId, target.pin(), target.pinPosition(), target.position() + 1);
   }
 
-  private static VersionAssignment getAssignment(Deployment deployment, StreamHead head) {
+  static VersionAssignment getAssignment(Deployment deployment, StreamHead head) {
     return getAssignment(deployment, head.getStreamId(), head.getPin().getLogicVersion());
   }
 

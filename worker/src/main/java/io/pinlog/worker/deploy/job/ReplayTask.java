@@ -3,7 +3,10 @@ package io.pinlog.worker.deploy.job;
 import static io.pinlog.client.Futures.await;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Multimaps;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
 import io.pinlog.api.Failures;
@@ -26,6 +29,7 @@ import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.api.v1.TargetCheck;
 import io.pinlog.api.v1.VersionAssignment;
 import io.pinlog.client.StoreClient;
+import io.pinlog.engine.check.MigrationChanges;
 import io.pinlog.worker.extension.ReplaySummary;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.logic.Baselines;
@@ -52,6 +56,9 @@ final class ReplayTask implements StreamTask {
   /** About one response of the store, and 2 ms of one core. */
   static final int MAX_BATCH_RECORD_COUNT = 400;
 
+  private record Succession(
+      ByteString older, ByteString newer, String streamType, int logicVersion) {}
+
   private final WorkerContext context;
   private final StoreClient store;
   private final int groupId;
@@ -60,6 +67,7 @@ final class ReplayTask implements StreamTask {
   private final VersionReleases previousTargets;
   private final VersionReleases baselines;
   private final Map<String, Deployment> deploymentsByType = new ConcurrentHashMap<>();
+  private final Map<Succession, Boolean> migrationChanges = new ConcurrentHashMap<>();
   private final SnapshotBuffer snapshots;
 
   ReplayTask(WorkerContext context, int groupId, ReplayJob job) {
@@ -192,11 +200,11 @@ final class ReplayTask implements StreamTask {
     if (replaysLastSegmentOnly()) {
       // The release has verified the records that its own earlier snapshot covers.
       List<ReplaySummary> summaries = prepareStreams(heads);
-      Set<String> resetStreamIds = findResetStreams(summaries);
+      Multimap<String, StreamRecord> storedStates = readStoredStates(summaries);
       return summaries.stream()
           .map(
               summary ->
-                  checkStream(summary, summary.head().getNextPosition(), resetStreamIds, Set.of()))
+                  checkStream(summary, summary.head().getNextPosition(), storedStates, Set.of()))
           .toList();
     } else if (job.getFromSnapshots()) {
       try {
@@ -247,15 +255,16 @@ final class ReplayTask implements StreamTask {
                 .map(summary -> summary.head().getPinPosition())
                 .orElse(-1L);
     Map<String, ReplaySummary> summaries = new HashMap<>(lastSegments);
-    Set<String> resetStreamIds = ConcurrentHashMap.newKeySet();
+    Multimap<String, StreamRecord> storedStates =
+        Multimaps.synchronizedMultimap(ArrayListMultimap.create());
     context
         .verifyStreams(
             heads.stream()
                 .map(StreamHead::getStreamId)
                 .filter(streamId -> verifiedStart.apply(streamId) != 0)
                 .toList(),
-            collectResetStreams(
-                resetStreamIds,
+            collectStoredStates(
+                storedStates,
                 (streamId, start) ->
                     start.getPosition() == verifiedStart.apply(streamId)
                         ? ByteString.EMPTY
@@ -271,7 +280,7 @@ final class ReplayTask implements StreamTask {
         .map(head -> requireNonNull(summaries.get(head.getStreamId())))
         .map(
             summary ->
-                checkStream(summary, summary.head().getNextPosition(), resetStreamIds, Set.of()))
+                checkStream(summary, summary.head().getNextPosition(), storedStates, Set.of()))
         .toList();
   }
 
@@ -286,63 +295,123 @@ final class ReplayTask implements StreamTask {
 
   /** Skips the segments that start at {@code skippedPositions}. */
   private List<StreamResult> verifyStreams(List<StreamHead> heads, Set<Long> skippedPositions) {
-    Set<String> resetStreamIds = ConcurrentHashMap.newKeySet();
+    Multimap<String, StreamRecord> storedStates =
+        Multimaps.synchronizedMultimap(ArrayListMultimap.create());
     return context
         .verifyStreams(
             Lists.transform(heads, StreamHead::getStreamId),
-            collectResetStreams(
-                resetStreamIds,
+            collectStoredStates(
+                storedStates,
                 (streamId, start) ->
                     skippedPositions.contains(start.getPosition())
                         ? ByteString.EMPTY
                         : selectRelease(streamId, start.getPin())),
             this::createBaselines)
         .stream()
-        .map(
-            summary ->
-                checkStream(summary, summary.recordCount(), resetStreamIds, skippedPositions))
+        .map(summary -> checkStream(summary, summary.recordCount(), storedStates, skippedPositions))
         .toList();
   }
 
-  /** Makes {@code releaseBySegment} add each stream that has a reset to {@code streamIds}. */
-  private static BiFunction<String, StreamRecord, ByteString> collectResetStreams(
-      Set<String> streamIds, BiFunction<String, StreamRecord, ByteString> releaseBySegment) {
+  /** Makes {@code releaseBySegment} add each record that stores a state to {@code storedStates}. */
+  private static BiFunction<String, StreamRecord, ByteString> collectStoredStates(
+      Multimap<String, StreamRecord> storedStates,
+      BiFunction<String, StreamRecord, ByteString> releaseBySegment) {
     return (streamId, start) -> {
-      if (start.getKind() == RecordKind.RESET) {
-        streamIds.add(streamId);
+      if (start.getPosition() > 0) {
+        // The state can be large, and is read again if it is compared.
+        storedStates.put(streamId, removeState(start));
       }
       return releaseBySegment.apply(streamId, start);
     };
   }
 
-  /** Returns the compared streams whose last segment begins with a reset. */
-  private Set<String> findResetStreams(List<ReplaySummary> summaries) {
-    Map<String, CompletableFuture<RecordKind>> kindsByStreamId = new HashMap<>();
+  private static StreamRecord removeState(StreamRecord start) {
+    return StreamRecord.newBuilder()
+        .setKind(start.getKind())
+        .setPosition(start.getPosition())
+        .setPin(start.getPin())
+        .setRelease(start.getRelease())
+        .build();
+  }
+
+  /** Returns the record with which the last segment of each compared stream begins, except at 0. */
+  private Multimap<String, StreamRecord> readStoredStates(List<ReplaySummary> summaries) {
+    Map<String, CompletableFuture<StreamRecord>> startsByStreamId = new HashMap<>();
     for (ReplaySummary summary : summaries) {
       StreamHead head = summary.head();
-      if (head.getPinPosition() > 0 && comparesResets(createBaselines(head))) {
-        kindsByStreamId.put(
+      if (head.getPinPosition() > 0 && comparesStoredStates(createBaselines(head))) {
+        startsByStreamId.put(
             head.getStreamId(),
             store
                 .readRecord(head.getStreamId(), head.getPinPosition())
-                .thenApply(StreamRecord::getKind));
+                .thenApply(ReplayTask::removeState));
       }
     }
-    return kindsByStreamId.entrySet().stream()
-        .filter(entry -> await(entry.getValue()) == RecordKind.RESET)
-        .map(Map.Entry::getKey)
-        .collect(Collectors.toSet());
+    Multimap<String, StreamRecord> storedStates = ArrayListMultimap.create();
+    startsByStreamId.forEach((streamId, start) -> storedStates.put(streamId, await(start)));
+    return storedStates;
   }
 
-  private boolean comparesResets(Baselines compared) {
+  private boolean comparesStoredStates(Baselines compared) {
     return !job.getReportOnly() && !compared.listShadows().isEmpty();
   }
 
   /**
-   * Describes the first reset whose state a target may misread. That includes discarded ones and
-   * those of a closed stream, because a later reset can restore their states.
+   * Returns whether a target must compute the state in {@code start} again. One migration covers
+   * every stream of a version, so it is repeated only if the code has changed.
    */
-  private @Nullable String findResetMismatch(StreamHead head, Set<Long> skippedPositions) {
+  private boolean needsComparison(String streamId, StreamRecord start) {
+    boolean isReset = start.getKind() == RecordKind.RESET;
+    if (!isReset && start.getKind() != RecordKind.MIGRATED) {
+      return false;
+    }
+    ByteString release = targets.getRelease(streamId, start.getPin());
+    if (release.isEmpty() || release.equals(start.getRelease())) {
+      return false;
+    }
+    Baselines compared = createBaselines(streamId, start);
+    String streamType = StreamIds.getType(streamId);
+    int version = start.getPin().getLogicVersion();
+    return comparesStoredStates(compared)
+        && (isReset
+            || compared.listShadows().stream()
+                .map(older -> new Succession(older, release, streamType, version))
+                .anyMatch(this::mayChangeMeaning));
+  }
+
+  private boolean mayChangeMeaning(Succession succession) {
+    Boolean isChanged = migrationChanges.get(succession);
+    if (isChanged == null) {
+      try {
+        isChanged =
+            MigrationChanges.mayChangeMeaning(
+                context.getRelease(succession.older()),
+                context.getRelease(succession.newer()),
+                succession.streamType(),
+                succession.logicVersion());
+      } catch (PinlogException e) {
+        if (!HistoryReplayer.isReplayFailure(e)) {
+          throw e;
+        }
+        // The comparison reports a release that cannot be loaded.
+        isChanged = true;
+      }
+      migrationChanges.put(succession, isChanged);
+    }
+    return isChanged;
+  }
+
+  private Baselines createBaselines(String streamId, StreamRecord start) {
+    long position = start.getPosition();
+    return createBaselines(
+        HistoryReplayer.createHead(streamId, start.getPin(), position, position + 1));
+  }
+
+  /**
+   * Describes the first reset or migration whose state a target may misread. That includes
+   * discarded ones and those of a closed stream, because a later reset can restore their states.
+   */
+  private @Nullable String findStateMismatch(StreamHead head, Set<Long> skippedPositions) {
     if (job.getTargetsCount() == 0) {
       return null;
     }
@@ -352,27 +421,20 @@ final class ReplayTask implements StreamTask {
     while (records.hasNext()) {
       StreamRecord start = records.next();
       long position = start.getPosition();
+      if (skippedPositions.contains(position) || !needsComparison(streamId, start)) {
+        continue;
+      }
       ByteString release = targets.getRelease(streamId, start.getPin());
-      if (start.getKind() != RecordKind.RESET
-          || skippedPositions.contains(position)
-          || release.isEmpty()
-          || release.equals(start.getRelease())) {
-        continue;
-      }
-      Baselines compared =
-          createBaselines(
-              HistoryReplayer.createHead(streamId, start.getPin(), position, position + 1));
-      if (!comparesResets(compared)) {
-        continue;
-      }
+      Baselines compared = createBaselines(streamId, start);
       Deployment deployment = requireNonNull(deploymentsByType.get(StreamIds.getType(streamId)));
       List<FieldChange> changes =
           context.compareResetState(deployment, streamId, start, release, compared);
       if (!changes.isEmpty()) {
-        return "Stream %s at position %d: a reset has stored a state that the new release computes otherwise, in %s, but it would continue from the stored one. If a field has a new meaning, raise the state's @Schema version and add an upcaster. To keep the stored values, pass --accept-change %s"
+        return "Stream %s at position %d: a %s has stored a state that the new release computes otherwise, in %s, but it would continue from the stored one. If a field has a new meaning, raise the state's @Schema version and add an upcaster. To keep the stored values, pass --accept-change %s"
             .formatted(
                 streamId,
                 position,
+                start.getKind() == RecordKind.RESET ? "reset" : "migration",
                 FieldChanges.describeChanges(changes),
                 FieldChanges.joinPaths(changes));
       }
@@ -415,12 +477,15 @@ final class ReplayTask implements StreamTask {
   private StreamResult checkStream(
       ReplaySummary summary,
       long recordCount,
-      Set<String> resetStreamIds,
+      Multimap<String, StreamRecord> storedStates,
       Set<Long> skippedPositions) {
     String streamId = summary.head().getStreamId();
     String mismatch = summary.queryMismatch();
-    if (mismatch == null && resetStreamIds.contains(streamId)) {
-      mismatch = findResetMismatch(summary.head(), skippedPositions);
+    if (mismatch == null
+        && storedStates.get(streamId).stream()
+            .anyMatch(
+                start -> start.getKind() == RecordKind.RESET || needsComparison(streamId, start))) {
+      mismatch = findStateMismatch(summary.head(), skippedPositions);
     }
     StreamResult result =
         mismatch == null
