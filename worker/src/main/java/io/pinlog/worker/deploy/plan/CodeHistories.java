@@ -417,6 +417,17 @@ final class CodeHistories {
     }
   }
 
+  /**
+   * Adds the members in which the first deploy after hotfixes differs from the last one before
+   * them. Unlike a hotfix, it lacks a change of {@code replaced} only if it reverts that.
+   */
+  void recordMerge(ByteString replaced, ByteString release, BindingKey key) {
+    if (hasOlderClasses(/* release= */ replaced, /* bound= */ release, key)) {
+      recordMembers(
+          release, key, List.of(new Predecessor(replaced, true, false, /* isChecked= */ true)));
+    }
+  }
+
   List<CodeHistory> listHistories() {
     return histories.entrySet().stream()
         .map(

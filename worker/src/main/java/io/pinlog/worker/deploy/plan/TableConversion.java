@@ -83,8 +83,19 @@ final class TableConversion {
             histories.recordReplacement(replaced, release, key);
           }
         });
+    Map<BindingKey, ByteString> releasesBeforeHotfix = new HashMap<>();
     visitReplacements(
-        DeployRecall.listReleasesWithoutMembers(state, generations), histories::recordDetails);
+        DeployRecall.listReleasesWithoutMembers(state, generations),
+        (replaced, release, key) -> {
+          histories.recordDetails(replaced, release, key);
+          ByteString latest = releasesBeforeHotfix.getOrDefault(key, replaced);
+          if (code.getHighestVersion(release, key.getStreamType())
+              < code.getHighestVersion(latest, key.getStreamType())) {
+            releasesBeforeHotfix.put(key, latest);
+          } else if (releasesBeforeHotfix.remove(key) != null) {
+            histories.recordMerge(latest, release, key);
+          }
+        });
   }
 
   private interface ReplacementVisitor {

@@ -107,6 +107,47 @@ class StaleMethodTest {
     deployRelease(HANDLER, DISCOUNT, createFee(3, false));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "all, return 0;, 2",
+    "all, return 1;, 2",
+    "all, return 1;, 3",
+    "handler/claim/pay, return 1;, 2"
+  })
+  void revertThatThePreviousBuildDeployedAsAHotfixIsProtected(
+      String target, String discount, int mergedVersion) {
+    deployRelease(HANDLER, NO_DISCOUNT, createFee(1, false));
+    deployRelease(HANDLER, NO_DISCOUNT, createFee(2, false));
+    logicVersion = 2;
+    deployRelease(HANDLER, discount, createFee(2, false));
+    logicVersion = 1;
+    // The hotfix is another JAR than the first deploy.
+    bindRelease(
+        compileRelease(HANDLER + "class Unused {}", NO_DISCOUNT, createFee(1, false)), target);
+    logicVersion = mergedVersion;
+    bindRelease(compileRelease(HANDLER, discount, createFee(1, false)), "all");
+    removeMemberHistories();
+
+    ReleaseManifest.Builder branch = compileRelease(HANDLER, DISCOUNT, createFee(2, false));
+    assertThatThrownBy(() -> model.startDeploy(branch)).hasMessageContaining("Fees.computeFee");
+    deployRelease(HANDLER, DISCOUNT, createFee(1, false));
+  }
+
+  @Test
+  void hotfixOfThePreviousBuildDoesNotRevertAHigherVersionsChange() {
+    deployRelease(HANDLER, NO_DISCOUNT, createFee(1, false));
+    logicVersion = 2;
+    deployRelease(HANDLER, "return 1;", createFee(1, false));
+    logicVersion = 1;
+    bindRelease(compileRelease(HANDLER, NO_DISCOUNT, createFee(2, false)), "handler/claim/pay");
+    logicVersion = 2;
+    bindRelease(compileRelease(HANDLER, "return 1;", createFee(2, false)), "all");
+    removeMemberHistories();
+
+    deployRelease(HANDLER, "return 1;", createFee(3, false));
+    deployRelease(HANDLER, "return 2;", createFee(3, false));
+  }
+
   @Test
   void changeCanBeRepeatedAfterItsRollback() {
     deployRelease(HANDLER, NO_DISCOUNT, createFee(1, false));
