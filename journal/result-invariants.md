@@ -78,5 +78,12 @@ A new schema version passes, because its upcaster states what the fields mean, a
 
 Discarded resets and those of closed streams count, because a later reset can restore their states. So do earlier ones: a reset to the position of another copies its state, which every release encodes alike.
 
-**Migrations stay open.** The same comparison was not built for them. Resets are rare, but one migration covers every stream of a version, so each later takeover would replay millions of sources, with several requests each, and in code that a hotfix may be [replacing](bugs/migration-runs-replaced-release.md).
-It should run only if the code that the `@Migration` method reaches has changed, which needs a fingerprint of that method. Every fix of a migration that has run would then need the flag.
+**Migrations** had [the same bug](bugs/takeover-misreads-hidden-field-of-migration.md). Resets are rare, but one migration covers every stream of a version.
+
+| Repeat the migrations | Outcome |
+|---|---|
+| In every takeover | Rejected by reasoning. Each would replay millions of sources, with several requests each, and in code that a hotfix may be [replacing](bugs/migration-runs-replaced-release.md) |
+| If the code that the `@Migration` method reaches has changed | Rejected by reasoning. Every correction of a migration that has run would need the flag. It also misses a new unit in both versions, whose migration copies the field |
+| If the steps have changed, and also the migration or a source version's steps | Chosen. Only steps and views give a field its meaning |
+
+A release that drops the migration computes no state to compare. Refusing it would refuse the ordinary removal of old code, so it passes.
