@@ -75,6 +75,16 @@ final class FaultyTenant {
     return evidenceCount.get();
   }
 
+  /**
+   * Waits for the first stored failure of a crashing effect, which an earlier fix would prevent. It
+   * can take two starts of handler processes, which get little CPU time on busy cores.
+   */
+  void awaitEvidence(TenantFault fault) {
+    if (fault == TenantFault.CRASHING_EFFECTS) {
+      Polling.waitUntil(() -> evidenceCount.get() > 0, FIRST_FAILURE_TIMEOUT);
+    }
+  }
+
   private void sendLoops() {
     IntStream.range(0, scaleCount(400))
         .mapToObj(_ -> startCommand(createCommand("forward", Long.MAX_VALUE, "")))
@@ -92,6 +102,8 @@ final class FaultyTenant {
           .forEach(mode -> Futures.await(startCommand(createCommand("effect", 0, mode))));
       evidenceCount.addAndGet(countFailedEffects());
     } while (sleepUnlessFinished(1000));
+    Polling.waitUntil(
+        () -> evidenceCount.addAndGet(countFailedEffects()) > 0, FIRST_FAILURE_TIMEOUT);
   }
 
   /** Of the first three workflows, whose effects have the three modes. */

@@ -76,7 +76,12 @@ public record IsolationTrial(
               () -> countEvidence(faulty, fault), Thread.ofPlatform().daemon()::start);
       CompletableFuture<Long> fixDeployMs =
           CompletableFuture.supplyAsync(
-              () -> measureDeployMs(deploys, fix, duration), Thread::startVirtualThread);
+              () -> {
+                Polling.sleepFor(duration);
+                faulty.awaitEvidence(fault);
+                return measureDeployMs(deploys, fix);
+              },
+              Thread::startVirtualThread);
       List<Long> latenciesMs =
           healthy.measureSteps(CompletableFuture.allOf(evidenceCount, fixDeployMs));
       Result result =
@@ -102,8 +107,7 @@ public record IsolationTrial(
     }
   }
 
-  private static long measureDeployMs(DeployClient deploys, Path fix, Duration delay) {
-    Polling.sleepFor(delay);
+  private static long measureDeployMs(DeployClient deploys, Path fix) {
     long startNanos = System.nanoTime();
     Futures.await(deploys.deployTakeover(fix));
     return (System.nanoTime() - startNanos) / 1_000_000;
