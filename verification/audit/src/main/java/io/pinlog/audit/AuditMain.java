@@ -4,6 +4,7 @@ import static io.pinlog.local.cluster.Polling.sleepFor;
 import static java.util.Objects.requireNonNull;
 
 import io.pinlog.audit.checks.Findings;
+import io.pinlog.audit.clients.AccessScript;
 import io.pinlog.audit.clients.AuditLoad;
 import io.pinlog.audit.clients.EffectSink;
 import io.pinlog.audit.clients.IsolationScript;
@@ -149,6 +150,8 @@ public final class AuditMain implements Callable<Integer> {
       IsolationScript.recordTrials(
           cluster == null ? requireNonNull(addresses) : cluster.getAddresses(), directory, record);
     }
+    LOG.info("Revoking tokens and filling the disks of a secured cluster");
+    AccessScript.recordCalls(directory.resolve("secured"), record, seed);
   }
 
   private LocalCluster startCluster(Path directory, ProxyNetwork network) throws IOException {

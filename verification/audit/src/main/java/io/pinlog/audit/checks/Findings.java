@@ -40,6 +40,8 @@ public final class Findings {
     ScheduleChecker.checkRecord(record.orders, findings);
     ConsumerGroupChecker.checkRecord(record.orders, findings);
     MigrationTimerChecker.checkRecord(record.orders, findings);
+    AccessChecker.checkRecord(record.access, findings);
+    NodeSubscriberChecker.checkRecord(record, findings);
     OutcomeChecker.checkRecord(record, findings);
     return findings;
   }

@@ -12,6 +12,7 @@ import io.pinlog.audit.record.AuditRecord;
 import io.pinlog.audit.record.Check;
 import io.pinlog.audit.record.Operation;
 import io.pinlog.audit.record.Probe;
+import io.pinlog.client.Addresses;
 import io.pinlog.client.ClusterClient;
 import io.pinlog.client.StoreClient;
 import io.pinlog.local.cluster.CliProcess;
@@ -48,6 +49,7 @@ public final class AuditLoad implements AutoCloseable {
   private final Subscribers subscribers;
   private final TransferLoad transfers;
   private final OrderLoad orders;
+  private final EditScript edits;
   private final BackupScript backups;
 
   /** See {@link BackupScript#checkApplications} for {@code allowsOtherApplications}. */
@@ -67,6 +69,7 @@ public final class AuditLoad implements AutoCloseable {
     this.transfers = new TransferLoad(client.getClient(), record, runId);
     String orderType = "order-" + runId;
     this.orders = new OrderLoad(client, record, orderType, seed);
+    this.edits = new EditScript(client.getClient(), record, orderType);
     List<String> streamTypes =
         new ArrayList<>(List.of(accountType, parkingType, ledgerType, orderType));
     streamTypes.addAll(transfers.listStreamTypes());
@@ -112,6 +115,12 @@ public final class AuditLoad implements AutoCloseable {
       TimedAppender appender = new TimedAppender(client, record, streamId);
       scheduler.repeatAction(streamId, Duration.ofMillis(100), 1, _ -> appender.timeAppend());
     }
+    for (String address : Addresses.splitAddresses(client.getAddresses())) {
+      NodeSubscriber subscriber = new NodeSubscriber(client, record, address, ledgerType);
+      scheduler.repeatAction(
+          "subscriber on " + address, Duration.ofMillis(500), 1, _ -> subscriber.pollPage());
+    }
+    scheduler.repeatAction("delayed edits", Duration.ofMillis(500), 1, edits::runEdit);
     scheduler.repeatAction("upgrades", Duration.ofSeconds(1), 1, upgrades::runCycle);
     scheduler.repeatAction("parking", Duration.ofSeconds(5), 1, _ -> parking.runCycle());
     scheduler.repeatAction("cutovers", Duration.ofSeconds(1), 1, imports::runCutover);
@@ -127,6 +136,7 @@ public final class AuditLoad implements AutoCloseable {
   /** Stops the clients, lets the cluster finish its own work, and records the final histories. */
   public void finishRecord(Path directory) {
     scheduler.stopActions();
+    edits.deleteSchedule();
     LOG.info("Draining the orders and reading their histories");
     orders.finishRecord(DRAIN_TIMEOUT);
     LOG.info("Draining and checking the transfers");

@@ -119,6 +119,10 @@ final class RecordingClient implements AutoCloseable {
     return new HttpExecutor(http, drawAddress(random), ATTEMPT_TIMEOUT);
   }
 
+  HttpExecutor createHttpExecutor(String address, Duration timeout) {
+    return new HttpExecutor(http, address, timeout);
+  }
+
   /** Makes one attempt on a random node: a POST if there is a body, and otherwise a GET. */
   Operation<JsonNode, JsonNode> recordHttpCall(
       List<Operation<JsonNode, JsonNode>> operations,

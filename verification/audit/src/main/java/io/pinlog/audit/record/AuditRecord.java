@@ -61,6 +61,10 @@ public final class AuditRecord {
 
   public final List<FaultRecord> faults = createList();
   public final OrderRecord orders = new OrderRecord();
+  public final AccessRecord access = new AccessRecord();
+
+  /** The polls of subscribers that stay on one node. Each has its address and its record count. */
+  public final List<Operation<String, Integer>> nodePolls = createList();
 
   /** The last revision that the source committed, for each stream of a completed import. */
   public final Map<String, Long> legacyRevisions = new ConcurrentHashMap<>();
@@ -95,6 +99,7 @@ public final class AuditRecord {
             handoffs,
             snapshotReads,
             snapshotWrites,
+            nodePolls,
             projectionReads)
         .forEach(operations::addAll);
     orders.listOperations().forEach(operations::addAll);

@@ -19,6 +19,7 @@ public enum Promise {
       "Isolation: one application's code, backlog or clients delay another's steps by at most 2 s."),
   BACKUPS("A backup under load and faults restores every record that preceded it."),
   RETENTION("A deleted stream never returns, its consumers learn of it, and nothing else is lost."),
+  ACCESS("Once its revocation has succeeded, a token reads and changes nothing."),
   SUBSCRIPTIONS(
       "A cursor gets every record once, and a group until it acknowledges it, each stream's in order."),
   OPERATIONS(

@@ -5,6 +5,7 @@ import static io.pinlog.audit.checks.ValidOrders.SECOND_RUN;
 import static io.pinlog.audit.checks.ValidRecord.ACCOUNT;
 import static io.pinlog.audit.checks.ValidRecord.LEDGER;
 import static io.pinlog.audit.checks.ValidRecord.LEGACY;
+import static io.pinlog.audit.checks.ValidRecord.NODE;
 import static io.pinlog.audit.checks.ValidRecord.OTHER_RELEASE;
 import static io.pinlog.audit.checks.ValidRecord.createAppend;
 import static io.pinlog.audit.checks.ValidRecord.createPayload;
@@ -16,6 +17,7 @@ import io.pinlog.api.Failures;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.DecisionKind;
+import io.pinlog.api.v1.Empty;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.GetWorkflowResponse;
@@ -161,6 +163,24 @@ final class FindingsTest {
   }
 
   @Test
+  void subscriberMayGetEmptyPagesUntilAnError() {
+    addEmptyPolls(20);
+    assertViolated(Check.SUBSCRIBER_GETS_RECORDS_OR_AN_ERROR);
+
+    Failure failure = Failures.createFailure(ErrorCode.UNAVAILABLE, "no peers");
+    long nanos = record.nodePolls.get(10).endNanos();
+    record.nodePolls.set(
+        10, new Operation<>(NODE, Operation.Route.HTTP, NODE, nanos, nanos, null, failure));
+    assertEveryPromiseHolds();
+  }
+
+  @Test
+  void securedClusterCannotLoseAnAcknowledgedAppend() {
+    record.access.storedStreamIds.clear();
+    assertViolated(Check.ACKNOWLEDGED_APPEND_IS_STORED);
+  }
+
+  @Test
   void referenceDigestMatchesTheDocumentedVector() {
     StreamRecord.Builder step =
         StreamRecord.newBuilder()
@@ -270,10 +290,26 @@ final class FindingsTest {
       case CONSUMERS_GET_EACH_RECORD -> record.orders.groupPolls.removeLast();
       case NEXT_BATCH_WAITS_FOR_THE_ACKNOWLEDGEMENT -> orders.addBatch(3_500, ORDER, 2, 3, false);
       case ACKNOWLEDGED_RECORD_IS_NOT_DELIVERED_AGAIN -> orders.addBatch(6_000, ORDER, 3, 4, false);
+      case FULL_DISK_REFUSAL_STORES_NOTHING -> record.access.storedStreamIds.add("ledger/full");
+      case VALID_TOKEN_IS_ACCEPTED -> record.access.revocationsByToken.clear();
+      case REVOKED_TOKEN_IS_REFUSED ->
+          fixture.addSuccess(record.access.reads, LEDGER, "token", Empty.getDefaultInstance());
+      case REVOKED_TOKEN_STORES_NOTHING -> record.access.storedStreamIds.add("ledger/revoked");
+      case SUBSCRIBER_GETS_RECORDS_OR_AN_ERROR -> addEmptyPolls(13);
       default -> {
         assertThat(ValidRecord.PROBED_CHECKS).contains(check);
         record.addProbe(check, "action", Probe.OK, ErrorCode.INTERNAL);
       }
+    }
+  }
+
+  /** Replaces the poll that has the ledger's record by an empty one in each second. */
+  private void addEmptyPolls(int pollCount) {
+    record.nodePolls.removeLast();
+    for (long second = 1; second <= pollCount; second++) {
+      long nanos = second * 1_000_000_000;
+      record.nodePolls.add(
+          new Operation<>(NODE, Operation.Route.HTTP, NODE, nanos, nanos, 0, null));
     }
   }
 

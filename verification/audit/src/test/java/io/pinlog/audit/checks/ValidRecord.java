@@ -24,6 +24,7 @@ import io.pinlog.api.v1.Snapshot;
 import io.pinlog.api.v1.StreamChange;
 import io.pinlog.api.v1.StreamHead;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.audit.record.AccessRecord;
 import io.pinlog.audit.record.AuditRecord;
 import io.pinlog.audit.record.Check;
 import io.pinlog.audit.record.Operation;
@@ -40,6 +41,7 @@ final class ValidRecord {
   static final String ACCOUNT = "account/a";
   static final String LEGACY = "account/legacy:1";
   static final String LEDGER = "ledger/a";
+  static final String NODE = "127.0.0.1:7400";
   static final ByteString RELEASE = ByteString.copyFromUtf8("release-1");
   static final ByteString OTHER_RELEASE = ByteString.copyFromUtf8("release-2");
 
@@ -47,6 +49,7 @@ final class ValidRecord {
   static final Set<Check> PROBED_CHECKS =
       Set.of(
           Check.REPLICAS_ARE_EQUAL,
+          Check.DELAYED_EDIT_UNDOES_NOTHING,
           Check.CONSISTENT_SEARCH_HAS_EARLIER_STEPS,
           Check.EVENTS_ARRIVE_ONCE_IN_ORDER,
           Check.DELETED_STREAM_STAYS_DELETED,
@@ -109,7 +112,10 @@ final class ValidRecord {
     addAccountHistory();
     addAccountOperations();
     addImport();
+    addSuccess(record.nodePolls, NODE, NODE, 0);
     addLedger();
+    addSuccess(record.nodePolls, NODE, NODE, 1);
+    addTokenCalls();
     record.histories.forEach(
         (streamId, history) -> {
           int slot = Slots.computeSlot(streamId);
@@ -305,6 +311,17 @@ final class ValidRecord {
     Snapshot snapshot = Snapshot.newBuilder().setRelease(RELEASE).build();
     addSuccess(record.snapshotWrites, LEDGER, snapshot, Empty.getDefaultInstance());
     addSnapshotRead(LEDGER, RELEASE, snapshot);
+  }
+
+  private void addTokenCalls() {
+    AccessRecord access = record.access;
+    addSuccess(access.appends, "ledger/accepted", "token", Empty.getDefaultInstance());
+    access.storedStreamIds.add("ledger/accepted");
+    addFailure(access.appends, "ledger/full", "token", ErrorCode.DISK_FULL, "");
+    nanos += 2;
+    access.revocationsByToken.put("token", new AccessRecord.Revocation(nanos, nanos + 1));
+    addFailure(access.reads, LEDGER, "token", ErrorCode.UNAUTHENTICATED, "");
+    addFailure(access.appends, "ledger/revoked", "token", ErrorCode.UNAVAILABLE, "");
   }
 
   private void storeRecord(String streamId, StreamRecord.Builder stored) {

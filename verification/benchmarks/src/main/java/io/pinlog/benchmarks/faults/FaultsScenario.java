@@ -30,6 +30,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -61,8 +62,10 @@ public final class FaultsScenario extends Scenario {
   @Option(names = "--faults", description = "The fault count. None is injected with --address.")
   private int faultCount = 20;
 
+  /** A longer default would give the recorded seeds other schedules. */
   @Option(names = "--kinds", split = ",", description = "The fault kinds.")
-  private List<FaultKind> kinds = List.of(FaultKind.values());
+  private List<FaultKind> kinds =
+      List.copyOf(EnumSet.range(FaultKind.KILL_NODE, FaultKind.LATENT_CORRUPTION));
 
   @Option(names = "--warm-up-seconds", description = "Load before --fault-free-seconds.")
   private int warmUpSeconds = 5;

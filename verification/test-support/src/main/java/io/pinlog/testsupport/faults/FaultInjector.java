@@ -48,7 +48,7 @@ public final class FaultInjector implements AutoCloseable {
   /**
    * Sets the options that {@code kinds} need, before this JVM has used the network.
    *
-   * @throws IllegalStateException if {@link FaultKind#SLOW_DISK} finds no C compiler
+   * @throws IllegalStateException if a slow or full disk finds no C compiler
    */
   public static void prepareCluster(
       LocalClusterOptions options, ProxyNetwork network, Collection<FaultKind> kinds)
@@ -60,9 +60,10 @@ public final class FaultInjector implements AutoCloseable {
     if (kinds.stream().anyMatch(FaultKind::needsProxies)) {
       options.setAdvertisedAddressMapper(network::addProxy);
     }
-    if (kinds.contains(FaultKind.SLOW_DISK) && !DiskFault.preloadLibrary(options, directory)) {
+    if (kinds.stream().anyMatch(FaultKind::needsDiskLibrary)
+        && !DiskFault.preloadLibrary(options, directory)) {
       throw new IllegalStateException(
-          "Fault SLOW_DISK needs the C compiler cc. Install it, or omit that kind from --kinds");
+          "Faults SLOW_DISK and FULL_DISK need the C compiler cc. Install it, or omit them from --kinds");
     }
   }
 
@@ -118,7 +119,7 @@ public final class FaultInjector implements AutoCloseable {
       throw new UncheckedIOException(e);
     } finally {
       network.healPartitions();
-      if (kind == FaultKind.SLOW_DISK) {
+      if (kind.needsDiskLibrary()) {
         DiskFault.clearFaults(List.of(context.getLeaderNode()));
       }
       cluster.getNode(target.leader()).resume();
@@ -169,6 +170,7 @@ public final class FaultInjector implements AutoCloseable {
       case PAUSE_WORKER -> context.failLeader(ProcessFaults::pauseWorker);
       case PARTITION_NODE -> NetworkFaults.partitionNode(context);
       case PARTITION_PEERS -> NetworkFaults.partitionPeers(context);
+      case PARTITION_PEERS_LONG -> NetworkFaults.partitionPeersForLong(context);
       case PARTITION_INBOUND -> NetworkFaults.partitionInbound(context);
       case PARTITION_OUTBOUND -> NetworkFaults.partitionOutbound(context);
       case PARTITION_LINK -> NetworkFaults.partitionLink(context);
@@ -187,6 +189,7 @@ public final class FaultInjector implements AutoCloseable {
       case KILL_DURING_SPLIT -> SplitFaults.killDuringSplit(context);
       case SLOW_NODE -> GrayFaults.slowDownNode(context);
       case SLOW_DISK -> GrayFaults.slowDownDisk(context);
+      case FULL_DISK -> GrayFaults.fillDisk(context);
       case SLOW_LINKS -> GrayFaults.slowDownLinks(context);
       case ONE_WAY_LINK -> GrayFaults.blockOneDirection(context);
       case FLAPPING_LINKS -> GrayFaults.flapLinks(context);

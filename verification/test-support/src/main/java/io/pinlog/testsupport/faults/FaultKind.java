@@ -65,11 +65,16 @@ public enum FaultKind {
   /** A node restarts gracefully while another is down. */
   RESTART_WITH_NODE_DOWN,
   /** A node is wiped, and the store from which it is rebuilt has an unread corrupt block. */
-  LATENT_CORRUPTION;
+  LATENT_CORRUPTION,
+  /** Each write of a node fails with {@code ENOSPC}. */
+  FULL_DISK,
+  /** {@link #PARTITION_PEERS} for longer than a node may leave its subscribers without an error. */
+  PARTITION_PEERS_LONG;
 
   boolean killsStores() {
     return this != KILL_WORKER
         && this != SPLIT
+        && this != FULL_DISK
         && this != MOVE_REPLICAS
         && !isLinkFault()
         && !name().startsWith("SLOW_")
@@ -83,6 +88,11 @@ public enum FaultKind {
         || isLinkFault()
         || this == RESTORE_WITH_LAGGING_PEER
         || this == NEW_IP_ADDRESS;
+  }
+
+  /** Returns whether the nodes must have the library of {@link DiskFault}. */
+  boolean needsDiskLibrary() {
+    return this == SLOW_DISK || this == FULL_DISK;
   }
 
   private boolean isLinkFault() {

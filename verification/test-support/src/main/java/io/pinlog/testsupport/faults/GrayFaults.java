@@ -34,6 +34,12 @@ final class GrayFaults {
     return createInjection(context, "by %d ms for each fsync".formatted(delayMs));
   }
 
+  static Injection fillDisk(FaultContext context) {
+    DiskFault.WRITE_ERRNO.setValue(context.getLeaderNode(), DiskFault.ENOSPC);
+    sleepFor(DEGRADATION_TIME);
+    return createInjection(context, "");
+  }
+
   static Injection slowDownLinks(FaultContext context) {
     int delayMs = context.random().nextInt(50, 250);
     context.network().delayTraffic(context.getLeaderIndex(), Duration.ofMillis(delayMs));

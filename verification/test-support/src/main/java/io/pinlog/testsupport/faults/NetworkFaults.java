@@ -1,10 +1,14 @@
 package io.pinlog.testsupport.faults;
 
+import static io.pinlog.local.cluster.Polling.sleepFor;
+
+import java.time.Duration;
 import java.util.List;
 
 /** Partitions the network. */
 final class NetworkFaults {
   private static final int FLAP_COUNT = 8;
+  private static final Duration LONG_PARTITION_TIME = Duration.ofSeconds(12);
 
   private NetworkFaults() {}
 
@@ -16,6 +20,12 @@ final class NetworkFaults {
   static Injection partitionPeers(FaultContext context) {
     isolateFromPeers(context, context.getLeaderIndex());
     return Injection.ofNode(context.getLeaderIndex());
+  }
+
+  static Injection partitionPeersForLong(FaultContext context) {
+    Injection injection = partitionPeers(context);
+    sleepFor(LONG_PARTITION_TIME);
+    return injection;
   }
 
   static Injection partitionInbound(FaultContext context) {
