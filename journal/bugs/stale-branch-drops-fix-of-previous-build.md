@@ -8,6 +8,6 @@ Found by reading.
 
 **Fix.** The first deploy or patch of each application analyzes its last 64 deploys in effect, and records the members and libraries of each succession that the whole fingerprints confirm.
 
-**Cost and limits.** That command waits for up to 64 analyses, and reports its progress. A retired, lost or refused JAR is skipped. Deploys during a later return to 0.4.0 are not recalled.
+**Cost and limits.** That command waits for up to 64 analyses, and reports its progress. A retired, lost or refused JAR is skipped.
 
 **Test.** `StaleMethodTest#fixThatThePreviousBuildDeployedIsProtected`. A node that was upgraded from 0.4.0 refused such a branch too.

@@ -428,6 +428,15 @@ final class CodeHistories {
     }
   }
 
+  /** Adds a change to only an override of a library's method, which no whole fingerprint shows. */
+  void recordCallbacks(ByteString replaced, ByteString release, BindingKey key) {
+    if (code.haveSameClasses(replaced, release, key)
+        && !code.haveSameMembers(replaced, release, key)) {
+      recordMembers(
+          release, key, List.of(new Predecessor(replaced, true, false, /* isChecked= */ true)));
+    }
+  }
+
   List<CodeHistory> listHistories() {
     return histories.entrySet().stream()
         .map(

@@ -277,7 +277,8 @@ final class DeployBinder {
   }
 
   private void checkReplacement(Cell cell, Entry entry) {
-    if (code.haveSameCode(release, entry.release(), cell.key())) {
+    if (code.haveSameCode(release, entry.release(), cell.key())
+        && code.haveSameMembers(release, entry.release(), cell.key())) {
       return;
     } else if (!entry.isActive()) {
       draft.checkWithdrawnFix(cell, entry);

@@ -10,6 +10,7 @@ import io.pinlog.api.v1.GenerationRecord;
 import io.pinlog.api.v1.RolloutRequest;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -21,7 +22,10 @@ public final class DeployRecall {
   /** The name of a history whose only succession, if any, has the last unrecalled generation. */
   private static final String UNRECALLED_DEPLOYS = "unrecalled-deploys";
 
-  /** The name of an empty history, which is absent until the members have been recalled. */
+  /**
+   * The name of a history whose only succession has the last generation with recorded members.
+   * Release 0.4.0 copies it unchanged, so each later deploy in effect is one of that release.
+   */
   private static final String RECALLED_MEMBERS = "recalled-members";
 
   /** As many as a history of whole fingerprints has. */
@@ -38,8 +42,12 @@ public final class DeployRecall {
 
   /** Returns whether the plan of {@code request} recalls the deploys. */
   public static boolean isRequired(ApplicationState state, RolloutRequest request) {
-    return (request.hasDeploy() || request.hasPatch() || request.hasUpgrade())
+    return canRecall(request)
         && (getUnrecalledGeneration(state) > 0 || hasUnrecalledMembers(state));
+  }
+
+  private static boolean canRecall(RolloutRequest request) {
+    return request.hasDeploy() || request.hasPatch() || request.hasUpgrade();
   }
 
   /** Returns the retained releases that the recall analyzes. */
@@ -58,36 +66,52 @@ public final class DeployRecall {
     return generation == 0 ? List.of() : listReleases(state, generations, generation);
   }
 
-  /** Returns those whose members are unrecalled, latest first. */
+  /** Returns those whose members are unrecalled, and then the one that they have succeeded. */
   static List<ByteString> listReleasesWithoutMembers(
       ApplicationState state, List<GenerationRecord> generations) {
-    return hasUnrecalledMembers(state)
-        ? listReleases(state, generations, state.getDeployment().getGeneration()).stream()
-            .limit(MAX_MEMBER_DEPLOY_COUNT)
-            .toList()
-        : List.of();
+    if (!hasUnrecalledMembers(state)) {
+      return List.of();
+    }
+    long recalledGeneration = getStoredGeneration(state, RECALLED_MEMBERS);
+    Set<ByteString> retainedReleases = Deployments.getRetainedReleases(state);
+    List<ByteString> releases = new ArrayList<>();
+    for (GenerationRecord deploy :
+        TableConversion.listDeploys(generations, state.getDeployment().getGeneration()).toList()) {
+      if (retainedReleases.contains(getRelease(deploy))) {
+        releases.add(getRelease(deploy));
+        if (deploy.getDeployment().getGeneration() <= recalledGeneration
+            || releases.size() == MAX_MEMBER_DEPLOY_COUNT) {
+          break;
+        }
+      }
+    }
+    return releases;
   }
 
   /** Returns those of the deploys and patches in effect at {@code generation}, latest first. */
   static List<ByteString> listReleases(
       ApplicationState state, List<GenerationRecord> generations, long generation) {
     return TableConversion.listDeploys(generations, generation)
-        .map(
-            deploy ->
-                deploy.getRequest().hasDeploy()
-                    ? deploy.getRequest().getDeploy().getRelease()
-                    : deploy.getDeployment().getCurrentRelease())
+        .map(DeployRecall::getRelease)
         .filter(Deployments.getRetainedReleases(state)::contains)
         .toList();
+  }
+
+  private static ByteString getRelease(GenerationRecord deploy) {
+    return deploy.getRequest().hasDeploy()
+        ? deploy.getRequest().getDeploy().getRelease()
+        : deploy.getDeployment().getCurrentRelease();
   }
 
   /** Returns {@code histories} with what is unrecalled after the commit of {@code request}. */
   static List<CodeHistory> recordUnrecalledGeneration(
       ApplicationState state, RolloutRequest request, List<CodeHistory> histories) {
     List<CodeHistory> recorded = new ArrayList<>(histories);
-    if (state.getDeployment().getGeneration() == 0
-        || (hasUnrecalledMembers(state) && isRequired(state, request))) {
-      recorded.add(CodeHistory.newBuilder().setName(RECALLED_MEMBERS).build());
+    if (canRecall(request)) {
+      CodeHistory.Builder recalled = CodeHistory.newBuilder().setName(RECALLED_MEMBERS);
+      recalled.addSuccessionsBuilder().setEarlier(state.getDeployment().getGeneration() + 1);
+      recorded.removeIf(history -> history.getName().equals(RECALLED_MEMBERS));
+      recorded.add(recalled.build());
     }
     long generation = getUnrecalledGeneration(state);
     if (generation == 0) {
@@ -104,18 +128,22 @@ public final class DeployRecall {
   }
 
   private static boolean hasUnrecalledMembers(ApplicationState state) {
+    // The generation after the parent is the last deploy or patch in effect.
     return state.getDeployment().getGeneration() > 0
-        && state.getCodeHistoriesList().stream()
-            .noneMatch(history -> history.getName().equals(RECALLED_MEMBERS));
+        && state.getParentGeneration() + 1 > getStoredGeneration(state, RECALLED_MEMBERS);
   }
 
   /** Returns 0 if all deploys are in the histories. */
   private static long getUnrecalledGeneration(ApplicationState state) {
-    if (!state.getDeployment().hasBindingTable()) {
-      return state.getDeployment().getGeneration();
-    }
+    return state.getDeployment().hasBindingTable()
+        ? getStoredGeneration(state, UNRECALLED_DEPLOYS)
+        : state.getDeployment().getGeneration();
+  }
+
+  /** Returns 0 if the history is absent or empty. */
+  private static long getStoredGeneration(ApplicationState state, String historyName) {
     return state.getCodeHistoriesList().stream()
-        .filter(history -> history.getName().equals(UNRECALLED_DEPLOYS))
+        .filter(history -> history.getName().equals(historyName))
         .flatMap(history -> history.getSuccessionsList().stream())
         .mapToLong(CodeHistory.Succession::getEarlier)
         .findAny()

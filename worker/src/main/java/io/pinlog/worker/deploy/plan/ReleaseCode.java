@@ -30,6 +30,8 @@ import java.util.function.Function;
 
 /** What releases declare, by binding key. It serves one plan, and is not thread-safe. */
 final class ReleaseCode {
+  private static final ByteString NO_LIBRARIES = Hashes.computeSha256(new byte[0]);
+
   private final Function<ByteString, ReleaseManifest> manifests;
   private final Function<ByteString, ReleaseManifest> analyzer;
   private final Function<ByteString, Map<String, ByteString>> libraries;
@@ -91,16 +93,40 @@ final class ReleaseCode {
   /** Compares the classes and the libraries behind {@code key}. Use it only to refuse a plan. */
   boolean haveSameCode(ByteString left, ByteString right, BindingKey key) {
     return getLibraryFingerprint(left, key).equals(getLibraryFingerprint(right, key))
-        && haveSameMembers(left, right, key);
+        && haveSameClasses(left, right, key)
+        && (haveSameStoredCallbacks(left, right, key)
+            || haveSameAnalyzedCallbacks(left, right, key));
   }
 
-  /** Unlike {@link #haveSameClasses}, it also compares the overrides of libraries' methods. */
+  /**
+   * Unlike {@link #haveSameClasses}, it also compares the overrides of libraries' methods. Unlike
+   * {@link #haveSameCode}, it loads the JARs if their manifests may be those of an earlier build,
+   * which stored no callback fingerprint.
+   */
   boolean haveSameMembers(ByteString left, ByteString right, BindingKey key) {
-    return haveSameClasses(left, right, key)
-        && (findCallbackFingerprint(getManifest(left), key)
-                .equals(findCallbackFingerprint(getManifest(right), key))
-            || findCallbackFingerprint(getAnalyzedManifest(left), key)
-                .equals(findCallbackFingerprint(getAnalyzedManifest(right), key)));
+    return left.equals(right)
+        || (haveSameClasses(left, right, key)
+            && ((haveSameStoredCallbacks(left, right, key)
+                    && !mayHaveUnstoredCallbacks(left, key)
+                    && !mayHaveUnstoredCallbacks(right, key))
+                || haveSameAnalyzedCallbacks(left, right, key)));
+  }
+
+  private boolean mayHaveUnstoredCallbacks(ByteString release, BindingKey key) {
+    ByteString libraryFingerprint = getLibraryFingerprint(release, key);
+    return !libraryFingerprint.isEmpty()
+        && !libraryFingerprint.equals(NO_LIBRARIES)
+        && findCallbackFingerprint(getManifest(release), key).isEmpty();
+  }
+
+  private boolean haveSameStoredCallbacks(ByteString left, ByteString right, BindingKey key) {
+    return findCallbackFingerprint(getManifest(left), key)
+        .equals(findCallbackFingerprint(getManifest(right), key));
+  }
+
+  private boolean haveSameAnalyzedCallbacks(ByteString left, ByteString right, BindingKey key) {
+    return findCallbackFingerprint(getAnalyzedManifest(left), key)
+        .equals(findCallbackFingerprint(getAnalyzedManifest(right), key));
   }
 
   boolean haveSameClasses(ByteString left, ByteString right, BindingKey key) {

@@ -92,7 +92,10 @@ final class TableConversion {
           if (code.getHighestVersion(release, key.getStreamType())
               < code.getHighestVersion(latest, key.getStreamType())) {
             releasesBeforeHotfix.put(key, latest);
-          } else if (releasesBeforeHotfix.remove(key) != null) {
+            return;
+          }
+          histories.recordCallbacks(latest, release, key);
+          if (releasesBeforeHotfix.remove(key) != null) {
             histories.recordMerge(latest, release, key);
           }
         });
