@@ -38,6 +38,11 @@ public final class DeclaredMethods {
         : !hashes.isEmpty() && !hashes.contains(computeHash(className));
   }
 
+  /** Returns whether a member's fingerprint is that of every undeclared override or initializer. */
+  public static boolean isUndeclared(long fingerprint) {
+    return fingerprint == computeHash(MemberFingerprints.UNDECLARED);
+  }
+
   Set<Long> getHashes() {
     return hashes;
   }

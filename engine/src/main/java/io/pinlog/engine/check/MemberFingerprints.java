@@ -34,7 +34,7 @@ import org.objectweb.asm.tree.MethodNode;
  * override, a static initializer, and a setting of an effect.
  */
 final class MemberFingerprints {
-  private static final String UNDECLARED = "undeclared";
+  static final String UNDECLARED = "undeclared";
 
   private final Reachability reachability;
   private final ClassHierarchy hierarchy;

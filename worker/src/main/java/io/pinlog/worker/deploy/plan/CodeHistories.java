@@ -6,6 +6,7 @@ import io.pinlog.api.BindingKeys;
 import io.pinlog.api.v1.BindingKey;
 import io.pinlog.api.v1.CodeHistory;
 import io.pinlog.api.v1.CodeHistory.Succession;
+import io.pinlog.engine.check.DeclaredMethods;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -220,9 +221,31 @@ final class CodeHistories {
     return members.entrySet().stream()
         .filter(member -> !boundNames.contains(member.getKey()))
         .filter(member -> replaced.contains(computeSalt(member.getKey()) ^ member.getValue()))
+        .filter(
+            member ->
+                !DeclaredMethods.isUndeclared(member.getValue())
+                    || !isMemberOfNewClass(release, bound, key, member.getKey()))
         .map(Map.Entry::getKey)
         .sorted()
         .findFirst();
+  }
+
+  /**
+   * Returns whether {@code bound} lacks the member's class, and that has methods of which none was
+   * deployed before. It then shares only its name with an earlier class.
+   */
+  private boolean isMemberOfNewClass(
+      ByteString release, ByteString bound, BindingKey key, String memberName) {
+    String className = memberName.substring(0, memberName.lastIndexOf('.'));
+    Map<String, Long> methods = listOwnMethods(release, bound, key);
+    methods.keySet().removeIf(name -> !name.startsWith(className + "."));
+    return !code.getMemberFingerprints(bound, key).containsKey(className)
+        && !methods.isEmpty()
+        && saltMembers(methods).stream()
+            .noneMatch(
+                method ->
+                    isKnown(getHistory(MEMBERS_PREFIX + getName(key)), method)
+                        || isKnown(getHistory(DELETIONS_PREFIX + getName(key)), method));
   }
 
   /** Two members may have equal code. */

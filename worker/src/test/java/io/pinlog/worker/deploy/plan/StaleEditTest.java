@@ -89,6 +89,8 @@ class StaleEditTest {
   private static final String BASE = "static class Base { long get() { return 1; } } ";
   private static final String OVERRIDE = "long get() { return 2; }";
   private static final String TO_STRING = "public String toString() { return \"\"; }";
+  private static final String FLAT =
+      "static class Flat { long get() { return 1; } " + TO_STRING + " }";
 
   private static Path library;
 
@@ -388,6 +390,15 @@ class StaleEditTest {
             "static Object getFee() { return read(); } static long read() { return 2; }",
             "record Fee(long cents) {} static Object getFee() { return new Fee(3).cents(); }"),
         new Edit(
+            "a new class with the name of one that got an override",
+            "#",
+            FEE + "static class Fee { long get() { return 1; } }",
+            FEE + "static class Fee { long get() { return 1; } " + TO_STRING + " }",
+            "static Object getFee() { return read(); } static long read() { return new Flat().get(); } "
+                + FLAT,
+            "static Object getFee() { return new Fee().add(new Flat()); } static class Fee { long add(Flat flat) { return flat.get() + 2; } } "
+                + FLAT),
+        new Edit(
             "a method that is changed, renamed, and renamed back",
             "#",
             "static Object getFee() { return get(); } static long get() { return 1; }",
@@ -467,6 +478,19 @@ class StaleEditTest {
             .replace("long computeTotal(1)", "long computeTotal(int count)"),
         "handler/claim/pay@1, in Fees.getFee");
     deployRelease(createSource(fixed, "return 1;").replace(oldName, newName));
+  }
+
+  @Test
+  void branchWithoutTheOverrideOfARenamedClassNeedsAFlag() throws IOException {
+    String code =
+        "static Object getFee() { return new Fee().get() + #; } static class Fee { long get() { return 1; } ";
+    String fixed = code.replace("#", "0") + TO_STRING + " }";
+    deployRelease(createSource(code.replace("#", "0") + "}", "return 0;"));
+    deployRelease(createSource(fixed, "return 0;"));
+    deployRelease(createSource(fixed.replaceAll("\\bFee\\b", "Flat"), "return 0;"));
+
+    // The branch has edited the only user of the class.
+    assertRefused(createSource(code.replace("#", "1") + "}", "return 0;"), "Fees$Fee.toString");
   }
 
   @Test
