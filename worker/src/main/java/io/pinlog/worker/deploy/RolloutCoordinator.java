@@ -2,6 +2,7 @@ package io.pinlog.worker.deploy;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.Comparators;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Outcomes;
 import io.pinlog.api.PinlogException;
@@ -15,12 +16,14 @@ import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.worker.environment.WorkerEnvironment;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
 /** Accepts rollouts and drives them, for as long as this node leads the metadata group. */
 final class RolloutCoordinator implements AutoCloseable {
   private static final Duration POLL_DURATION = Duration.ofMillis(250);
+  private static final Duration MIN_DISCOVERY_INTERVAL = Duration.ofSeconds(1);
   private static final Duration DISCOVERY_INTERVAL = Duration.ofMinutes(1);
   private static final Duration DISCOVERY_RETRY_INTERVAL = Duration.ofMillis(200);
   private static final int MAX_DRY_RUN_COUNT = 64;
@@ -34,6 +37,7 @@ final class RolloutCoordinator implements AutoCloseable {
   private final BackgroundLoop discovery;
   private final BackgroundLoop collection;
   private final BackgroundLoop manifestLoading;
+  private Duration discoveryDelay = DISCOVERY_INTERVAL;
   private boolean closed;
 
   RolloutCoordinator(
@@ -164,9 +168,18 @@ final class RolloutCoordinator implements AutoCloseable {
     return GarbageCollector.INTERVAL;
   }
 
+  /**
+   * A restore or a promotion writes states without a request to this coordinator. It writes them
+   * one at a time, into a cluster that had none, so the delay grows only once one exists.
+   */
   private Duration startDrivers() {
-    repository.listStates().forEach(state -> getDriver(state.getDeployment().getApplication()));
-    return DISCOVERY_INTERVAL;
+    List<ApplicationState> states = repository.listStates();
+    states.forEach(state -> getDriver(state.getDeployment().getApplication()));
+    discoveryDelay =
+        states.isEmpty()
+            ? MIN_DISCOVERY_INTERVAL
+            : Comparators.min(discoveryDelay.multipliedBy(2), DISCOVERY_INTERVAL);
+    return discoveryDelay;
   }
 
   private synchronized RolloutDriver getDriver(String application) {
