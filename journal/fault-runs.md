@@ -539,7 +539,7 @@ After its 33 faults, `scripts/audit --seed 489090738` printed nothing for 7 minu
 Only the comparison's gain is the change's: it read one stream at a time, and now reads 32. The drains wait for the cluster, and differ by chance. The audit now prints each phase, and the reason of each long wait.
 
 - The 155 s were not traced, because that build printed no reason.
-- In the second run, every long wait was for an unfinished rollout. Probably `RolloutCoordinator` listed the applications while the new cluster was empty, and lists them again only after a minute, so a restored rollout has no driver until then. That comes from reading, and is not fixed.
+- In the second run, every long wait was for an unfinished rollout. Probably `RolloutCoordinator` listed the applications while the new cluster was empty, and lists them again only after a minute, so a restored rollout has no driver until then. A test confirmed that, and it is [fixed](bugs/restored-rollout-waits-for-its-driver.md).
 - Both runs were stopped before their verdicts.
 
 A run without faults, on three saturated cores, showed that the audit itself was wrong at level 5. It expected a record's internal `generation` in the HTTP form, which has no such field. It also missed the limits of P6, P11 and P13 there, which were not traced.

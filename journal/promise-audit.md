@@ -333,3 +333,42 @@ Not tried: a standby with S3, security or a rival standby, and `projection wait`
 
 Seed 1208056341 had 33 faults and 701,377 invocations on five nodes and 16 cores, beside other tests. Only P6 failed: 5.1 s between a paused worker and a one-way link, and for imported streams 4.5 s during a latent corruption and 2.5 s in a move.
 None is traced. One handoff job took 5.5 s for 363 records. The restored cluster's node was killed by mistake and restarted, and its checks then passed.
+
+## The audit of 0.5.0
+
+A model added what testers had checked only with their own clients. Each check fails in `FindingsTest` or `EditScriptTest`; none was tried against a changed server.
+
+| Gap | Now |
+|---|---|
+| Delayed repeats of edits | `EditScript` sends the attempts of earlier calls again after each edit of a schedule. Indexes, groups and settings are not covered |
+| Subscribers on a node without peers | One on each node must get a record or an error within 12 s. The existing partitions lasted 3.5 s, so `PARTITION_PEERS_LONG` is new |
+| One full disk | `FULL_DISK` |
+| A majority of full disks, and revocations | `AccessScript`, on a secured cluster of its own with plain appends and reads. TLS would hide the senders from the proxies, and the scripted clients of the main cluster do not retry `DISK_FULL` |
+
+Bindings, business keys, rate limits, cron expressions, erasure, JDBC, gRPC, resizing and a missing fsync are still not audited.
+
+`CRASHING_EFFECTS` had twice seen no crash, on three cores. Its evidence is a stored failed attempt, and an effect loses an attempt only at a crash in which it ran alone. That can take two starts of handler processes at a low
+priority, and the trial deployed the fix after 6 s regardless. It now waits for that attempt. The cause comes from reading: the miss did not recur on seven cores, before or after the change.
+
+### Runs
+
+The first three had five nodes and their clients on seven cores of a shared machine, and together all 35 kinds of fault. **Each reached its verdict, and violated P6 and nothing else.**
+The cores were 100% and 99% busy during the faults of the second and the third; the first was not sampled. Simulator tests used one or two of them during the third.
+
+| Seed | Build | Faults, invocations | Timed signals over 2 s | Slowest signal; before any fault | Slowest plain append; write during an import |
+|---|---|---|---|---|---|
+| 7219314 | f00f7af3 | 11; 149,003 | 147 of 8,114 | 6.9 s; 2.5 s | 3.0 s; 0.8 s |
+| 23814827 | With the new checks | 12; 347,122 | 162 of 22,961 | 4.7 s; 2.9 s | 1.6 s; 1.9 s |
+| 18572678 | With the new checks, and the fixes up to 48ca3b4f | 12; 210,773 | 334 of 11,892 | 5.8 s; 2.7 s | 1.9 s; 6.1 s |
+
+Each missed the limit before its first fault, so these runs cannot tell a slow failover from a shortage of CPU.
+
+| Wait | What the logs show |
+|---|---|
+| 6.9 s | It began 1.3 s before `PARTITION_NODE`, in the backlog of a power failure. The workers had just spent 5 to 11 s loading releases. The elections ended 1.2 to 1.5 s after the partition began |
+| 4.7 s | A node of `ROLLING_UPGRADE` was loading its releases, which took 23 s, and warming up |
+| 5.8 s | A wiped node was being rebuilt. Not traced further |
+| 6.1 s | A change log's writers stopped 1.5 s before `FLAPPING_LINKS`. The marker was compared 3 s later, after four elections, and the buckets went live another 2.5 to 3 s later, when no partition was electing. Not traced further |
+
+The live transfers drained in 11, 36 and 15 s, and the restored ones in 33, 69 and 14 s, including their checks. No run reported a long wait, so the [155 s](fault-runs.md#the-audits-silent-minutes) remain untraced.
+In the second run, `LATENT_CORRUPTION` came first and found no run to damage, so it only wiped a node.
