@@ -16,6 +16,7 @@ import io.pinlog.importer.verify.ImportVerifier;
 import io.pinlog.importer.verify.VerificationReport;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -99,7 +100,14 @@ final class LostFences {
       source.removeFeed(owner);
       source.reinstallFence(owner, description);
     }
-    Set<Integer> openBuckets = fence.readOpenFences(owner).orElse(Map.of()).keySet();
+    Map<Integer, Long> attempts = fence.readOpenFences(owner).orElse(Map.of());
+    int finalCount = Collections.frequency(attempts.values(), Fence.Automatic.FINAL_ATTEMPT);
+    if (finalCount > 0) {
+      throw new PinlogException(
+          ErrorCode.CONFLICT,
+          "Import %s: %s".formatted(importName, Fence.Automatic.describeFinalAttempts(finalCount)));
+    }
+    Set<Integer> openBuckets = attempts.keySet();
     if (!openBuckets.isEmpty()) {
       registry.recordLostFences(importName, openBuckets.size());
       LOG.warn(

@@ -18,6 +18,7 @@ import io.pinlog.importer.cutover.FenceWatchdog;
 import io.pinlog.importer.environment.ImportEnvironment;
 import io.pinlog.importer.environment.SystemImportEnvironment;
 import io.pinlog.importer.source.ChangeSource;
+import io.pinlog.importer.source.Fence;
 import io.pinlog.importer.state.BucketClient;
 import io.pinlog.importer.state.ImportRegistry;
 import io.pinlog.local.cluster.Processes;
@@ -282,6 +283,30 @@ final class SourceFailoverTest extends PostgresTestBase {
         .isEqualTo(liveCount);
     executeSql(formatUpdate(findClaim(index -> index >= 8), "legacy"));
     assertThat(administrator.getStatus().lostFenceCount()).isZero();
+  }
+
+  @Test
+  void formerPrimaryCannotCloseTheFencesThatAPromotedClusterHasReopened() throws Exception {
+    startStreaming();
+    assertThat(administrator.cutOverImport(_ -> {}).verified()).isTrue();
+    executeSql(
+        "SELECT pinlog_test.reopen_fences('{8,9}', '{%1$d,%1$d}')"
+            .formatted(Fence.Automatic.FINAL_ATTEMPT));
+    executeSql("UPDATE pinlog_test.fence SET closed = false WHERE bucket = 10");
+    String warning = "a promoted standby has reopened the fences of 2 buckets";
+
+    try (FenceWatchdog _ = startWatchdog()) {
+      await()
+          .atMost(Duration.ofSeconds(60))
+          .untilAsserted(
+              () -> assertThat(administrator.getStatus().sourceWarning()).contains(warning));
+    }
+
+    assertFails(ErrorCode.CONFLICT, warning, this::resynchronizeImport);
+    assertThat(queryLong("SELECT " + CLOSED_FENCE_COUNT)).isEqualTo(254);
+    executeSql("DROP SCHEMA pinlog_test CASCADE");
+    resynchronizeImport();
+    assertThat(queryLong("SELECT " + CLOSED_FENCE_COUNT)).isEqualTo(256);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package io.pinlog.importer.cutover;
 
+import static io.pinlog.importer.source.Fence.Automatic.FINAL_ATTEMPT;
+
 import io.pinlog.api.Imports;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.RequestExecutor;
@@ -29,9 +31,6 @@ import org.slf4j.LoggerFactory;
  */
 final class SourceWatcher {
   private static final Logger LOG = LoggerFactory.getLogger(SourceWatcher.class);
-
-  /** Above every attempt of a former primary, whose importer then cannot close the fence again. */
-  private static final long FINAL_ATTEMPT = 1L << 62;
 
   private final RequestExecutor executor;
   private final ImportRegistry registry;
@@ -191,15 +190,21 @@ final class SourceWatcher {
     // rolled back, except by the primary after the cut that a promotion has adopted.
     Map<Integer, Long> attempts =
         live.isEmpty() ? Map.of() : fence.readOpenFences(owner).orElse(Map.of());
+    long finalCount =
+        live.stream()
+            .filter(state -> attempts.getOrDefault(state.getBucket(), 0L) == FINAL_ATTEMPT)
+            .count();
+    String warning = finalCount == 0 ? "" : Fence.Automatic.describeFinalAttempts(finalCount);
     List<BucketState> lost =
         live.stream()
-            .filter(state -> attempts.containsKey(state.getBucket()))
+            .filter(
+                state -> attempts.getOrDefault(state.getBucket(), FINAL_ATTEMPT) != FINAL_ATTEMPT)
             .map(
                 state -> raiseCompletedAttempt(state, attempts.getOrDefault(state.getBucket(), 0L)))
             .filter(state -> attempts.getOrDefault(state.getBucket(), 0L) < state.getAttempt())
             .toList();
     if (lost.isEmpty()) {
-      return "";
+      return warning;
     }
     // Once they are closed, nothing else shows that they were open.
     registry.recordLostFences(importName, lost.size());
@@ -208,7 +213,7 @@ final class SourceWatcher {
         importName,
         lost.size());
     int openCount = fence.closeEachBucket(owner, lost).size();
-    return openCount == 0 ? "" : "legacy transactions keep " + openCount + " lost fences open";
+    return openCount == 0 ? warning : "legacy transactions keep " + openCount + " lost fences open";
   }
 
   /** The source closes a fence only for an attempt above {@code sourceAttempt}. */

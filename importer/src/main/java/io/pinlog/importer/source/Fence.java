@@ -17,6 +17,18 @@ public sealed interface Fence {
     Duration LIVE_DRAIN_TIMEOUT = Duration.ofSeconds(10);
 
     /**
+     * The attempt with which a promoted cluster reopens a fence. No attempt is higher, so the
+     * former primary cannot close that fence again.
+     */
+    long FINAL_ATTEMPT = Long.MAX_VALUE;
+
+    /** Returns the problem of a cluster that has {@code count} live buckets at that attempt. */
+    static String describeFinalAttempts(long count) {
+      return "a promoted standby has reopened the fences of %d buckets that are live in this cluster, so the source accepts their legacy writes. If this cluster replaces that one, drop the import's schema and run pinlog import resync"
+          .formatted(count);
+    }
+
+    /**
      * Waits briefly for the buckets' open transactions, then closes their fences for their current
      * attempts. An attempt that was already reopened stays open. Returns false on a timeout.
      */

@@ -2,6 +2,7 @@ package io.pinlog.importer.connector.postgres;
 
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.CharMatcher;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.importer.config.ImportMapping;
@@ -23,6 +24,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.Driver;
 import org.postgresql.PGConnection;
 import org.postgresql.PGProperty;
 import org.postgresql.util.PSQLWarning;
@@ -54,6 +56,10 @@ final class Database implements AutoCloseable {
       Pattern.compile("(08|40|53|57)...|55P03|55006|25P0[34]");
 
   private static final int LOGIN_TIMEOUT_SECONDS = 10;
+
+  /** The driver converts this to milliseconds in an {@code int}. */
+  private static final int MAX_HOST_RECHECK_SECONDS = Integer.MAX_VALUE / 1000;
+
   private static final String CONNECTION_FAILURE_SQL_STATE = "08006";
   private static final String CANNOT_CONNECT_NOW_SQL_STATE = "57P03";
 
@@ -152,12 +158,28 @@ final class Database implements AutoCloseable {
     }
   }
 
+  /** Returns an empty text if the URL is invalid, which the login reports. */
+  private String getUrlProperty(PGProperty property) {
+    Properties parsed = Driver.parseURL(settings.url(), null);
+    return parsed == null ? "" : parsed.getProperty(property.getName(), "");
+  }
+
+  private int countHosts() {
+    return 1 + CharMatcher.is(',').countIn(getUrlProperty(PGProperty.PG_HOST));
+  }
+
+  private boolean selectsPrimary() {
+    return countHosts() > 1
+        && Set.of("primary", "master").contains(getUrlProperty(PGProperty.TARGET_SERVER_TYPE));
+  }
+
   private Properties createProperties(boolean replication) {
     Properties properties = new Properties();
     PGProperty.USER.set(properties, settings.user());
     PGProperty.APPLICATION_NAME.set(properties, "pinlog-import");
     PGProperty.TCP_KEEP_ALIVE.set(properties, true);
-    PGProperty.LOGIN_TIMEOUT.set(properties, LOGIN_TIMEOUT_SECONDS);
+    // A host that does not answer must leave time for the next one.
+    PGProperty.LOGIN_TIMEOUT.set(properties, LOGIN_TIMEOUT_SECONDS * countHosts());
     // Also ends the thread of a login that has timed out. Each session replaces it.
     PGProperty.SOCKET_TIMEOUT.set(properties, LOGIN_TIMEOUT_SECONDS);
     // A script is then one message, so the server never waits for the rest of it under a lock.
@@ -193,6 +215,7 @@ final class Database implements AutoCloseable {
     private volatile long backendPid;
     private int networkTimeoutMs;
     private boolean acceptsStandby;
+    private boolean prefersKnownPrimary;
 
     private Session(boolean replication, List<String> extraSettings) {
       this.replication = replication;
@@ -211,10 +234,36 @@ final class Database implements AutoCloseable {
       return this;
     }
 
+    /**
+     * Makes a login skip each host that this process last knew as a standby or as unreachable,
+     * unless the others fail. By default the driver tries such a host again after 10 s, and a
+     * frozen one delays that login.
+     */
+    Session preferKnownPrimary() {
+      prefersKnownPrimary = true;
+      return this;
+    }
+
+    private Connection openConnection() throws SQLException {
+      if (prefersKnownPrimary && selectsPrimary()) {
+        Properties properties = createProperties(replication);
+        PGProperty.HOST_RECHECK_SECONDS.set(properties, MAX_HOST_RECHECK_SECONDS);
+        try {
+          return DriverManager.getConnection(settings.url(), properties);
+        } catch (SQLException e) {
+          // After a failover, a skipped host is the primary.
+          if (!translateError(e).isRetryable() || closed) {
+            throw e;
+          }
+        }
+      }
+      return DriverManager.getConnection(settings.url(), createProperties(replication));
+    }
+
     private Connection getConnection() throws SQLException {
       Connection current = connection;
       if (current == null) {
-        current = DriverManager.getConnection(settings.url(), createProperties(replication));
+        current = openConnection();
         connection = current;
         sessions.add(this);
         if (closed) {

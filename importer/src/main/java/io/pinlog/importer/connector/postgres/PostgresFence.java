@@ -64,7 +64,7 @@ final class PostgresFence implements Fence.Automatic {
     for (int index = 0; index < CLOSING_SESSION_COUNT; index++) {
       closingSessions.add(createFenceSession(database));
     }
-    this.standbySession = database.createSession();
+    this.standbySession = database.createSession().preferKnownPrimary();
     this.database = database;
     this.schema = schema;
     this.commentByOwner = commentByOwner;
@@ -74,6 +74,7 @@ final class PostgresFence implements Fence.Automatic {
     // The timeout is below the default deadlock_timeout, so the fence fails and not a writer.
     return database
         .createSession("statement_timeout = 250")
+        .preferKnownPrimary()
         .withNetworkTimeout(Duration.ofSeconds(2));
   }
 
