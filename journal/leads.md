@@ -8,7 +8,6 @@ The scripts and harnesses that older entries cite under `verification/known-issu
 |---|---|
 | Backups | A rollout that a restore brings back may wait up to a minute for its driver, as [in an audit](fault-runs.md#the-audits-silent-minutes) |
 | Clocks | A pause of a virtual machine that also stops its monotonic clock shifts its last majority. Both clocks of a tie may then match, which stops steps |
-| Import | With several hosts in `source.url`, a frozen standby that is listed first may delay the first reopening of a fence by 10 s |
 | Import | Exchanged enum labels, or a column's `GRANT` before `VACUUM FULL`, may give a false gap |
 | Import | The marker SQL's key checks have not run on MariaDB |
 | Resets | `workflow reset --type` of 100 states of 17 MB once timed out after one workflow, on loaded cores |
@@ -20,7 +19,6 @@ The scripts and harnesses that older entries cite under `verification/known-issu
 | Workers | On one core, handler processes run at niceness 5 and the store at 6, so eight of them that start together may starve the store. A restarted node once had 65% of its core outside its store and worker, and steps took 29 s |
 | Subscriptions | A cursor may never catch up if streams expire faster than it reads their archives. By reading, it takes one stream at a time in a partition, and a worker runs two such reads at once, so reading ahead would gain little. Neither rate has been measured. A consumer group holds the deletions instead |
 | Import | At feature level 4, a former primary may close the fences that a promoted cluster has reopened |
-| Takeovers | Each takeover and finalization computes every reset again, which is quadratic for a stream with many. It has not been timed |
 | Limits | A wait is charged 2 KiB, but held 11 to 15 kB of heap in one measurement |
 | Console | It once showed "Healthy" for a standby that could not follow |
 | Standby | `cluster init --standby-of` on one node once failed until `--partitions` matched the primary's |

@@ -70,11 +70,12 @@ A takeover compared only the views of a state that its predecessor stored. If it
 | Continue from the state that the new release computes, through its snapshot | Rejected from reading. A snapshot is a cache: short histories have none, and pruning, a restore and the background replay all return to the record. One stream would have two states |
 | Compute the reset at every load | Rejected. It changes the replays of engine version 1, and the steps since the reset were decided from the stored state |
 | Append a new reset in the takeover | Rejected. A refused takeover must change nothing, and the shadow would misread that record |
-| Refuse each field in which the computed and the stored state differ | Rejected. An added field would need a flag, and a named field would need it again in every later takeover |
+| Refuse each field in which the computed and the stored state differ | Rejected. A named field would need the flag again in every later takeover |
 | Refuse it only if the previous release also computes another value than the new one | Chosen. The flag is needed once, by the takeover that causes the difference |
 
 The check cannot tell a new unit from the fix of a private field, or from a state that stores its unit beside the value, so those need the flag too. The transfer simulation's operator passes it.
 A new schema version passes, because its upcaster states what the fields mean, and may be unable to compute them all. A first version also had a rule for renamed fields, but decoding already refuses an unknown field.
+It also let every added field pass, which [was wrong](bugs/takeover-misreads-added-field-of-reset.md) for one that past events fill.
 
 Discarded resets and those of closed streams count, because a later reset can restore their states. So do earlier ones: a reset to the position of another copies its state, which every release encodes alike.
 

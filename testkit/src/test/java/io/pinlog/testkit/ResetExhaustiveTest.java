@@ -428,6 +428,28 @@ class ResetExhaustiveTest {
             history.instances().get((int) target.position()),
             WorkflowInstance::reapplyInput);
     history.records().forEach(planner::addRecord);
+    StreamRecord record = planner.createRecord(null, history.getNextTimeMs());
+    if (target.pinPosition() > 0) {
+      assertThat(planFromSegment(history, request, (int) target.pinPosition())).isEqualTo(record);
+    }
+    return record;
+  }
+
+  /** A takeover repeats a reset without the records before the segment of its target. */
+  private static StreamRecord planFromSegment(
+      History history, ResetWorkflowRequest request, int pinPosition) {
+    List<StreamRecord> records = history.records().subList(pinPosition, history.records().size());
+    ResetTarget target = ResetTarget.findTarget(request, records.iterator());
+    ResetPlanner planner =
+        new ResetPlanner(
+            request,
+            target,
+            history.instances().get((int) target.position()),
+            WorkflowInstance::reapplyInput);
+    planner.skipRecords(
+        TaskTable.listCreatedTasks(
+            request.getStreamId(), history.records().subList(0, pinPosition)));
+    records.forEach(planner::addRecord);
     return planner.createRecord(null, history.getNextTimeMs());
   }
 

@@ -44,6 +44,7 @@ import io.pinlog.worker.logic.LogicRunner.CallKind;
 import io.pinlog.worker.logic.LogicWatchdog;
 import io.pinlog.worker.logic.ProjectorPermits;
 import io.pinlog.worker.logic.ReleaseCache;
+import io.pinlog.worker.logic.SegmentIndex;
 import io.pinlog.worker.logic.VersionReleases;
 import io.pinlog.worker.ownership.OwnedApplication;
 import io.pinlog.worker.ownership.OwnedPartition;
@@ -304,11 +305,17 @@ final class RuntimeContext implements WorkerContext {
   @Override
   public List<FieldChange> compareResetState(
       Deployment deployment,
-      String streamId,
+      SegmentIndex segments,
       StreamRecord reset,
       ByteString release,
       Baselines baselines) {
-    return streams.compareResetState(replayer, deployment, streamId, reset, release, baselines);
+    return streams.compareResetState(
+        replayer.withSegmentIndex(segments),
+        deployment,
+        segments.getStreamId(),
+        reset,
+        release,
+        baselines);
   }
 
   @Override

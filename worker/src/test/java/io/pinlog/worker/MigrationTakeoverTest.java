@@ -68,7 +68,10 @@ class MigrationTakeoverTest {
     MILLS_IN_BOTH_VERSIONS("10", "10", "1"),
     REFACTORED_MILLS("1", "Math.abs(10)", "Math.abs(10)"),
     REFACTORED(REFACTORED_UNIT, REFACTORED_UNIT, REFACTORED_UNIT),
+    /** The field is empty in every state. */
     ADDED_FIELD("1", "1", "1"),
+    /** The migration gives the added field a value, which the stored state lacks. */
+    COMPUTED_FIELD("1", "1", "1"),
     DROPPED_MIGRATION("", REFACTORED_UNIT, ""),
     /** The steps are the same, so no field has a new meaning. */
     CORRECTED_MIGRATION("1", "1", "2");
@@ -92,11 +95,19 @@ class MigrationTakeoverTest {
       String versions =
           createLogic("1", "OldState", sourceUnit, "").replace("$ARGUMENT", "")
               + createLogic("2", "State", targetUnit, migration)
-                  .replace("$ARGUMENT", this == ADDED_FIELD ? ", Optional.of(1L)" : "");
+                  .replace(
+                      "$ARGUMENT",
+                      switch (this) {
+                        case ADDED_FIELD -> ", Optional.empty()";
+                        case COMPUTED_FIELD -> ", Optional.of(1L)";
+                        default -> "";
+                      });
       return RELEASES.computeIfAbsent(
           SOURCE
               .replace("$VERSIONS", versions)
-              .replace("$FIELD", this == ADDED_FIELD ? ", Optional<Long> peak" : ""),
+              .replace(
+                  "$FIELD",
+                  this == ADDED_FIELD || this == COMPUTED_FIELD ? ", Optional<Long> peak" : ""),
           AccountReleases::compileRelease);
     }
 
@@ -138,6 +149,18 @@ class MigrationTakeoverTest {
     migrateStream();
 
     assertCompleted(deployRelease(variant));
+    assertCompleted(rollouts.finalizeTakeover());
+    assertThat(payOut()).isEqualTo(100);
+  }
+
+  @Test
+  void addedFieldThatTheMigrationComputesMustBeNamed() {
+    migrateStream();
+
+    assertThat(deployRelease(Variant.COMPUTED_FIELD).getFailure().getMessage())
+        .contains(STREAM, "a migration has stored", "field peak (absent -> 1)")
+        .endsWith("--accept-change peak");
+    assertCompleted(deployRelease(Variant.COMPUTED_FIELD, "peak"));
     assertCompleted(rollouts.finalizeTakeover());
     assertThat(payOut()).isEqualTo(100);
   }

@@ -9,10 +9,12 @@ import io.pinlog.api.v1.ResetWorkflowRequest;
 import io.pinlog.api.v1.Rollout;
 import io.pinlog.api.v1.RolloutPhase;
 import io.pinlog.api.v1.RolloutRequest;
+import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.client.Futures;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -75,7 +77,37 @@ class ResetTakeoverTest {
           if (event instanceof Annotate && getCents(state) == 60) throw new IllegalStateException();
         }
         """),
+    /** The field is empty in every stored state, and has a value after the first payout. */
     ADDED_FIELD(
+        "public record State(long units, long paid, String note, Optional<Long> peak) {}",
+        "cents, paid, \"\", paid == 0 ? Optional.empty() : Optional.of(paid)",
+        "state.units()",
+        ""),
+    /** Pays from a field that it computes from past events. */
+    COMPUTED_FIELD(
+        "public record State(long units, long paid, String note, Optional<Long> mills) {}",
+        "cents, paid, \"\", Optional.of(10 * cents)",
+        "state.mills().orElse(0L) / 10",
+        ""),
+    STRICT_COMPUTED_FIELD(
+        "public record State(long units, long paid, String note, Optional<Long> mills) {}",
+        "cents, paid, \"\", Optional.of(10 * cents)",
+        "state.mills().orElse(0L) / 10",
+        """
+        static void requireOtherBalance(State state, Event event) {
+          if (event instanceof Annotate && getCents(state) == 60) throw new IllegalStateException();
+        }
+        """),
+    /** The decoder calls the constructor, which gives a stored state the computed value. */
+    DERIVED_FIELD(
+        """
+        public record State(long units, long paid, String note, Optional<Long> mills) {
+          public State { mills = Optional.of(mills.orElse(10 * units)); }
+        }""",
+        "cents, paid, \"\", Optional.of(10 * cents)",
+        "state.mills().orElse(0L) / 10",
+        ""),
+    UNREAD_FIELD(
         "public record State(long units, long paid, String note, Optional<Long> peak) {}",
         "cents, paid, \"\", Optional.of(cents)",
         "state.units()",
@@ -159,10 +191,65 @@ class ResetTakeoverTest {
     resetStream(createReset().setUndoSignal("Deposit"));
 
     assertRefused(deployRelease(Variant.STRICT_MILLS), "(60 -> 600)");
+    assertRefused(deployRelease(Variant.STRICT_COMPUTED_FIELD), "mills", "(absent -> 600)");
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"REFACTORED", "ADDED_FIELD", "UPCAST_MILLS"})
+  @EnumSource(History.class)
+  void takeoverThatComputesAnAddedFieldIsRefused(History history) {
+    storeHistory(history);
+
+    assertRefused(deployRelease(Variant.COMPUTED_FIELD), "mills", "(absent -> 1000)");
+    assertThat(payOut()).isEqualTo(100);
+  }
+
+  @Test
+  void namedAddedFieldStaysEmpty() {
+    storeHistory(History.TWO_RESETS);
+
+    assertCompleted(deployRelease(Variant.UNREAD_FIELD, "peak"));
+    assertCompleted(rollouts.finalizeTakeover());
+    assertThat(payOut()).isEqualTo(100);
+  }
+
+  /** The first resets store 0 cents, so only the last one shows the new unit. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void comparisonStartsAtTheSegmentOfTheTarget(boolean hasPosition) {
+    int resetCount = 40;
+    worker.sendDeposit(STREAM, 0);
+    for (int index = 0; index < 400; index++) {
+      worker.sendSignal(STREAM, "Annotate", "{'text':''}");
+    }
+    for (int index = 1; index <= resetCount; index++) {
+      worker.sendDeposit(STREAM, index == resetCount ? 100 : 0);
+      long position = partition.getHead(STREAM).getNextPosition() - 1;
+      worker.sendDeposit(STREAM, 7);
+      resetStream(
+          hasPosition
+              ? createReset().setToPosition(position)
+              : createReset().setUndoSignal("Deposit"));
+    }
+    AtomicInteger prefixReadCount = new AtomicInteger();
+    partition.isUnanswered =
+        request -> {
+          prefixReadCount.addAndGet(readsFirstRecord(request.getStoreQuery()) ? 1 : 0);
+          return false;
+        };
+
+    assertRefused(deployRelease(Variant.MILLS), "(100 -> 1000)");
+    assertThat(prefixReadCount.get()).isBetween(1, resetCount / 2);
+  }
+
+  /** A read that names a release asks for its snapshot. */
+  private static boolean readsFirstRecord(StoreQuery query) {
+    return (query.hasReadStream() && query.getReadStream().getFromPosition() == 0)
+        || query.getReadHistories().getStartsList().stream()
+            .anyMatch(start -> start.getFromPosition() == 0 && start.getRelease().isEmpty());
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REFACTORED", "ADDED_FIELD", "DERIVED_FIELD", "UPCAST_MILLS"})
   void ordinaryTakeoverNeedsNoFlag(Variant variant) {
     storeHistory(History.TWO_RESETS);
 
@@ -274,9 +361,13 @@ class ResetTakeoverTest {
   }
 
   private static void assertRefused(Rollout rollout, String values) {
+    assertRefused(rollout, "units", values);
+  }
+
+  private static void assertRefused(Rollout rollout, String field, String values) {
     assertThat(rollout.getPhase()).isEqualTo(RolloutPhase.ROLLOUT_FAILED);
     assertThat(rollout.getFailure().getMessage())
-        .contains(STREAM, "field units " + values)
-        .endsWith("--accept-change units");
+        .contains(STREAM, "field " + field + " " + values)
+        .endsWith("--accept-change " + field);
   }
 }

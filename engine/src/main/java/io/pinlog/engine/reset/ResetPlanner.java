@@ -122,7 +122,15 @@ public final class ResetPlanner {
     firstConcurrentPosition = position;
   }
 
-  /** Must get every record of the history, in order. */
+  /**
+   * Replaces the records before a segment that does not follow the target. {@code pendingTasks} are
+   * the tasks that they leave pending, in order.
+   */
+  public void skipRecords(List<Task> pendingTasks) {
+    pendingTasks.forEach(storedTasks::putTask);
+  }
+
+  /** Must get every record of the history that {@link #skipRecords} has not replaced, in order. */
   public void addRecord(StreamRecord record) {
     lastRecord = record;
     if (record.hasPin()) {

@@ -18,6 +18,7 @@ import io.pinlog.worker.logic.Baselines;
 import io.pinlog.worker.logic.ComparingReplayer;
 import io.pinlog.worker.logic.HydratedState;
 import io.pinlog.worker.logic.ReleaseCache;
+import io.pinlog.worker.logic.SegmentIndex;
 import io.pinlog.worker.logic.VersionReleases;
 import io.pinlog.worker.ownership.OwnedApplication;
 import io.pinlog.worker.stream.SnapshotAdvancer;
@@ -167,10 +168,12 @@ public interface WorkerContext {
   /**
    * Returns the fields of the state in {@code reset} that {@code release} computes otherwise than
    * its baseline and than it reads them, except those that {@code baselines} accepts.
+   *
+   * @param segments has got the stream's records up to {@code reset}
    */
   List<FieldChange> compareResetState(
       Deployment deployment,
-      String streamId,
+      SegmentIndex segments,
       StreamRecord reset,
       ByteString release,
       Baselines baselines);

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.IntStream;
@@ -52,6 +53,9 @@ public final class HistoryReplayer {
   // A first page is usually a small snapshot and a short tail.
   private static final long HEAP_BYTES_PER_FIRST_PAGE = 2 << 20;
 
+  /** About 2 ms of one core, which is what the throttle expects of a page. */
+  private static final long RECORDS_PER_THROTTLED_PAGE = 400;
+
   private final StoreClient store;
   private final ReleaseCache releases;
   private final LogicWatchdog watchdog;
@@ -62,6 +66,8 @@ public final class HistoryReplayer {
 
   private final boolean hasOneCore;
   private final Semaphore reservationPermit;
+  private final AtomicLong chargedRecordCount;
+  private final @Nullable SegmentIndex segments;
 
   /**
    * At most {@code maxCoreCount} batches or further pages execute at a time, each through {@code
@@ -78,6 +84,8 @@ public final class HistoryReplayer {
     this.corePermits = new Semaphore(maxCoreCount, true);
     hasOneCore = maxCoreCount == 1;
     reservationPermit = new Semaphore(1, true);
+    chargedRecordCount = new AtomicLong();
+    segments = null;
     this.store = store;
     this.releases = releases;
     this.watchdog = watchdog;
@@ -89,7 +97,13 @@ public final class HistoryReplayer {
   }
 
   private HistoryReplayer(
-      HistoryReplayer original, StoreClient store, Semaphore pagePermits, Semaphore corePermits) {
+      HistoryReplayer original,
+      StoreClient store,
+      Semaphore pagePermits,
+      Semaphore corePermits,
+      @Nullable SegmentIndex segments) {
+    this.segments = segments;
+    chargedRecordCount = original.chargedRecordCount;
     this.store = store;
     releases = original.releases;
     watchdog = original.watchdog;
@@ -103,7 +117,30 @@ public final class HistoryReplayer {
 
   /** Returns a replayer that reads from {@code otherStore}, and shares this one's limits. */
   public HistoryReplayer withStore(StoreClient otherStore) {
-    return new HistoryReplayer(this, otherStore, pagePermits, corePermits);
+    return new HistoryReplayer(this, otherStore, pagePermits, corePermits, segments);
+  }
+
+  /** Returns a replayer for the thread of {@code index}, which shares this one's limits. */
+  public HistoryReplayer withSegmentIndex(SegmentIndex index) {
+    return new HistoryReplayer(this, store, pagePermits, corePermits, index);
+  }
+
+  /** Returns the last known point, at or before {@code position}, at which a replay can start. */
+  public SegmentIndex.Entry findSegmentStart(String streamId, long position) {
+    return segments != null && segments.getStreamId().equals(streamId)
+        ? segments.findEntry(position)
+        : SegmentIndex.Entry.createFirst(streamId);
+  }
+
+  /**
+   * Counts work on {@code recordCount} records that runs outside this replayer, and waits for the
+   * throttle whenever such work adds up to a page.
+   */
+  public void chargeThrottle(long recordCount) {
+    long total = chargedRecordCount.addAndGet(recordCount);
+    if (total / RECORDS_PER_THROTTLED_PAGE != (total - recordCount) / RECORDS_PER_THROTTLED_PAGE) {
+      throttle.execute(() -> {});
+    }
   }
 
   /**
@@ -120,7 +157,8 @@ public final class HistoryReplayer {
     corePermits.acquireUninterruptibly();
     try {
       // The holders of this replayer's page permits may be waiting for the core.
-      return work.apply(new HistoryReplayer(this, store, new Semaphore(1), new Semaphore(1)));
+      return work.apply(
+          new HistoryReplayer(this, store, new Semaphore(1), new Semaphore(1), segments));
     } finally {
       corePermits.release();
       reservationPermit.release();

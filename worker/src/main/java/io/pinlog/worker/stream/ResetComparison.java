@@ -10,6 +10,7 @@ import io.pinlog.api.v1.Deployment;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.Failure;
 import io.pinlog.api.v1.FieldChange;
+import io.pinlog.api.v1.FieldChangeKind;
 import io.pinlog.api.v1.Payload;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.StreamHead;
@@ -34,7 +35,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ResetComparison {
   /** The throttle counts each replay as a whole page, and a bulk reset leaves thousands. */
-  private static final long MAX_UNTHROTTLED_RECORD_COUNT = 400;
+  private static final long MAX_FOREGROUND_RECORD_COUNT = 400;
+
+  /** The estimated cost of a comparison's requests, in replayed records. */
+  private static final long OVERHEAD_RECORD_COUNT = 50;
 
   /**
    * What one release makes of the record.
@@ -50,6 +54,7 @@ final class ResetComparison {
       Supplier<Payload> targetState) {}
 
   private final StreamServices services;
+  private final HistoryReplayer backgroundReplayer;
   private final Deployment deployment;
   private final StoredStates storedStates;
   private final String streamId;
@@ -66,16 +71,17 @@ final class ResetComparison {
     this.deployment = deployment;
     this.streamId = streamId;
     this.start = start;
-    HistoryReplayer replayer =
-        start.getPosition() > MAX_UNTHROTTLED_RECORD_COUNT
-            ? backgroundReplayer
-            : services.replayer();
+    this.backgroundReplayer = backgroundReplayer;
+    HistoryReplayer replayer = isForeground() ? services.replayer() : backgroundReplayer;
     storedStates = new StoredStates(services, replayer, deployment);
     sourceHead = Suppliers.memoize(() -> storedStates.findSourceHead(streamId, start));
   }
 
   /** Returns the fields that {@code release} may misread, and that no takeover has named. */
   List<FieldChange> listUnacceptedChanges(ByteString release, Baselines baselines) {
+    if (isForeground()) {
+      backgroundReplayer.chargeThrottle(OVERHEAD_RECORD_COUNT + start.getPosition());
+    }
     Restoration restoration;
     try {
       restoration =
@@ -130,6 +136,10 @@ final class ResetComparison {
         computed,
         Suppliers.memoize(() -> encodeState(storedStates.decodeState(streamId, start, release))),
         targetState);
+  }
+
+  private boolean isForeground() {
+    return start.getPosition() <= MAX_FOREGROUND_RECORD_COUNT;
   }
 
   private boolean isMigration() {
@@ -222,13 +232,19 @@ final class ResetComparison {
                     || FieldChanges.coversPath(change.getPath(), path));
   }
 
-  /** Between two schema versions, the upcasters state what each field means. */
+  /**
+   * Between two schema versions, the upcasters state what each field means. An empty {@code
+   * Optional} is not encoded, so an added field has a value, and counts as changed.
+   */
   private List<FieldChange> compareStates(Restoration owner, Payload oldState, Payload newState) {
     return oldState.getSchemaVersion() != newState.getSchemaVersion()
         ? List.of()
         : services
             .watchdog()
-            .runLogic(() -> StateComparison.compareStates(owner.definition(), oldState, newState));
+            .runLogic(() -> StateComparison.compareStates(owner.definition(), oldState, newState))
+            .stream()
+            .map(change -> change.toBuilder().setKind(FieldChangeKind.FIELD_CHANGED).build())
+            .toList();
   }
 
   private Payload encodeState(WorkflowInstance instance) {

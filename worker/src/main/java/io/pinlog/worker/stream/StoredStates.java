@@ -35,6 +35,7 @@ import io.pinlog.engine.reset.ResetTarget;
 import io.pinlog.worker.logic.Baselines;
 import io.pinlog.worker.logic.HistoryReplayer;
 import io.pinlog.worker.logic.HydratedState;
+import io.pinlog.worker.logic.SegmentIndex;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -292,7 +293,7 @@ final class StoredStates {
   WorkflowInstance replayResetTarget(String streamId, StreamRecord reset, ByteString release) {
     long targetPosition = reset.getReset().getTargetPosition();
     long pinPosition =
-        scanPrefix(streamId, targetPosition + 1)
+        scanFromSegment(streamId, targetPosition, targetPosition + 1)
             .filter(StreamRecord::hasPin)
             .mapToLong(StreamRecord::getPosition)
             .max()
@@ -316,9 +317,13 @@ final class StoredStates {
         start.getReset().hasFirstConcurrentPosition()
             ? start.getReset().getFirstConcurrentPosition()
             : start.getPosition();
+    // No record before the target's segment can match an undo that has that target.
+    long targetPosition = start.getReset().getTargetPosition();
+    SegmentIndex.Entry segment = replayer.findSegmentStart(streamId, targetPosition);
     ResetTarget target =
-        ResetTarget.findTarget(request, scanPrefix(streamId, startPosition).iterator());
-    if (target.position() != start.getReset().getTargetPosition()) {
+        ResetTarget.findTarget(
+            request, scanRange(streamId, segment.getPosition(), startPosition).iterator());
+    if (target.position() != targetPosition) {
       return null;
     }
     ResetPlanner planner =
@@ -328,7 +333,8 @@ final class StoredStates {
             replaySource(createHead(streamId, target), release),
             new ResetInputs(services, streamId, converters));
     planner.setFirstConcurrentPosition(startPosition);
-    scanPrefix(streamId, start.getPosition()).forEach(planner::addRecord);
+    planner.skipRecords(segment.pendingTasks());
+    scanRange(streamId, segment.getPosition(), start.getPosition()).forEach(planner::addRecord);
     return services
         .watchdog()
         .runLogic(() -> planner.createRecord(null, start.getTimeMs()))
@@ -354,7 +360,9 @@ final class StoredStates {
         ResetWorkflowRequest.newBuilder().setToPosition(start.getPosition() - 1).build();
     return createHead(
         streamId,
-        ResetTarget.findTarget(previous, scanPrefix(streamId, start.getPosition()).iterator()));
+        ResetTarget.findTarget(
+            previous,
+            scanFromSegment(streamId, start.getPosition() - 1, start.getPosition()).iterator()));
   }
 
   /** Repeats the migration in {@code start} with {@code release}. */
@@ -434,7 +442,12 @@ final class StoredStates {
   }
 
   private WorkflowInstance replayPrefix(StreamHead head, ByteString release) {
-    return replayer.startPrefix(head, release).replayToHead().getInstance();
+    WorkflowInstance start =
+        replayer.findSegmentStart(head.getStreamId(), head.getPinPosition()).instance();
+    return replayer
+        .resumeRehydration(new HydratedState(release, start, 0), head)
+        .replayToHead()
+        .getInstance();
   }
 
   private StreamRecord readRecord(String streamId, long position) {
@@ -442,7 +455,17 @@ final class StoredStates {
   }
 
   private Stream<StreamRecord> scanPrefix(String streamId, long nextPosition) {
-    return services.store().scanRecords(streamId, 0).limit(nextPosition);
+    return scanRange(streamId, 0, nextPosition);
+  }
+
+  /** Starts with the segment that contains {@code position}, or with an earlier one. */
+  private Stream<StreamRecord> scanFromSegment(String streamId, long position, long nextPosition) {
+    return scanRange(
+        streamId, replayer.findSegmentStart(streamId, position).getPosition(), nextPosition);
+  }
+
+  private Stream<StreamRecord> scanRange(String streamId, long position, long nextPosition) {
+    return services.store().scanRecords(streamId, position).limit(nextPosition - position);
   }
 
   static StreamHead createHead(String streamId, ResetTarget target) {

@@ -34,6 +34,7 @@ import io.pinlog.worker.extension.ReplaySummary;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.logic.Baselines;
 import io.pinlog.worker.logic.HistoryReplayer;
+import io.pinlog.worker.logic.SegmentIndex;
 import io.pinlog.worker.logic.VersionReleases;
 import java.time.Duration;
 import java.util.HashMap;
@@ -418,8 +419,10 @@ final class ReplayTask implements StreamTask {
     String streamId = head.getStreamId();
     Iterator<StreamRecord> records =
         store.scanRecords(streamId, 0).limit(head.getPinPosition() + 1).iterator();
+    SegmentIndex segments = new SegmentIndex(streamId);
     while (records.hasNext()) {
       StreamRecord start = records.next();
+      segments.addRecord(start);
       long position = start.getPosition();
       if (skippedPositions.contains(position) || !needsComparison(streamId, start)) {
         continue;
@@ -428,7 +431,7 @@ final class ReplayTask implements StreamTask {
       Baselines compared = createBaselines(streamId, start);
       Deployment deployment = requireNonNull(deploymentsByType.get(StreamIds.getType(streamId)));
       List<FieldChange> changes =
-          context.compareResetState(deployment, streamId, start, release, compared);
+          context.compareResetState(deployment, segments, start, release, compared);
       if (!changes.isEmpty()) {
         return "Stream %s at position %d: a %s has stored a state that the new release computes otherwise, in %s, but it would continue from the stored one. If a field has a new meaning, raise the state's @Schema version and add an upcaster. To keep the stored values, pass --accept-change %s"
             .formatted(
