@@ -3,13 +3,17 @@ package io.pinlog.benchmarks.throughput;
 import static io.pinlog.client.Futures.await;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import com.google.common.collect.Range;
+import com.google.common.primitives.Longs;
 import com.google.protobuf.UnsafeByteOperations;
 import io.pinlog.api.RequestExecutor;
 import io.pinlog.api.v1.Payload;
+import io.pinlog.api.v1.StreamChange;
 import io.pinlog.client.ProjectionClient;
 import io.pinlog.client.WorkflowClient;
 import io.pinlog.local.cluster.Polling;
 import io.pinlog.local.load.Acknowledgement;
+import io.pinlog.local.load.HistoryAudit;
 import io.pinlog.local.load.RandomBytes;
 import io.pinlog.local.load.Violations;
 import io.pinlog.local.load.Workload;
@@ -22,6 +26,11 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * A realistic mix of signals and queries to the workflows of {@link MixRelease}. Every second
@@ -31,6 +40,7 @@ import java.util.concurrent.atomic.LongAdder;
 final class MixWorkload implements Workload {
   static final int SHORT_LIVED_SIGNAL_COUNT = 4;
   static final int ITEM_LENGTH = 64;
+  static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(2);
 
   /** One in this many signals goes to a short-lived workflow. */
   private static final int SHORT_LIVED_INTERVAL = 5;
@@ -40,16 +50,18 @@ final class MixWorkload implements Workload {
   private static final int MAX_PAYLOAD_BYTES = 100_000;
   private static final int MIN_ITEM_COUNT = 15;
   private static final int MAX_ITEM_COUNT = 955;
-  private static final Duration DRAIN_TIMEOUT = Duration.ofMinutes(2);
+  private static final Pattern DRAINED_TOTALS =
+      Pattern.compile("\\[\\{\"amount\":(\\d+),\"taskCount\":0}]");
 
   private final WorkflowClient workflows;
-  private final ProjectionClient projections;
+  private final Supplier<List<String>> totalsReader;
   private final Violations violations;
   private final long seed;
   private final String streamType;
   private final int longLivedCount;
   private final ZipfSampler querySampler;
   private final AtomicLong drawCount = new AtomicLong();
+  private final LongAdder sentAmount = new LongAdder();
   private final LongAdder acknowledgedAmount = new LongAdder();
 
   /** For each long-lived workflow, the record count that a later query must include. */
@@ -63,8 +75,25 @@ final class MixWorkload implements Workload {
       int longLivedCount,
       long seed,
       Violations violations) {
+    this(
+        executor,
+        () -> readTotals(executor, streamType),
+        streamType,
+        longLivedCount,
+        seed,
+        violations);
+  }
+
+  /** {@code totalsReader} returns the JSON of the projection's rows. */
+  MixWorkload(
+      RequestExecutor executor,
+      Supplier<List<String>> totalsReader,
+      String streamType,
+      int longLivedCount,
+      long seed,
+      Violations violations) {
     this.workflows = new WorkflowClient(executor);
-    this.projections = new ProjectionClient(executor);
+    this.totalsReader = totalsReader;
     this.violations = violations;
     this.seed = seed;
     this.streamType = streamType;
@@ -130,6 +159,7 @@ final class MixWorkload implements Workload {
   public CompletableFuture<Acknowledgement> sendWrite(
       int streamIndex, String requestId, Payload payload) {
     long requestNumber = Long.parseLong(requestId);
+    sentAmount.add(getAmount(requestNumber));
     CompletableFuture<Acknowledgement> signal =
         workflows
             .sendSignal(getStreamId(streamIndex), requestId, payload)
@@ -158,15 +188,29 @@ final class MixWorkload implements Workload {
         this, workflows, streamId, queryLog.getSortedResults(streamIndex), auditViolations);
   }
 
-  /** Waits until the projection has every signal, and shows no pending timer or effect. */
-  void waitUntilDrained() {
-    List<String> expected =
-        List.of("{\"amount\":" + acknowledgedAmount.sum() + ",\"taskCount\":0}");
-    if (!Polling.waitUntil(() -> readTotals().equals(expected), DRAIN_TIMEOUT)) {
-      violations.addViolation(
-          Violations.Kind.WRONG_STATE,
-          "Projection %s: expected %s, found %s".formatted(streamType, expected, readTotals()));
-    }
+  /**
+   * Waits until the projection has every acknowledged signal, and shows no pending timer or effect.
+   * It may also have signals that failed with an unknown outcome.
+   */
+  void waitUntilDrained(Duration timeout) {
+    waitForTotals(acknowledgedAmount.sum(), sentAmount.sum(), timeout);
+  }
+
+  /** Runs {@code scanner}, and then checks that the projection has exactly the stored signals. */
+  void scanChanges(
+      HistoryAudit.ChangeScanner scanner,
+      Consumer<List<StreamChange>> pageConsumer,
+      Duration timeout) {
+    LongAdder storedAmount = new LongAdder();
+    scanner.scanChanges(
+        page -> {
+          for (StreamChange change : page) {
+            Long requestNumber = Longs.tryParse(change.getRecord().getRequestId());
+            storedAmount.add(requestNumber == null ? 0 : getAmount(requestNumber));
+          }
+          pageConsumer.accept(page);
+        });
+    waitForTotals(storedAmount.sum(), storedAmount.sum(), timeout);
   }
 
   long getAmount(long requestNumber) {
@@ -178,8 +222,23 @@ final class MixWorkload implements Workload {
     return createText(seed + requestNumber, ITEM_LENGTH);
   }
 
-  private List<String> readTotals() {
-    return await(projections.getRow(streamType, "all")).getRowsList().stream()
+  private void waitForTotals(long minAmount, long maxAmount, Duration timeout) {
+    BooleanSupplier matches =
+        () -> {
+          Matcher totals = DRAINED_TOTALS.matcher(totalsReader.get().toString());
+          return totals.matches()
+              && Range.closed(minAmount, maxAmount).contains(Long.parseLong(totals.group(1)));
+        };
+    if (!Polling.waitUntil(matches, timeout)) {
+      violations.addViolation(
+          Violations.Kind.WRONG_STATE,
+          "Projection %s: expected an amount from %d to %d and no task, found %s"
+              .formatted(streamType, minAmount, maxAmount, totalsReader.get()));
+    }
+  }
+
+  private static List<String> readTotals(RequestExecutor executor, String streamType) {
+    return await(new ProjectionClient(executor).getRow(streamType, "all")).getRowsList().stream()
         .map(row -> row.getValue().toStringUtf8())
         .toList();
   }

@@ -56,9 +56,12 @@ record Target(
         load,
         pageConsumer -> {
           long startNanos = System.nanoTime();
-          workload.waitUntilDrained();
+          workload.waitUntilDrained(MixWorkload.DRAIN_TIMEOUT);
           run.putResult("drainSeconds", (System.nanoTime() - startNanos) / 1e9);
-          new SubscriptionScanner(run.client(), streamType + "/").scanChanges(pageConsumer);
+          workload.scanChanges(
+              new SubscriptionScanner(run.client(), streamType + "/"),
+              pageConsumer,
+              MixWorkload.DRAIN_TIMEOUT);
         },
         run.listStoreProcesses());
   }

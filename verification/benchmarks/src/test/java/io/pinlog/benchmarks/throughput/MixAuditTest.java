@@ -20,6 +20,7 @@ import io.pinlog.local.load.Violations;
 import io.pinlog.local.load.Violations.Kind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +32,7 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the mix against workflows in memory, and damages their answers and their histories. */
@@ -41,9 +43,11 @@ class MixAuditTest {
   private final Map<String, Order> orders = new ConcurrentHashMap<>();
   private final List<StreamChange> changes = new ArrayList<>();
   private final Violations violations = new Violations();
-  private final LoadGenerator load =
-      new LoadGenerator(
-          new MixWorkload(this::execute, "mix", STREAM_COUNT, 1, violations), 1, violations);
+  private final MixWorkload workload =
+      new MixWorkload(this::execute, this::readTotals, "mix", STREAM_COUNT, 1, violations);
+  private final LoadGenerator load = new LoadGenerator(workload, 1, violations);
+  private long projectionError;
+  private boolean losesResponses;
   private UnaryOperator<GetWorkflowResponse.Builder> queryDamage = UnaryOperator.identity();
 
   /** The logic of {@link MixRelease}. A task finishes before the third signal after its start. */
@@ -195,6 +199,40 @@ class MixAuditTest {
     assertViolations(Kind.WRONG_RECORD, 1);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0, 0", "1, 1", "-1, 1"})
+  void comparesProjectionWithStoredSignalsAfterUnknownOutcomes(long error, long expectedCount) {
+    sendSignals(3);
+    losesResponses = true;
+    for (int requestNumber : List.of(1_001, 1_003)) {
+      assertThat(workload.sendWrite(0, "" + requestNumber, workload.createPayload(requestNumber)))
+          .isCompletedExceptionally();
+    }
+    // The second of these signals was not stored.
+    changes.removeLast();
+    findOrder(workload.getStreamId(0)).total -= workload.getAmount(1_003);
+    projectionError = error;
+
+    workload.waitUntilDrained(Duration.ZERO);
+    assertViolations(Kind.WRONG_STATE, 0);
+    workload.scanChanges(pageConsumer -> pageConsumer.accept(changes), _ -> {}, Duration.ZERO);
+    assertViolations(Kind.WRONG_STATE, expectedCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-1, 1})
+  void detectsProjectionThatDiffersFromAcknowledgedSignals(long error) {
+    sendSignals(3);
+    projectionError = error;
+    workload.waitUntilDrained(Duration.ZERO);
+    assertViolations(Kind.WRONG_STATE, 1);
+  }
+
+  private List<String> readTotals() {
+    long amount = orders.values().stream().mapToLong(order -> order.total).sum();
+    return List.of("{\"amount\":%d,\"taskCount\":0}".formatted(amount + projectionError));
+  }
+
   private void sendSignals(int signalCount) {
     load.preloadStreams(_ -> signalCount);
   }
@@ -243,6 +281,8 @@ class MixAuditTest {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
-    return CompletableFuture.completedFuture(response.build());
+    return losesResponses
+        ? CompletableFuture.failedFuture(new IOException("The response was lost"))
+        : CompletableFuture.completedFuture(response.build());
   }
 }
