@@ -52,6 +52,17 @@ So until a node is first ready, `StartupTimeout` answers a signal with `UNAVAILA
 
 The last row is the limit of any refusal by the process. Only the kernel refuses at once, and the port must be open for the peers.
 
+## On the fleet
+
+Two clusters of 24 nodes ran the realistic schedule side by side, with 260 releases. Both were audited without a violation.
+
+| Build | Lost node | Power failure | The next zone's restart |
+|---|---|---|---|
+| 4531a9ad | 4.9 s | 6.5 s, in 30 episodes | 52 s |
+| With the patch (73d53993) | 3.4 s | 3.5 s, in one episode | 78 s, and one node was not ready |
+
+So the patch does not end [the overload](restart-overload.md). `StartupTimeout` may help after a power failure.
+
 ## Not done
 
 | Option | Reason |
@@ -60,4 +71,4 @@ The last row is the limit of any refusal by the process. Only the kernel refuses
 | Create gRPC's handler only for gRPC connections | It had 4% of the I/O thread's samples in a collapse |
 | Keep a slow signal's response for a few seconds | It would save the duplicate of a retry that arrives just after the commit, but also answer for a workflow that has been deleted since |
 
-Each waiting caller still costs a connection every second. Appends and other operations do not join. None of this has run on the fleet.
+Each waiting caller still costs a connection every second. Appends and other operations do not join.

@@ -66,7 +66,7 @@ Each node had 5,000 counters and 17,500 workflows of the mix, in four applicatio
 
 The first run had no violation in 6.6M writes. The second lost none of 9.5M. Its described failures are all HTTP calls that were still unanswered at their deadline.
 Each of its four projections also exceeded the sum of the acknowledged amounts, which the audit counts as `WRONG_STATE`. The excess equals 2,017, 2,484, 2,784 and 2,346 mean amounts, against 2,034, 2,483, 2,756 and 2,334 failed calls, with a standard deviation of 24.
-So those calls were stored, as their error allows. That is a statistical match: the audit does not yet compare a projection with the stored records.
+So those calls were stored, as their error allows. That is a statistical match: the audit did not yet compare a projection with the stored records.
 
 With 1,040 releases, the machines' 4 GiB were nearly full by the audit: one had 1,773 MiB in its worker, 976 in its store and 200 in each of four handler processes. One worker was killed then, with status 137.
 

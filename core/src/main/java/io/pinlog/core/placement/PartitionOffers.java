@@ -52,6 +52,7 @@ final class PartitionOffers {
   private final CpuDemand cpu;
   private final SlowMachineDetector machine;
   private final UrgentShedding urgentShedding;
+  private final BacklogShedding backlogShedding = new BacklogShedding();
   private long saturationLoad;
   private long nextSlowOfferMs;
   private long nextBusyReturnMs;
@@ -71,6 +72,7 @@ final class PartitionOffers {
 
   void recordGain(boolean hasBacklog, long nowMs) {
     urgentShedding.recordGain(hasBacklog, nowMs);
+    backlogShedding.recordGain();
     overload = null;
   }
 
@@ -112,6 +114,9 @@ final class PartitionOffers {
 
     Map<Integer, Transfer> transfers =
         new TreeMap<>(urgentShedding.decideTransfers(node, saturation.isActive(nowMs), nowMs));
+    if (transfers.isEmpty()) {
+      transfers.putAll(backlogShedding.decideTransfer(node, nowMs));
+    }
     if (!transfers.isEmpty()) {
       recordSaturation(node.sumLedLoads(), nowMs);
       cpu.recordOverload();
