@@ -6,7 +6,6 @@ The scripts and harnesses that older entries cite under `verification/known-issu
 
 | Area | Lead |
 |---|---|
-| Backups | A rollout that a restore brings back may wait up to a minute for its driver, as [in an audit](fault-runs.md#the-audits-silent-minutes) |
 | Clocks | A pause of a virtual machine that also stops its monotonic clock shifts its last majority. Both clocks of a tie may then match, which stops steps |
 | Import | Exchanged enum labels, or a column's `GRANT` before `VACUUM FULL`, may give a false gap |
 | Import | The marker SQL's key checks have not run on MariaDB |

@@ -358,8 +358,8 @@ The cores were 100% and 99% busy during the faults of the second and the third; 
 | Seed | Build | Faults, invocations | Timed signals over 2 s | Slowest signal; before any fault | Slowest plain append; write during an import |
 |---|---|---|---|---|---|
 | 7219314 | f00f7af3 | 11; 149,003 | 147 of 8,114 | 6.9 s; 2.5 s | 3.0 s; 0.8 s |
-| 23814827 | With the new checks | 12; 347,122 | 162 of 22,961 | 4.7 s; 2.9 s | 1.6 s; 1.9 s |
-| 18572678 | With the new checks, and the fixes up to 48ca3b4f | 12; 210,773 | 334 of 11,892 | 5.8 s; 2.7 s | 1.9 s; 6.1 s |
+| 23814827 | The new checks, on f00f7af3 | 12; 347,122 | 162 of 22,961 | 4.7 s; 2.9 s | 1.6 s; 1.9 s |
+| 18572678 | The same, on 44051f1f | 12; 210,773 | 334 of 11,892 | 5.8 s; 2.7 s | 1.9 s; 6.1 s |
 
 Each missed the limit before its first fault, so these runs cannot tell a slow failover from a shortage of CPU.
 
@@ -372,3 +372,7 @@ Each missed the limit before its first fault, so these runs cannot tell a slow f
 
 The live transfers drained in 11, 36 and 15 s, and the restored ones in 33, 69 and 14 s, including their checks. No run reported a long wait, so the [155 s](fault-runs.md#the-audits-silent-minutes) remain untraced.
 In the second run, `LATENT_CORRUPTION` came first and found no run to damage, so it only wiped a node.
+
+A fourth run tried to leave spare CPU with `--nodes 3 --small-jvms --faults 8`, seed 24885861. The cores were still 87 to 99% busy. **It too violated only P6:** 112 of 5,841 timed signals, 45 of them to the busiest stream, and one write
+during an import, by 2.2 s. No plain append exceeded 1.1 s. The slowest signal took 4.0 s in `FLAPPING_LINKS`. Its partition kept its leader through the first cut, had a takeover's handoff 0.9 s into the wait, elected another leader at 2.9 s,
+and answered 1.1 s later. Whether that sequence stays below 2 s on idle cores is unknown. No run of this build has passed.
