@@ -6,6 +6,7 @@ import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.core.CommitWatches;
+import io.pinlog.server.limits.MemoryBudget;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -20,6 +21,7 @@ import java.util.function.Supplier;
  */
 final class WaitingQueries {
   private static final int MAX_WAITER_COUNT = 100_000;
+  private static final int HEAP_SHARES_PER_BUDGET = 16;
 
   /** Bounds the delay of the changes that wake nothing: imports, deletions and splits. */
   private static final int MAX_WAIT_MS = 5_000;
@@ -29,8 +31,18 @@ final class WaitingQueries {
 
   private final Semaphore permits = new Semaphore(MAX_WAITER_COUNT);
 
-  /** Separate, because each subscriber waits in every partition. */
-  private final Semaphore entryPermits = new Semaphore(MAX_WAITER_COUNT);
+  /**
+   * Bounds the waits for an entry, of which each index and subscriber has one in every partition.
+   */
+  private final MemoryBudget entryBudget;
+
+  WaitingQueries() {
+    this(new MemoryBudget(Runtime.getRuntime().maxMemory() / HEAP_SHARES_PER_BUDGET));
+  }
+
+  WaitingQueries(MemoryBudget entryBudget) {
+    this.entryBudget = entryBudget;
+  }
 
   static boolean isWaiting(StoreQuery query) {
     return getWaitMs(query) > 0;
@@ -86,16 +98,19 @@ final class WaitingQueries {
             });
   }
 
-  /** Above the limit of waits, it answers at once, and the caller polls. */
+  /** While {@code entryBudget} is exhausted, it answers at once, and the caller polls. */
   private CompletableFuture<Response> awaitEntry(
       CommitWatches watches,
       Request request,
       Function<Request, CompletableFuture<Response>> executor) {
     StoreQuery query = request.getStoreQuery();
     Request immediate = removeWait(request);
-    if (!entryPermits.tryAcquire()) {
+    if (entryBudget.isExhausted()) {
       return executor.apply(immediate);
     }
+    // A wait retains its request with and without wait_ms.
+    long costBytes = 2 * MemoryBudget.computeRequestCost(request.getSerializedSize());
+    entryBudget.chargeBytes(costBytes);
     CompletableFuture<Boolean> wakeup = watches.watchKeys(List.of(CommitWatches.ANY_ENTRY_KEY));
     return executor
         .apply(immediate)
@@ -110,7 +125,7 @@ final class WaitingQueries {
                     : CompletableFuture.completedFuture(first))
         .whenComplete(
             (_, _) -> {
-              entryPermits.release();
+              entryBudget.releaseBytes(costBytes);
               wakeup.complete(false);
             });
   }

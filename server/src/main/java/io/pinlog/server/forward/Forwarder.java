@@ -112,6 +112,8 @@ public final class Forwarder {
   private final MemoryBudget budget;
   private final MemoryBudget subscriptionBudget;
   private final RequestBudgets pacing;
+  private final SharedProbes sharedProbes;
+  private final MemoryBudget cursorBudget;
   private final GroupConsumers groupConsumers;
   private final IntSupplier partitionCount;
   private final @Nullable RequestScope scope;
@@ -121,10 +123,14 @@ public final class Forwarder {
       MemoryBudget budget,
       MemoryBudget subscriptionBudget,
       RequestBudgets pacing,
+      SharedProbes sharedProbes,
+      MemoryBudget cursorBudget,
       IntSupplier partitionCount) {
     this.partitionCount = partitionCount;
     scope = null;
     this.pacing = pacing;
+    this.sharedProbes = sharedProbes;
+    this.cursorBudget = cursorBudget;
     this.executor = executor;
     this.subscriptionBudget = subscriptionBudget;
     deploys = new DeployClient(executor);
@@ -150,6 +156,8 @@ public final class Forwarder {
     budget = parent.budget;
     subscriptionBudget = parent.subscriptionBudget;
     pacing = parent.pacing;
+    sharedProbes = parent.sharedProbes;
+    cursorBudget = parent.cursorBudget;
     groupConsumers = parent.groupConsumers;
     partitionCount = parent.partitionCount;
     this.scope = scope;
@@ -390,7 +398,8 @@ public final class Forwarder {
 
   public SubscriptionReader openSubscription(SubscribeRequest request) {
     SubscriptionReader reader =
-        new SubscriptionReader(readerExecutor, subscriptionBudget, pacing, request);
+        new SubscriptionReader(
+            readerExecutor, subscriptionBudget, pacing, sharedProbes, cursorBudget, request);
     if (scope != null) {
       var _ = scope.getCancellation().thenRun(reader::cancelWaits);
     }

@@ -23,8 +23,14 @@ public final class ForwarderFactory {
   private static final int MAX_CACHED_FORWARDERS = 1024;
   private static final int MAX_CONCURRENT_UPLOADS = 16;
 
+  /** With 1,024 partitions and a heap of 1 GiB, this admits about 900 subscribers. */
+  private static final int CURSOR_HEAP_DIVISOR = 3;
+
   private final LoadingCache<Identity, Forwarder> forwarders;
   private final Semaphore uploadPermits = new Semaphore(MAX_CONCURRENT_UPLOADS);
+  private final SharedProbes sharedProbes = new SharedProbes();
+  private final MemoryBudget cursorBudget =
+      new MemoryBudget(Runtime.getRuntime().maxMemory() / CURSOR_HEAP_DIVISOR);
   private final Path spoolDirectory;
 
   public ForwarderFactory(
@@ -50,6 +56,8 @@ public final class ForwarderFactory {
                             forwardingBudget,
                             subscriptionBudget,
                             pacing,
+                            sharedProbes,
+                            cursorBudget,
                             partitionCount)));
   }
 

@@ -28,6 +28,12 @@ record ReaderExecutor(
 
   private static final Duration WAIT_MARGIN = Duration.ofSeconds(1);
 
+  /**
+   * With WAIT_MARGIN and the PROBE_TIMEOUT of the repeated probe, this stays 1 s below
+   * PAGE_TIMEOUT, because a leader that has lost its peers can answer for that much longer.
+   */
+  private static final int MAX_PROBE_WAIT_MS = 3_000;
+
   @Override
   public CompletableFuture<Response> execute(Request request) {
     if (!request.hasStoreQuery()) {
@@ -36,9 +42,11 @@ record ReaderExecutor(
     StoreQuery query = request.getStoreQuery();
     if (query.getReadChanges().getSkipsToLatest()) {
       // A subscription itself repeats a failed probe without its wait.
-      int probeWaitMs = query.getReadChanges().getWaitMs();
+      int probeWaitMs = Math.min(query.getReadChanges().getWaitMs(), MAX_PROBE_WAIT_MS);
+      Request.Builder probe = request.toBuilder();
+      probe.getStoreQueryBuilder().getReadChangesBuilder().setWaitMs(probeWaitMs);
       return timedExecutor.apply(
-          request, probeWaitMs > 0 ? WAIT_MARGIN.plusMillis(probeWaitMs) : PROBE_TIMEOUT);
+          probe.build(), probeWaitMs > 0 ? WAIT_MARGIN.plusMillis(probeWaitMs) : PROBE_TIMEOUT);
     }
     int waitMs =
         Math.max(query.getReadStream().getWaitMs(), query.getConsumerGroup().getProbeWaitMs());

@@ -40,21 +40,29 @@ public final class SubscriptionReader implements AutoCloseable {
   /** How long to skip records of other types before an empty page reports the progress. */
   private static final Duration SCAN_TIMEOUT = Duration.ofSeconds(5);
 
+  /** A subscription's cursor in one partition, and its callbacks on that partition's probe. */
+  private static final int PARTITION_BYTES = 384;
+
   private final MemoryBudget budget;
+  private final MemoryBudget cursorBudget;
   private final RequestBudgets pacing;
   private final RequestExecutor executor;
+  private final RequestExecutor probeExecutor;
   private final boolean upcast;
   private final int latePageCount;
   private MeteredExecutor metered = new MeteredExecutor();
   private Subscription subscription;
+  private long cursorBytes;
   private boolean hasPolled;
   private volatile boolean areWaitsCancelled;
 
-  /** Opens the subscription. Blocks. */
-  public SubscriptionReader(
+  /** Opens the subscription, and reserves its cursors in {@code cursorBudget}. Blocks. */
+  SubscriptionReader(
       RequestExecutor executor,
       MemoryBudget budget,
       RequestBudgets pacing,
+      SharedProbes sharedProbes,
+      MemoryBudget cursorBudget,
       SubscribeRequest request) {
     List<String> types = request.getStreamTypesList();
     List<String> checkpointTypes = request.getCheckpoint().getStreamTypesList();
@@ -63,10 +71,13 @@ public final class SubscriptionReader implements AutoCloseable {
           ErrorCode.INVALID_ARGUMENT,
           "Expected the checkpoint's stream types %s, found %s".formatted(checkpointTypes, types));
     }
+    this.cursorBudget = cursorBudget;
+    checkCursorBudget();
     this.budget = budget;
     this.pacing = pacing;
     // The budget must cover the archived records, so they are added before a page is charged.
     this.executor = new ArchivedChanges(executor);
+    probeExecutor = probe -> sharedProbes.executeProbe(executor, probe);
     upcast = request.getUpcast();
     latePageCount = request.getCheckpoint().getLatePageCount();
     subscription =
@@ -77,6 +88,19 @@ public final class SubscriptionReader implements AutoCloseable {
                     metered, Subscription.openAtLatest(executor, types).getCheckpoint())
                 : Subscription.open(metered, types);
     subscription.setUpcast(upcast);
+    // Other subscriptions may have opened meanwhile.
+    checkCursorBudget();
+    cursorBytes = (long) subscription.getWatermarks().size() * PARTITION_BYTES;
+    cursorBudget.chargeBytes(cursorBytes);
+  }
+
+  private void checkCursorBudget() {
+    if (cursorBudget.isExhausted()) {
+      throw new PinlogException(
+          ErrorCode.OVERLOADED,
+          "The node's subscribers use its limit of %d bytes for cursors"
+              .formatted(cursorBudget.getLimitBytes()));
+    }
   }
 
   /**
@@ -177,6 +201,8 @@ public final class SubscriptionReader implements AutoCloseable {
   @Override
   public void close() {
     metered.releaseCharge();
+    cursorBudget.releaseBytes(cursorBytes);
+    cursorBytes = 0;
   }
 
   /** Charges the pages of one {@link Subscription}. */
@@ -192,7 +218,7 @@ public final class SubscriptionReader implements AutoCloseable {
       ReadChangesRequest read = query.getStoreQuery().getReadChanges();
       if (read.getSkipsToLatest()) {
         // A probe delivers no change, and must not wait among the large reads.
-        return executor.execute(query);
+        return probeExecutor.execute(query);
       }
       String readKey =
           read.getCursor().getSlots().getStart() + "/" + read.getStreamTypesList().hashCode();

@@ -9,6 +9,7 @@ import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StoreResponse;
 import io.pinlog.core.CommitWatches;
+import io.pinlog.server.limits.MemoryBudget;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -52,7 +53,8 @@ class WaitingQueriesTest {
     }
   }
 
-  private final WaitingQueries queries = new WaitingQueries();
+  private final MemoryBudget budget = new MemoryBudget(1);
+  private final WaitingQueries queries = new WaitingQueries(budget);
   private final CommitWatches watches = new CommitWatches();
   private final AtomicInteger readCount = new AtomicInteger();
   private volatile Response currentResponse = Response.getDefaultInstance();
@@ -93,6 +95,19 @@ class WaitingQueriesTest {
     currentResponse = caller.createResponse(KNOWN_INDEX);
     assertThat(startWait(caller, 1).join()).isEqualTo(currentResponse);
     assertThat(readCount).hasValue(1);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void exhaustedBudgetAnswersWithoutAWait(Caller caller) {
+    currentResponse = caller.createResponse(KNOWN_INDEX);
+    CompletableFuture<Response> held = startWait(caller, LONG_WAIT_MS);
+    assertThat(held).isNotDone();
+    assertThat(startWait(caller, LONG_WAIT_MS)).isCompletedWithValue(currentResponse);
+
+    applyEntry(caller);
+    assertThat(held.join()).isEqualTo(currentResponse);
+    assertThat(budget.getUsedBytes()).isZero();
   }
 
   private void applyEntry(Caller caller) {

@@ -143,7 +143,12 @@ class SubscriptionReaderTest {
     var pacing = new RequestBudgets(budget, budget, new FairBudget(budget), new FairBudget(budget));
     try (SubscriptionReader reader =
         new SubscriptionReader(
-            this::executeRequest, budget, pacing, SubscribeRequest.getDefaultInstance())) {
+            this::executeRequest,
+            budget,
+            pacing,
+            new SharedProbes(),
+            new MemoryBudget(1 << 20),
+            SubscribeRequest.getDefaultInstance())) {
       budget.chargeBytes(1 << 20);
       assertThat(reader.readPage(Duration.ZERO).getChangesList()).isEmpty();
       budget.releaseBytes(1 << 20);
@@ -168,6 +173,8 @@ class SubscriptionReaderTest {
             executor,
             budget,
             new RequestBudgets(budget, budget, new FairBudget(budget), new FairBudget(budget)),
+            new SharedProbes(),
+            new MemoryBudget(1 << 20),
             request)) {
       return reader.readSinglePage(idleTimeout);
     }
