@@ -381,6 +381,27 @@ class PinlogClientTest {
   }
 
   @Test
+  void leaseRequestWaitsForTheFormerLeader() {
+    ScriptedNode former = nodes.get(0);
+    CompletableFuture<Response> leases = new CompletableFuture<>();
+    former.handler = request -> request.hasEffect() ? leases : new CompletableFuture<>();
+    former.requestCount.set(0);
+    leaderBySlot = slot -> 1;
+    Request.Builder request = Request.newBuilder().setSlot(0);
+    request.getEffectBuilder().getLeaseBuilder().setWorker("broker-1");
+    CompletableFuture<Response> response = client.execute(request.build());
+    List<CompletableFuture<Response>> laterResponses = sendRequests(10);
+    await().until(() -> former.requestCount.get() == 1 + laterResponses.size());
+
+    nodes.get(1).announcedGroupIds = List.of(1);
+    await().until(() -> !sendRequests(20).isEmpty() && nodes.get(1).requestCount.get() > 0);
+    assertAnsweredBy(1, laterResponses);
+
+    leases.complete(createSuccess(former, request.build()));
+    assertAnsweredBy(0, List.of(response));
+  }
+
+  @Test
   void doesNotResendToALeaderThatWasOnlySilent() {
     ScriptedNode leader = nodes.get(0);
     CompletableFuture<Boolean> execution = new CompletableFuture<>();

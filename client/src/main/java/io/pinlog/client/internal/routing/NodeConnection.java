@@ -172,7 +172,9 @@ public final class NodeConnection {
             .map(Map.Entry::getValue)
             .toList();
     for (Call call : calls) {
-      if (!equals(call.relay) && reroutedCalls.add(call)) {
+      // A new leader leases nothing for a grant, and its response would displace the leases.
+      boolean isLease = call.request.getEffect().hasLease();
+      if (!isLease && !equals(call.relay) && reroutedCalls.add(call)) {
         call.addAbandonedAttempts(1);
         call.recordFailure(createSilenceFailure());
         router.routeCall(call);
