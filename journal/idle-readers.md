@@ -18,7 +18,7 @@ The other options were not built.
 - A subscription waits with a probe, which has no records. Only reads move the cursor, so a missed wakeup costs at most the wait.
 - A probe's wait grows from 200 ms to 5 s. Each HTTP page has a new subscription, which would otherwise abandon a wait of 5 s in every partition.
 - A leader that steps down ends the waits, because without its peers it applies no entry. No test covers that call.
-- These waits have their own limit of 100,000 on a node. Above it, and on an older node, the request is answered at once and the caller polls.
+- These waits have their own budget on a node, and [a node's subscribers share them](bugs/waiting-subscribers-exhaust-heap.md). Above it, and on an older node, the request is answered at once and the caller polls.
 
 Nothing replicated changes, so it works at every feature level.
 
