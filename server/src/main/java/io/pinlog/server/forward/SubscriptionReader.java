@@ -43,6 +43,9 @@ public final class SubscriptionReader implements AutoCloseable {
   /** A subscription's cursor in one partition, and its callbacks on that partition's probe. */
   private static final int PARTITION_BYTES = 384;
 
+  /** A read without its response. A slow cluster can leave one pending in every partition. */
+  private static final int PENDING_READ_BYTES = 2048;
+
   private final MemoryBudget budget;
   private final MemoryBudget cursorBudget;
   private final RequestBudgets pacing;
@@ -96,11 +99,15 @@ public final class SubscriptionReader implements AutoCloseable {
 
   private void checkCursorBudget() {
     if (cursorBudget.isExhausted()) {
-      throw new PinlogException(
-          ErrorCode.OVERLOADED,
-          "The node's subscribers use its limit of %d bytes for cursors"
-              .formatted(cursorBudget.getLimitBytes()));
+      throw createOverloadException();
     }
+  }
+
+  private PinlogException createOverloadException() {
+    return new PinlogException(
+        ErrorCode.OVERLOADED,
+        "The node's subscribers use its limit of %d bytes for cursors and pending reads"
+            .formatted(cursorBudget.getLimitBytes()));
   }
 
   /**
@@ -220,6 +227,10 @@ public final class SubscriptionReader implements AutoCloseable {
         // A probe delivers no change, and must not wait among the large reads.
         return probeExecutor.execute(query);
       }
+      // Open subscriptions may exceed the limit by half, so that new ones are refused first.
+      if (cursorBudget.getUsedBytes() >= cursorBudget.getLimitBytes() * 3 / 2) {
+        return CompletableFuture.failedFuture(createOverloadException());
+      }
       String readKey =
           read.getCursor().getSlots().getStart() + "/" + read.getStreamTypesList().hashCode();
       CompletableFuture<Response> page =
@@ -236,7 +247,9 @@ public final class SubscriptionReader implements AutoCloseable {
                         pacing.recordRead(readKey, response.getSerializedSize());
                         return response;
                       });
-      return page.thenApply(this::chargeResponse);
+      cursorBudget.chargeBytes(PENDING_READ_BYTES);
+      return page.whenComplete((_, _) -> cursorBudget.releaseBytes(PENDING_READ_BYTES))
+          .thenApply(this::chargeResponse);
     }
 
     private Response readUnlessClosed(Request query) {

@@ -114,6 +114,29 @@ class IdleSubscribersTest {
     assertThat(cursorBudget.getUsedBytes()).isZero();
   }
 
+  @Test
+  void pendingReadsAreChargedUntilTheirResponses() {
+    cursorBudget = new MemoryBudget(PARTITION_COUNT * 1024);
+    CompletableFuture<Boolean> recovery = new CompletableFuture<>();
+    List<Request> reads = new ArrayList<>();
+    SubscriptionReader reader =
+        openReader(
+            request -> {
+              if (request.hasCluster()) {
+                return executeRequest(request);
+              }
+              reads.add(request);
+              return recovery.thenCompose(_ -> executeRequest(request));
+            });
+    assertThatThrownBy(() -> reader.readPage(Duration.ZERO)).hasMessageContaining("pending reads");
+    assertThat(reads).isNotEmpty().hasSizeLessThan(PARTITION_COUNT);
+
+    reader.close();
+    assertThatThrownBy(() -> openReader(executor)).hasMessageContaining("pending reads");
+    recovery.complete(true);
+    assertThat(cursorBudget.getUsedBytes()).isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {200, 800, 3_200, 5_000})
   void probeAndItsRepetitionTimeOutWithinNineSeconds(int waitMs) {
