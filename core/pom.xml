@@ -22,7 +22,7 @@
   </properties>
   <build>
     <plugins>
-      <!-- The in-memory history store, for the tests of other modules and for the experiments. -->
+      <!-- The in-memory history store and @KnownIssue, for the tests of other modules and for the experiments. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>
         <executions>
@@ -30,7 +30,10 @@
             <goals><goal>test-jar</goal></goals>
             <configuration>
               <skip>false</skip>
-              <includes><include>${fixture.package}/*</include></includes>
+              <includes>
+                <include>${fixture.package}/*</include>
+                <include>io/pinlog/core/testing/*</include>
+              </includes>
               <excludes><exclude>**/*Test.class</exclude></excludes>
             </configuration>
           </execution>

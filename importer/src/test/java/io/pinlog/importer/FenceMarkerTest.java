@@ -6,6 +6,7 @@ import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.PinlogException;
 import io.pinlog.api.v1.ErrorCode;
 import io.pinlog.api.v1.FeedRecord;
+import io.pinlog.core.testing.KnownIssue;
 import io.pinlog.importer.source.RowSet;
 import java.nio.file.Files;
 import java.nio.file.StandardCopyOption;
@@ -242,6 +243,24 @@ final class FenceMarkerTest extends ChangeLogTestBase {
       int featureLevel, String binlogValue, boolean isAccepted) throws Exception {
     cluster.setFeatureLevel(featureLevel);
     beforeImageMayHaveTheStoredValueOfAScaledDouble("1.0E-10", binlogValue, isAccepted);
+  }
+
+  @Test
+  @KnownIssue(symptom = "before-image")
+  void beforeImageMayHaveSevenStoredValuesOfAScaleAbove22() throws Exception {
+    cluster.setFeatureLevel(FeatureLevels.FIFTH_LEVEL);
+    String row = "{'id':1,'a':V,'b':V,'c':V,'d':V,'e':V,'f':V,'g':V}".replace('\'', '"');
+    appendText(
+        (formatChange("r", 1, "null", row.replace("V", "1.0E-10"))
+                    + formatChange(
+                        "u", 2, row.replace("V", "9.999999999999999E-11"), row.replace("V", "2.5")))
+                .replace("\"lsn\"", "\"file\":\"binlog.000001\",\"row\":0,\"pos\"")
+            + MARKER);
+    RunningImporter importer = startImporter();
+
+    administrator.requestCutover(256);
+
+    importer.awaitExit();
   }
 
   @ParameterizedTest

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.Streams;
 import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.v1.ErrorCode;
+import io.pinlog.core.testing.KnownIssue;
 import io.pinlog.importer.state.ImportRegistry;
 import java.nio.file.Files;
 import org.junit.jupiter.api.BeforeEach;
@@ -52,6 +53,31 @@ final class GtidIdentityTest extends ChangeLogIdentityTest {
     appendText(formatBinlog(second, file, position, 15_000) + MARKER);
     completeImport();
     assertThat(readNotes()).isEqualTo(expectedNotes);
+  }
+
+  @Test
+  @KnownIssue(symptom = "notes of the stream")
+  void changesThatAFailoverRedeliversAreStoredOnceAtTheFourthLevel() throws Exception {
+    cluster.setFeatureLevel(FeatureLevels.FOURTH_LEVEL);
+    appendText(
+        formatBinlog("0-a 1ab 2ba", "binlog.1", 100, 10_000)
+            + formatBinlog("1ab 2ba", "binlog.2", 100, 15_000)
+            + MARKER);
+
+    completeImport();
+
+    assertThat(readNotes()).as("notes of the stream").isEqualTo("aba");
+  }
+
+  /** The positions show that one server has written each line once. */
+  @Test
+  @KnownIssue(symptom = "notes of the stream")
+  void interleavedTransactionsLoseNoChange() throws Exception {
+    appendText(formatBinlog("0-a 1ab 2ba 1ab 2ba", "binlog.1", 100, 10_000) + MARKER);
+
+    completeImport();
+
+    assertThat(readNotes()).as("notes of the stream").isEqualTo("ababa");
   }
 
   @ParameterizedTest

@@ -3,6 +3,7 @@ package io.pinlog.worker;
 import static io.pinlog.client.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Digests;
@@ -32,6 +33,7 @@ import io.pinlog.api.v1.RetentionPolicy;
 import io.pinlog.api.v1.SourcePosition;
 import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StreamRecord;
+import io.pinlog.core.testing.KnownIssue;
 import io.pinlog.worker.archive.Archive;
 import io.pinlog.worker.extension.WorkerContext;
 import io.pinlog.worker.retention.RetentionExtension;
@@ -164,6 +166,42 @@ class DeletionConsentTest extends WorkerTestBase {
           appendRecord();
         });
     assertThatThrownBy(this::deleteStream).hasMessageContaining("projection totals");
+  }
+
+  @Test
+  @KnownIssue(symptom = "refusal of the deletion")
+  void fourthLevelCommandRespectsAWriterThatReturnsAfterTheCheck() throws IOException {
+    createStream(Kind.PLAIN);
+    hasProjection = true;
+    long appliedIndex = getLastLogIndex();
+    liveWatermark = () -> appliedIndex;
+    runBeforeFirstDeletion(
+        () -> {
+          epoch = await(partition.store.acquireStream(streamId, "writer"));
+          appendRecord();
+        });
+
+    assertDeletionWaitsForTheProjection();
+  }
+
+  @Test
+  @KnownIssue(symptom = "refusal of the deletion")
+  void fourthLevelCommandRespectsAProjectionThatIsDeployedAfterTheCheck() throws IOException {
+    createStream(Kind.WORKFLOW);
+    liveWatermark = () -> 0;
+    runBeforeFirstDeletion(
+        () -> {
+          hasProjection = true;
+          partition.deployVersions(TestPartition.assignVersion(1, AccountReleases.ORIGINAL));
+        });
+
+    assertDeletionWaitsForTheProjection();
+  }
+
+  private void assertDeletionWaitsForTheProjection() {
+    Throwable refusal = catchThrowable(() -> deleteStream(FeatureLevels.FOURTH_LEVEL));
+    assertThat(refusal).as("refusal of the deletion").isNotNull();
+    assertThat(refusal).hasMessageContaining("projection totals");
   }
 
   @Test

@@ -29,12 +29,14 @@ import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.RecordKind;
 import io.pinlog.api.v1.Request;
 import io.pinlog.api.v1.ResetWorkflowRequest;
+import io.pinlog.api.v1.Response;
 import io.pinlog.api.v1.SignalRequest;
 import io.pinlog.api.v1.SignalResponse;
 import io.pinlog.api.v1.SourcePosition;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.api.v1.StreamStatus;
 import io.pinlog.client.Futures;
+import io.pinlog.core.testing.KnownIssue;
 import io.pinlog.worker.imports.MappingCheckExtension;
 import java.util.List;
 import java.util.Set;
@@ -194,6 +196,33 @@ class ImportedStreamTest extends WorkerTestBase {
     restartWorker();
     worker.sendDeposit(FIRST, 1);
     assertThat(worker.getBalance(FIRST)).isEqualTo(1051);
+  }
+
+  @Test
+  @KnownIssue(symptom = "records after the sweep")
+  void sweepCompletesTheImportAfterAnInterruptedUndo() {
+    activateBucket();
+    Futures.await(worker.client.cancelWorkflow(FIRST, "cancellation", "test"));
+    CompletableFuture<Response> storedReset = new CompletableFuture<>();
+    worker.interceptNext(
+        TestWorker::isAppend,
+        request -> {
+          storedReset.complete(Futures.await(partition.execute(request)));
+          return new CompletableFuture<>();
+        });
+    var undo = ResetWorkflowRequest.newBuilder().setStreamId(FIRST).setRequestId("undo");
+    var _ = worker.client.resetWorkflow(undo.setUndoClose(true).build());
+    Futures.await(storedReset);
+    restartWorker();
+
+    sendCommand(ImportCommand.newBuilder().setComplete(Empty.getDefaultInstance()));
+    waitUntil(() -> partition.getHead(SECOND).getNextPosition() == 2);
+
+    assertThat(partition.readRecords(FIRST))
+        .extracting(StreamRecord::getKind)
+        .contains(RecordKind.RESET)
+        .as("records after the sweep")
+        .endsWith(RecordKind.IMPORT_COMPLETED);
   }
 
   @Test

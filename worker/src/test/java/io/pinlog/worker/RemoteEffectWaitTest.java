@@ -12,6 +12,7 @@ import io.pinlog.api.v1.ReadEffectQueueRequest;
 import io.pinlog.api.v1.RetryTaskRequest;
 import io.pinlog.api.v1.Task;
 import io.pinlog.client.EffectClient;
+import io.pinlog.core.testing.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -99,6 +100,24 @@ class RemoteEffectWaitTest extends RemoteEffectTestBase {
         .extracting(lease -> Integer.parseInt(lease.getTaskId().replaceAll(".*:", "")))
         .isSorted()
         .doesNotHaveDuplicates();
+  }
+
+  /** The command that queues the first of two effects is delayed. */
+  @Test
+  @KnownIssue(symptom = "task ID of the first lease")
+  void effectsOfOneStepAreLeasedInOrderAtTheFourthLevel() {
+    leaseEffect(effects);
+    worker.network =
+        request ->
+            request.getStoreCommand().getUpdateEffect().getTask().getTaskId().equals("effect:2:0")
+                ? new CompletableFuture<>()
+                : routeRequest(request);
+    worker.sendSignal(STREAM, "Call", "{'effect':'remote','mode':'2','logFile':''}");
+
+    assertThat(pollEffects(1).getFirst().getTaskId())
+        .startsWith("effect:2:")
+        .as("task ID of the first lease")
+        .isEqualTo("effect:2:0");
   }
 
   /** Two effects run locally, and the third waits for a permit until after the deploy. */

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deployments;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Hashes;
 import io.pinlog.api.v1.DeployOptions;
 import io.pinlog.api.v1.Deployment;
@@ -23,6 +24,7 @@ import io.pinlog.api.v1.RolloutPhase;
 import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.client.Futures;
+import io.pinlog.core.testing.KnownIssue;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -30,6 +32,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -371,6 +374,69 @@ class RolloutResultTest {
     assertThat(worker.getBalance(STREAM)).isEqualTo(111);
   }
 
+  @Test
+  @KnownIssue(symptom = "streams that the rollback parks")
+  void restoredReleaseRepeatsAFourthLevelResetWithConcurrentSignals() {
+    partition.featureLevel = FeatureLevels.FOURTH_LEVEL;
+    startStream(Operation.RESET);
+    assertCompleted(rollouts.deployRelease(compileRelease(1, 1, PLAIN, OTHER_CODE)));
+    assertCompleted(rollouts.finalizeTakeover());
+    // A history of this length is read outside of the stream's queue.
+    for (int batch = 0; batch < 10; batch++) {
+      IntStream.range(0, 1000)
+          .mapToObj(_ -> worker.startDeposit(STREAM, UUID.randomUUID().toString(), 0))
+          .toList()
+          .forEach(Futures::await);
+    }
+    worker.sendDeposit(STREAM, 20);
+    worker.interceptNext(
+        RolloutResultTest::isHistoryScan,
+        request ->
+            worker.startDeposit(STREAM, "r", 3).thenCompose(_ -> partition.execute(request)));
+    resetStream(1);
+    partition.featureLevel = FeatureLevels.FIFTH_LEVEL;
+
+    assertThat(assertCompleted(rollouts.rollBack(0)).getParking().getDivergedStreamIdsList())
+        .as("streams that the rollback parks")
+        .isEmpty();
+  }
+
+  @Test
+  @KnownIssue(symptom = "balance after the rollback")
+  void fourthLevelRollbackDoesNotReadAStateInAnotherUnit() {
+    partition.featureLevel = FeatureLevels.FOURTH_LEVEL;
+    startStream(Operation.RESET);
+    assertCompleted(rollouts.deployRelease(compileRelease(1, 10, PLAIN, "")));
+    assertCompleted(rollouts.finalizeTakeover());
+    storeState(Operation.RESET);
+
+    assertCompleted(rollouts.rollBack(0));
+
+    assertThat(worker.getBalance(STREAM)).as("balance after the rollback").isEqualTo(100);
+  }
+
+  @Test
+  @KnownIssue(symptom = "scans of the history before the reset")
+  void stepAfterARollbackReplaysNothingBeforeAReset() {
+    startStream(Operation.RESET);
+    assertCompleted(rollouts.deployRelease(compileRelease(1, 1, PLAIN, OTHER_CODE)));
+    assertCompleted(rollouts.finalizeTakeover());
+    storeState(Operation.RESET);
+    assertCompleted(rollouts.rollBack(0));
+    rollouts.close();
+    worker.runtime.close();
+    AtomicInteger scanCount = new AtomicInteger();
+    partition.isUnanswered =
+        request -> {
+          scanCount.addAndGet(isHistoryScan(request) ? 1 : 0);
+          return false;
+        };
+
+    partition.startWorker().sendDeposit(STREAM, 1);
+
+    assertThat(scanCount.get()).as("scans of the history before the reset").isZero();
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 40})
   void laterStepsDoNotHideThatTheRestoredReleaseHasReadAState(int laterStepCount) {
@@ -586,6 +652,23 @@ class RolloutResultTest {
     assertCompleted(rollouts.deployRelease(compileRelease(1, 1, NEGATED, emission + OTHER_CODE)));
     assertThat(worker.getBalance(STREAM)).isEqualTo(100);
     assertRefused(rollouts.finalizeTakeover(), "balance (100 -> -100)");
+  }
+
+  @Test
+  @KnownIssue(symptom = "balance of the closed stream")
+  void resultOfADivergedStreamDoesNotDependOnTheClockAtTheFourthLevel() {
+    partition.featureLevel = FeatureLevels.FOURTH_LEVEL;
+    String emission = "context.emitEvent(new Close());";
+    rollouts.deployRelease(compileRelease(1, PLAIN));
+    assertCompleted(rollouts.deployRelease(compileRelease(1, 1, PLAIN, emission)));
+    assertCompleted(rollouts.finalizeTakeover());
+    closeStream(STREAM);
+
+    assertCompleted(rollouts.rollBack(0));
+    assertCompleted(rollouts.deployRelease(compileRelease(1, 1, NEGATED, emission)));
+    assertCompleted(rollouts.deployRelease(compileRelease(1, 1, NEGATED, emission + OTHER_CODE)));
+
+    assertThat(worker.getBalance(STREAM)).as("balance of the closed stream").isEqualTo(100);
   }
 
   /** An interval of 256 such steps would replay for minutes. */

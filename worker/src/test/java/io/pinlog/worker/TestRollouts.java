@@ -1,6 +1,7 @@
 package io.pinlog.worker;
 
 import com.google.protobuf.ByteString;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Slots;
 import io.pinlog.api.v1.ApplicationState;
 import io.pinlog.api.v1.DeployOptions;
@@ -73,7 +74,10 @@ final class TestRollouts implements AutoCloseable {
     Plan plan = RollbackPlanner.planRollback(state, options, generations, this::getManifest);
     RolloutRequest.Builder request = RolloutRequest.newBuilder().setRollback(options);
     return runRollout(
-        request, Withdrawals.recordWithdrawals(state, request.build(), () -> generations, plan));
+        request,
+        isAtFifthLevel()
+            ? Withdrawals.recordWithdrawals(state, request.build(), () -> generations, plan)
+            : plan);
   }
 
   /** Runs the first step of the retirement of a release that serves no version. */
@@ -102,11 +106,19 @@ final class TestRollouts implements AutoCloseable {
     return jobs.pollJob(TestPartition.GROUP_ID, Slots.ALL, job);
   }
 
+  /** The condition under which {@code RolloutStarter} extends a plan. */
+  private boolean isAtFifthLevel() {
+    return partition.featureLevel >= FeatureLevels.FIFTH_LEVEL;
+  }
+
   private Rollout runRollout(RolloutRequest.Builder request, Plan plan) {
     request.setApplication("account").setRequestId(UUID.randomUUID().toString());
     Transition transition =
         RolloutTransitions.startRollout(
-            state, request.build(), QueryChecks.enableGenerationOrder(plan), 0);
+            state,
+            request.build(),
+            isAtFifthLevel() ? QueryChecks.enableGenerationOrder(plan) : plan,
+            0);
     while (true) {
       state = transition.state();
       if (transition.generation() != null) {

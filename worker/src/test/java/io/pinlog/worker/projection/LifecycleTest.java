@@ -21,6 +21,7 @@ import io.pinlog.api.v1.RolloutRequest;
 import io.pinlog.api.v1.RowSet;
 import io.pinlog.api.v1.SearchState;
 import io.pinlog.client.ProjectionClient;
+import io.pinlog.core.testing.KnownIssue;
 import io.pinlog.worker.projection.LifecycleModel.Action;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -198,6 +199,27 @@ class LifecycleTest {
     model.applyAction(Action.REBUILD);
     advanceBuilds();
     assertThat(model.checkRead()).isTrue();
+  }
+
+  @Test
+  @KnownIssue(symptom = "failure of the read")
+  void rowsThatPassedTheCancellationOfADeletedStreamFailReads() {
+    model = new LifecycleModel(FeatureLevels.THIRD_LEVEL);
+    applyActions(CHECK_DELETION, COMMIT_DELETION);
+    model.checkConvergence();
+    // The deleted stream was the only one of the upper partition.
+    RowTables tables = model.cluster.createTables(2);
+    ProjectionCheckpoint stored = tables.readCheckpoint();
+    ProjectionCheckpoint.Builder earlier = stored.toBuilder();
+    earlier.getLiveBuilder().clearStateChangeSearch();
+    tables.commitRows(stored, earlier.build(), RowSet.getDefaultInstance(), Map.of());
+    finalizeUpgrade(ModelRelease.FIXED);
+
+    advanceBuilds();
+
+    assertThat(new ProjectionClient(model.cluster).listRows(ModelRelease.NAME, null, 1))
+        .as("failure of the read")
+        .isCompletedExceptionally();
   }
 
   @ParameterizedTest

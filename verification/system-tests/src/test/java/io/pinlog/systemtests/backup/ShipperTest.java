@@ -19,6 +19,7 @@ import io.pinlog.backup.BackupVerifier;
 import io.pinlog.backup.CutShipper;
 import io.pinlog.client.PinlogClient;
 import io.pinlog.client.StoreClient;
+import io.pinlog.core.testing.KnownIssue;
 import io.pinlog.local.cluster.LocalNode;
 import io.pinlog.storage.wal.ChecksummedFile;
 import io.pinlog.systemtests.ClusterExtension;
@@ -175,6 +176,19 @@ class ShipperTest extends BackupTestBase {
     assertThatThrownBy(() -> runShipper(stopAfterCut(2))).hasMessageContaining(STOP_MESSAGE);
     assertThat(verifyLatestCut().getPartitions(0).getRecordCount())
         .isEqualTo(readHistories(PRIMARY).size());
+  }
+
+  @Test
+  @KnownIssue(symptom = "Checksum mismatch in cuts/000001.manifest")
+  void startsAlthoughTheLatestManifestIsDamaged() throws IOException {
+    createStreams(1);
+    assertThatThrownBy(() -> runShipper(stopAfterCut(1))).hasMessageContaining(STOP_MESSAGE);
+    Path manifest = getBackupDirectory().resolve("cuts/000001.manifest");
+    byte[] content = Files.readAllBytes(manifest);
+    content[content.length / 2] ^= 1;
+    Files.write(manifest, content);
+
+    assertThatThrownBy(() -> runShipper(stopAfterCut(2))).hasMessageContaining(STOP_MESSAGE);
   }
 
   private void runShipper(Injection... injections) throws IOException, InterruptedException {

@@ -2,9 +2,9 @@ package io.pinlog.systemtests.knownissues;
 
 import static io.pinlog.systemtests.worker.AccountClient.waitUntil;
 
+import io.pinlog.core.testing.KnownIssue;
 import io.pinlog.local.cluster.LocalNode;
 import io.pinlog.systemtests.ClusterExtension;
-import io.pinlog.systemtests.KnownIssue;
 import io.pinlog.systemtests.worker.AccountClient;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -3,8 +3,8 @@ package io.pinlog.systemtests.knownissues;
 import static io.pinlog.client.Futures.await;
 
 import io.pinlog.client.WorkflowClient;
+import io.pinlog.core.testing.KnownIssue;
 import io.pinlog.systemtests.ClusterExtension;
-import io.pinlog.systemtests.KnownIssue;
 import io.pinlog.systemtests.worker.AccountClient;
 import io.pinlog.testkit.ReleaseCompiler;
 import java.io.IOException;

@@ -2,11 +2,11 @@ package io.pinlog.systemtests.knownissues;
 
 import static org.awaitility.Awaitility.await;
 
+import io.pinlog.core.testing.KnownIssue;
 import io.pinlog.importer.ImportAdministrator;
 import io.pinlog.local.cluster.CliProcess;
 import io.pinlog.local.postgres.LocalPostgres;
 import io.pinlog.systemtests.ClusterExtension;
-import io.pinlog.systemtests.KnownIssue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

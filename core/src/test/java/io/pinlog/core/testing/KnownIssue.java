@@ -1,4 +1,4 @@
-package io.pinlog.systemtests;
+package io.pinlog.core.testing;
 
 import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
