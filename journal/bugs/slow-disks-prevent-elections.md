@@ -14,11 +14,11 @@ In the simulator, two survivors never elected one if either needed 1.5 s for an 
 **Fix.**
 
 1. A candidate without a refusal stays in its term, and repeats its requests. A repeated vote no longer restarts the voter's timeout, or a candidate that receives nothing would block the others. That timeout starts once the vote is durable.
-2. The retry after a refusal waits for two more syncs, and a transfer for four, at the duration of the replica's last one and at most 900 ms each. Safety depends on none of these times.
+2. The retry after a refusal waits for two more syncs, and a transfer for four, at the duration of the replica's last one and at most 900 ms each. A sync that began over 3.6 s ago does not count, as a model tester pointed out for idle groups. Safety depends on none of these times.
 3. The leadership policy subtracts twice the sync latency that a node shares with most of its peers. `pinlog_queue_delay_seconds` still has the whole delay.
 
 After the same two pauses, the terms' sum was 16. The first was balanced again after 6 s. The second took a minute, because a third node had shed a partition, at a load average of 80.
 
 **Cost.** A transfer to a node that fails at that moment blocks its partition for four syncs longer.
 
-**Tests.** `SlowSyncElectionTest`, of whose 10 cases 7 fail without the fix, and `CommonDiskDelayTest`. `SlowDiskTest` is unchanged.
+**Tests.** `SlowSyncElectionTest`, of whose first 10 cases 7 fail without the fix, and `CommonDiskDelayTest`. `SlowDiskTest` is unchanged.

@@ -108,10 +108,11 @@ final class RaftContext {
 
   /**
    * Returns how long a write takes on a disk like this replica's: the sync in progress, and its
-   * own. The limit keeps a single stall from delaying elections.
+   * own. The limits keep a single or an old stall from delaying elections.
    */
   long estimateWriteMs() {
-    return 2 * Math.min(lastSyncMs, options.maxElectionMs());
+    boolean isRecent = getTimeMillis() - syncStartMs <= 4L * options.maxElectionMs();
+    return isRecent ? 2 * Math.min(lastSyncMs, options.maxElectionMs()) : 0;
   }
 
   Follower becomeFollower() {

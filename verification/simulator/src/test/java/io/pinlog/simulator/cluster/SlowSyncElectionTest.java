@@ -5,8 +5,10 @@ import static io.pinlog.simulator.cluster.Scenario.B;
 import static io.pinlog.simulator.cluster.Scenario.C;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.pinlog.raft.RaftOptions;
 import io.pinlog.raft.Role;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -78,6 +80,21 @@ final class SlowSyncElectionTest {
             VOTER_IDS.stream()
                 .map(scenario::getStatus)
                 .anyMatch(status -> status.leaderReady() && status.term() > term));
+  }
+
+  @Test
+  void oldStallDoesNotProlongAFailingTransfer() {
+    Scenario scenario = createScenario(0, 800, 800, 800);
+    scenario.runFor(10_000);
+    VOTER_IDS.forEach(id -> scenario.cluster.getNode(id).logDelayMs = 0);
+    scenario.crashNode(B);
+    scenario.getReplica(A).transferLeadership(B);
+
+    scenario.runFor(RaftOptions.DEFAULT.maxElectionMs());
+    CompletableFuture<?> write = scenario.proposeWrite(A);
+    scenario.runFor(RaftOptions.DEFAULT.heartbeatMs());
+
+    assertThat(write).isCompleted();
   }
 
   /** Returns a scenario in which {@code A} leads, and every log is being synced. */
