@@ -91,6 +91,20 @@ final class ClosedStreams {
                 .setNextUnindexedId(page.getNext().getStreamId()));
   }
 
+  /** Restarts each indexing whose cursor holds the ID of one of {@code deletedStreams}. */
+  static void rewindCursors(HistoryTransaction transaction, List<StreamKey> deletedStreams) {
+    // A cursor passes the streams of every type.
+    RetentionTables.readTypes(transaction)
+        .forEach(
+            (streamType, stored) -> {
+              String cursor = stored.getNextUnindexedId();
+              if (!cursor.isEmpty() && deletedStreams.contains(new StreamKey(cursor))) {
+                RetentionTables.updateType(
+                    transaction, streamType, type -> type.clearNextUnindexedId());
+              }
+            });
+  }
+
   InspectionPage inspectStream(StreamKey stream, String afterSenderId) {
     return page.addStreams(createInspection(stream, view.getStreamState(stream), afterSenderId))
         .build();

@@ -87,6 +87,30 @@ final class SearchIndexes {
     return statuses.build();
   }
 
+  /**
+   * Moves each cursor that holds the ID of one of {@code deletedStreams} back to the start of its
+   * slot or window. Computing a row again is harmless.
+   */
+  static void rewindCursors(HistoryTransaction transaction, List<StreamKey> deletedStreams) {
+    for (StoredIndex index : listIndexes(transaction, "")) {
+      IndexProgress stored = getProgress(transaction, index.getId());
+      IndexProgress.Builder progress = stored.toBuilder();
+      for (StreamKey stream : deletedStreams) {
+        if (stored.getScan().getNextKey().equals(stream.toBytes())) {
+          progress.getScanBuilder().setNextKey(stream.toBytes().substring(0, Short.BYTES));
+        }
+        // The first byte of last_key is the table.
+        if (!stored.getLastKey().isEmpty()
+            && stored.getLastKey().substring(1).startsWith(stream.toBytes())) {
+          progress.clearLastKey().setHighIndex(stored.getLowIndex());
+        }
+      }
+      if (!progress.build().equals(stored)) {
+        putProgress(transaction, index.getId(), progress.build());
+      }
+    }
+  }
+
   private static void createIndex(CommandContext context, StoreCommand edit, SearchIndex index) {
     HistoryTransaction transaction = context.transaction;
     StoredIndex existing =

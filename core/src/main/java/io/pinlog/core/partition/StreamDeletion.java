@@ -24,6 +24,7 @@ import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.history.StreamStates;
 import io.pinlog.core.history.Table;
 import io.pinlog.core.imports.ImportedStreams;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -87,6 +88,7 @@ final class StreamDeletion {
       HandoffKeys.continueConversion(context.transaction);
     }
     InspectionPage.Builder results = InspectionPage.newBuilder();
+    List<StreamKey> removedStreams = new ArrayList<>();
     for (DeletionTarget target : command.getTargetsList()) {
       StreamKey stream = new StreamKey(target.getStreamId());
       Refusals.checkStream(context.slots, stream);
@@ -109,12 +111,17 @@ final class StreamDeletion {
                 .build();
         removeStream(
             context, stream, addLastLogIndex(context, stream, tombstone), command.getTimeMs());
+        removedStreams.add(stream);
       }
       StreamInspection.Builder result = results.addStreamsBuilder();
       result.getHeadBuilder().setStreamId(target.getStreamId());
       if (tombstone != null) {
         result.setTombstone(tombstone);
       }
+    }
+    if (context.featureLevel >= FeatureLevels.FIFTH_LEVEL && !removedStreams.isEmpty()) {
+      ClosedStreams.rewindCursors(context.transaction, removedStreams);
+      SearchIndexes.rewindCursors(context.transaction, removedStreams);
     }
     return results.build();
   }

@@ -6,6 +6,7 @@ import com.google.common.collect.Iterables;
 import com.google.protobuf.ByteString;
 import io.pinlog.api.Deliveries;
 import io.pinlog.api.Digests;
+import io.pinlog.api.FeatureLevels;
 import io.pinlog.api.Outcomes;
 import io.pinlog.api.SearchValues;
 import io.pinlog.api.Slots;
@@ -18,6 +19,8 @@ import io.pinlog.api.v1.FenceMarker;
 import io.pinlog.api.v1.HandoffRequest;
 import io.pinlog.api.v1.ImportCommand;
 import io.pinlog.api.v1.IndexBatch;
+import io.pinlog.api.v1.IndexProgress;
+import io.pinlog.api.v1.IndexRow;
 import io.pinlog.api.v1.IndexWork;
 import io.pinlog.api.v1.Pin;
 import io.pinlog.api.v1.RecordKind;
@@ -29,6 +32,8 @@ import io.pinlog.api.v1.StoreCommand;
 import io.pinlog.api.v1.StoreQuery;
 import io.pinlog.api.v1.StreamRecord;
 import io.pinlog.core.history.HistoryView;
+import io.pinlog.core.history.KeyBuilder;
+import io.pinlog.core.history.StreamKey;
 import io.pinlog.core.history.Table;
 import java.util.EnumSet;
 import java.util.List;
@@ -68,6 +73,8 @@ class TableErasureTest extends PartitionFixture {
           Table.REPLIES,
           Table.SEARCH_ROWS,
           Table.SEARCH_ENTRIES,
+          Table.SEARCH_PROGRESS,
+          Table.RETENTION,
           Table.REQUEST_OUTCOMES,
           Table.EFFECT_QUEUES);
 
@@ -109,8 +116,6 @@ class TableErasureTest extends PartitionFixture {
           Table.METADATA_RESPONSES,
           Table.PROJECTION_ROWS,
           // A cursor can name a stream until its reader continues.
-          Table.RETENTION,
-          Table.SEARCH_PROGRESS,
           Table.PROJECTION_CHECKPOINTS,
           Table.CONSUMER_GROUPS,
           // A purge erases the refusals of deleted runs. See ErasureTest.
@@ -135,6 +140,7 @@ class TableErasureTest extends PartitionFixture {
     storeRefusals();
     indexWorkflow();
     writePlainStream();
+    storeCursors();
 
     DeleteStreamsCommand.Builder deletion = DeleteStreamsCommand.newBuilder();
     if (expires) {
@@ -157,6 +163,37 @@ class TableErasureTest extends PartitionFixture {
 
     assertThat(findTablesWithSecret()).isEmpty();
     assertThat(filledTables).containsExactlyInAnyOrderElementsOf(FILLED_TABLES);
+  }
+
+  @Test
+  void indexIsBuiltAfterTheDeletionOfTheStreamAtItsCursors() {
+    deployApplication();
+    importWorkflow();
+    runWorkflow();
+    indexWorkflow();
+    writePlainStream();
+    storeCursors();
+
+    deleteStream(DeleteStreamsCommand.newBuilder(), PLAIN_STREAM_ID);
+
+    IndexBatch batch = getIndexWork(getIndexWork(0).getIds(0)).getBatch();
+    assertThat(batch.getRowsList()).extracting(IndexRow::getStreamId).containsExactly(WORKFLOW_ID);
+    assertThat(batch.getHasMore()).isFalse();
+  }
+
+  @Test
+  void cursorsAreUnchangedAtTheFourthLevel() {
+    featureLevel = FeatureLevels.FOURTH_LEVEL;
+    deployApplication();
+    importWorkflow();
+    runWorkflow();
+    indexWorkflow();
+    writePlainStream();
+    storeCursors();
+
+    deleteStream(DeleteStreamsCommand.newBuilder(), PLAIN_STREAM_ID);
+
+    assertThat(findTablesWithSecret()).contains(Table.RETENTION, Table.SEARCH_PROGRESS);
   }
 
   /** The change after the fence is quarantined. */
@@ -273,6 +310,38 @@ class TableErasureTest extends PartitionFixture {
             .setStreamId(PLAIN_STREAM_ID)
             .setRequestId(SECRET);
     applyRequest(createAppend(PLAIN_STREAM_ID, handOff(handoff), 0, createEvent(SECRET)));
+  }
+
+  /** Each cursor stops at the plain stream, whose type is not that of its scan. */
+  private void storeCursors() {
+    RetentionCommand.Builder indexing = RetentionCommand.newBuilder();
+    indexing
+        .getIndexStreamsBuilder()
+        .setStreamType("claim")
+        .getPageBuilder()
+        .getNextBuilder()
+        .setStreamId(PLAIN_STREAM_ID);
+    applyCommand(StoreCommand.newBuilder().setRetention(indexing));
+
+    ByteString streamKey = new StreamKey(PLAIN_STREAM_ID).toBytes();
+    // The format of SubscriptionCursors: the table, the stream and the position.
+    ByteString lastKey =
+        new KeyBuilder().addBytes(ByteString.fromHex("01")).addBytes(streamKey).addLong(0).build();
+    IndexBatch.Builder batch = IndexBatch.newBuilder();
+    try (HistoryView view = store.openView()) {
+      batch.setIndex(SearchIndexes.listIndexes(view, "claim").getFirst());
+      IndexProgress stored = SearchIndexes.getProgress(view, batch.getIndex().getId());
+      batch
+          .setProgress(stored)
+          .getProgressBuilder()
+          .setRevision(stored.getRevision() + 1)
+          .setLowIndex(0)
+          .setHighIndex(view.getAppliedIndex())
+          .setLastKey(lastKey)
+          .getScanBuilder()
+          .setNextKey(streamKey);
+    }
+    applyCommand(StoreCommand.newBuilder().setSearch(SearchCommand.newBuilder().setWrite(batch)));
   }
 
   private void deleteStream(DeleteStreamsCommand.Builder deletion, String streamId) {
