@@ -15,7 +15,7 @@ The check of the lines after a marker uses the same numbers; it had assumed 0.
 - Treating a whole GTID as one position. It discards what positions prove on one server, and so refuses ordinary transactions whose changes cancel out.
 - Dropping every GTID that was seen. That set must be stored, and says nothing about a transaction that was delivered in part.
 
-**Cost.** Memory for each line of a transaction. A transaction's lines must be consecutive. Cancelling changes that recur right after a pause of the connector
+**Cost.** Memory for each line of a transaction. A transaction's lines [must be consecutive](import-interleaved-gtid-drops-changes.md). Cancelling changes that recur right after a pause of the connector
 can stop the import, because a replica may have the same file name and a higher position. Older generations need `import resync`.
 
 **Test.** `GtidIdentityTest`.

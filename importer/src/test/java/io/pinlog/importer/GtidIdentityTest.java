@@ -16,6 +16,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** From feature level 5, a GTID identifies a change. The inherited tests run at that level too. */
 final class GtidIdentityTest extends ChangeLogIdentityTest {
+  private static final String INTERLEAVING_ERROR = "the lines of GTID 0-1-1 are not consecutive";
+
   @BeforeEach
   void raiseFeatureLevel() {
     cluster.setFeatureLevel(FeatureLevels.FIFTH_LEVEL);
@@ -69,15 +71,92 @@ final class GtidIdentityTest extends ChangeLogIdentityTest {
     assertThat(readNotes()).as("notes of the stream").isEqualTo("aba");
   }
 
-  /** The positions show that one server has written each line once. */
+  /** The positions and the clock show that one server has written each line once. */
   @Test
-  @KnownIssue(symptom = "notes of the stream")
   void interleavedTransactionsLoseNoChange() throws Exception {
     appendText(formatBinlog("0-a 1ab 2ba 1ab 2ba", "binlog.1", 100, 10_000) + MARKER);
+    assertFails(ErrorCode.INVALID_ARGUMENT, INTERLEAVING_ERROR, this::startImporter);
+
+    Files.writeString(logFile, Files.readString(logFile).replaceAll("\"gtid\":\"0-1-.\",", ""));
+    completeImport();
+
+    assertThat(readNotes()).as("notes of the stream").isEqualTo("ababa");
+  }
+
+  /** The importer restarts within the transaction, and a marker may precede its other lines. */
+  @ParameterizedTest
+  @CsvSource({"ab, ba, 10000, false", "ab, ba, 15000, true", "a-, -a, 15000, false"})
+  void repeatedChangeAfterAnotherTransactionStopsTheImport(
+      String change, String inverse, long processingTimeMs, boolean followsMarker)
+      throws Exception {
+    String changes = "1" + change + " 1" + inverse;
+    appendText(
+        formatBinlog("0-a " + changes, "binlog.1", 100, 10_000)
+            + formatOtherRow(1000)
+            + "{\"ts_ms\":1}\n".repeat(10_000));
+    RunningImporter importer = startImporter();
+    assertVerified();
+    importer.stopImporter();
+    appendText(
+        (followsMarker ? MARKER : "")
+            + formatBinlog(changes, "binlog.1", 400, processingTimeMs)
+            + (followsMarker ? "" : MARKER));
+
+    assertCutoverFails(INTERLEAVING_ERROR);
+  }
+
+  /** The rows: no equal changes, a replay by the consumer, and four failovers. */
+  @ParameterizedTest
+  @CsvSource(
+      textBlock =
+          """
+      1ab,         1bc,     binlog.1, 300,  10000, abc
+      1ab 1ba 1ab, 1ab,     binlog.1, 400,  10000, abab
+      1ab 1ba,     1ab 1ba, binlog.2, 400,  15000, aba
+      1ab 1ba,     1ab 1ba, binlog.1, 190,  15000, aba
+      1ab 1ba,     1ab 1ba, binlog.1, 5000, 15000, aba
+      1ab 1bc,     1ab 1bc, binlog.1, 210,  15000, abc
+      """)
+  void gtidMayRecurAfterAnotherTransaction(
+      String first,
+      String second,
+      String file,
+      int position,
+      long processingTimeMs,
+      String expectedNotes)
+      throws Exception {
+    appendText(
+        formatBinlog("0-a " + first, "binlog.1", 100, 10_000)
+            + formatOtherRow(1000)
+            + formatBinlog(second, file, position, processingTimeMs)
+            + MARKER);
+    completeImport();
+    assertThat(readNotes()).isEqualTo(expectedNotes);
+  }
+
+  /** The second part of transaction 1 has the same bytes as a redelivery of its first part. */
+  @Test
+  @KnownIssue(symptom = "notes of the stream")
+  void interleavedTransactionWithOnePositionLosesNoChange() throws Exception {
+    String changes = formatChanges("1ab 1ba", 10_000);
+    appendText(formatChanges("0-a", 10_000) + changes + formatOtherRow(-48) + changes + MARKER);
 
     completeImport();
 
     assertThat(readNotes()).as("notes of the stream").isEqualTo("ababa");
+  }
+
+  @Test
+  void markerRevealsADroppedChangeOfAnInterleavedTransactionWithOnePosition() throws Exception {
+    appendText(formatChanges("0-a 1a- 1-a", 10_000) + formatOtherRow(-48));
+    RunningImporter importer = startImporter();
+    assertVerified();
+    importer.stopImporter();
+    appendText(
+        formatChanges("1a-", 10_000)
+            + MARKER.replace("}", ",\"tables\":{\"public.claims\":{\"rows\":1}}}"));
+
+    assertCutoverFails("rows");
   }
 
   @ParameterizedTest
@@ -131,6 +210,11 @@ final class GtidIdentityTest extends ChangeLogIdentityTest {
             + MARKER);
     completeImport();
     assertThat(readNotes()).isEqualTo("abab");
+  }
+
+  /** Returns transaction 2, which inserts a row of another stream. */
+  private static String formatOtherRow(int position) {
+    return formatBinlog("2-z", "binlog.1", position, 10_000).replace("\"id\":1", "\"id\":2");
   }
 
   /** The lines are 100 bytes apart in {@code file}, unless {@code position} is negative. */

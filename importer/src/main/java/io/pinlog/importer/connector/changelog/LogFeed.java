@@ -122,7 +122,7 @@ final class LogFeed {
         emitChange(entry.offset(), change, occurrence);
         transactionDeadlineNanos = System.nanoTime() + TRANSACTION_IDLE_TIMEOUT.toNanos();
       } else if (entry.event() instanceof LogEvent.Marker marker) {
-        handleMarker(target, entry, marker);
+        handleMarker(target, entry, marker, state);
       }
       endOffset = entry.endOffset();
       if (transactionKey.isEmpty()) {
@@ -145,12 +145,13 @@ final class LogFeed {
 
   /** Reads the whole log again if the importer that stored the checkpoint recorded no origins. */
   private LogState restoreState(ImportProgress progress) {
+    long windowBytes = format.identifiesByGtid() ? RecentChanges.WINDOW_BYTES : 0;
     LogState state =
         new LogState(file, decoder, progress.getChangeLog().getOriginsMap(), LOG::warn);
     LogReader.visitEntries(
         file,
         decoder,
-        progress.hasChangeLog() ? findGroupStart(startOffset) : 0,
+        progress.hasChangeLog() ? findGroupStart(Math.max(0, startOffset - windowBytes)) : 0,
         startOffset,
         state::applyEntry);
     return state;
@@ -220,7 +221,8 @@ final class LogFeed {
         + namespace.getGeneration();
   }
 
-  private void handleMarker(FeedTarget target, LogReader.Entry entry, LogEvent.Marker marker)
+  private void handleMarker(
+      FeedTarget target, LogReader.Entry entry, LogEvent.Marker marker, LogState state)
       throws InterruptedException {
     long feedOffset = passStart + entry.offset();
     skippedMarker = null;
@@ -228,23 +230,23 @@ final class LogFeed {
     Set<Integer> reachedBuckets =
         states.stream()
             .filter(
-                state ->
-                    state.getLastSequence() > 0
-                        && state.getLastPosition().getOffset() == feedOffset)
+                bucket ->
+                    bucket.getLastSequence() > 0
+                        && bucket.getLastPosition().getOffset() == feedOffset)
             .map(BucketState::getBucket)
             .collect(Collectors.toSet());
     MarkerCheck check = new MarkerCheck(mapping, format, target);
     List<BucketState> live =
-        states.stream().filter(state -> Imports.isLive(state.getPhase())).toList();
+        states.stream().filter(bucket -> Imports.isLive(bucket.getPhase())).toList();
     // A skipped marker is void, so the feed passes any other only after it has accepted it.
     boolean wasAccepted =
         !reachedBuckets.isEmpty()
-            || live.stream().anyMatch(state -> state.getLastPosition().getOffset() > feedOffset);
+            || live.stream().anyMatch(bucket -> bucket.getLastPosition().getOffset() > feedOffset);
     boolean isNeeded = live.size() < states.size();
     boolean accepted =
         isNeeded
             && target.isValidMarker(feedOffset, marker.cutoverId())
-            && (wasAccepted || acceptMarker(check, target, entry, marker));
+            && (wasAccepted || acceptMarker(check, target, entry, marker, state));
     skippedMarker = accepted ? null : marker;
     if (isNeeded && !accepted) {
       LOG.warn(
@@ -266,13 +268,19 @@ final class LogFeed {
 
   /** Blocks until the marker is verified and approved. Returns false if it must be skipped. */
   private boolean acceptMarker(
-      MarkerCheck check, FeedTarget target, LogReader.Entry entry, LogEvent.Marker marker)
+      MarkerCheck check,
+      FeedTarget target,
+      LogReader.Entry entry,
+      LogEvent.Marker marker,
+      LogState state)
       throws InterruptedException {
+    LogState lookaheadState = restoreGroupState(entry.offset());
+    lookaheadState.copyRecentChanges(state);
     return check.awaitCutover(
         passStart + entry.offset(),
         marker,
         new LogReader(file, decoder, entry.endOffset()),
-        restoreGroupState(entry.offset()),
+        lookaheadState,
         (change, occurrence) ->
             target.containsChange(
                 change.parts().getFirst().change().getKey(), formatRequestId(change, occurrence)),

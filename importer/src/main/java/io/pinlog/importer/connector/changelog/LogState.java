@@ -21,6 +21,8 @@ final class LogState {
   private RepeatedChanges repeatedChanges = RepeatedChanges.createForPosition();
   private String gtid = "";
   private @Nullable TransactionChanges transactionChanges;
+  private long transactionStartOffset;
+  private RecentChanges recentChanges = new RecentChanges();
 
   LogState(
       LogFile file,
@@ -36,6 +38,11 @@ final class LogState {
   /** Returns the source's table for each mapped name that has had a change. */
   Map<String, LoggedTable> getOrigins() {
     return originsByTable;
+  }
+
+  /** {@code other} must be at the same line, and may have started at an earlier one. */
+  void copyRecentChanges(LogState other) {
+    recentChanges = other.recentChanges.createCopy();
   }
 
   /** Returns the number of earlier changes with the request ID of {@code entry}. */
@@ -55,9 +62,12 @@ final class LogState {
         requireOneOrigin(change.change().table(), change.origin());
         int occurrence =
             positionGroup.isEmpty() ? 0 : repeatedChanges.countEarlierOccurrences(change);
-        return transactionChanges == null
-            ? occurrence
-            : transactionChanges.countEarlierOccurrences(entry.offset(), change, occurrence);
+        if (transactionChanges != null) {
+          occurrence =
+              transactionChanges.countEarlierOccurrences(entry.offset(), change, occurrence);
+          recentChanges.addChange(entry.offset(), transactionStartOffset, change, occurrence);
+        }
+        return occurrence;
       }
       if (entry.event() instanceof LogEvent.Unmapped unmapped
           && unmappedTables.add(unmapped.origin())) {
@@ -77,6 +87,7 @@ final class LogState {
       transactionChanges.requireCompleteRedelivery();
     }
     gtid = nextGtid;
+    transactionStartOffset = startOffset;
     transactionChanges =
         gtid.isEmpty()
             ? null
