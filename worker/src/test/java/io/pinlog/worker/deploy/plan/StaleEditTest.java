@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.pinlog.api.v1.ReleaseManifest;
+import io.pinlog.core.testing.KnownIssue;
 import io.pinlog.engine.Release;
 import io.pinlog.engine.check.ReleaseChecks;
 import io.pinlog.testkit.ReleaseCompiler;
@@ -491,6 +492,37 @@ class StaleEditTest {
 
     // The branch has edited the only user of the class.
     assertRefused(createSource(code.replace("#", "1") + "}", "return 0;"), "Fees$Fee.toString");
+  }
+
+  @Test
+  @KnownIssue(symptom = "Expecting code to raise a throwable")
+  void branchThatEditsEveryMethodOfARenamedClassKeepsItsOverride() throws IOException {
+    String code =
+        "static Object getFee() { return new Fee().get() + #; } static class Fee { long get() { return #; } ";
+    String fixed = code.replace("#", "0") + TO_STRING + " }";
+    deployRelease(createSource(code.replace("#", "0") + "}", "return 0;"));
+    deployRelease(createSource(fixed, "return 0;"));
+    deployRelease(createSource(fixed.replaceAll("\\bFee\\b", "Flat"), "return 0;"));
+
+    assertRefused(createSource(code.replace("#", "1") + "}", "return 0;"), "Fees$Fee.toString");
+  }
+
+  /** The 66 deploys change four methods each, and the first of them is the fix. */
+  @Test
+  @KnownIssue(symptom = "Expecting code to raise a throwable")
+  void jarThatPrecedes65VersionsOfAHandlerNeedsAFlag() throws IOException {
+    String code =
+        """
+        static Object getFee() { return getBase() + getTax() + getToll() + #; }
+        static long getBase() { return #; }
+        static long getTax() { return #; }
+        static long getToll() { return #; }
+        """;
+    for (int version = 0; version <= 66; version++) {
+      deployRelease(createSource(code.replace("#", Integer.toString(version)), "return 0;"));
+    }
+
+    assertRefused(createSource(code.replace("#", "0"), "return 0;"), "handler/claim/pay@1");
   }
 
   @Test
