@@ -46,7 +46,7 @@ class MigrationTakeoverTest {
         public $STATE applyEvent($STATE state, Event event, Context context) {
           if (!(event instanceof Deposit deposit)) return context.completeWorkflow(state);
           return deposit.amount() == 0
-              ? new $STATE(0, state.units() / $UNIT $ARGUMENT)
+              ? new $STATE(0, state.units() / $UNIT $PAYOUT_ARGUMENT)
               : new $STATE(state.units() + $UNIT * deposit.amount(), state.paid() $ARGUMENT);
         }
         public Object createView($STATE state) { return new View(state.paid()); }
@@ -68,7 +68,7 @@ class MigrationTakeoverTest {
     MILLS_IN_BOTH_VERSIONS("10", "10", "1"),
     REFACTORED_MILLS("1", "Math.abs(10)", "Math.abs(10)"),
     REFACTORED(REFACTORED_UNIT, REFACTORED_UNIT, REFACTORED_UNIT),
-    /** The field is empty in every state. */
+    /** The field is empty in every stored state, and has a value after the payout. */
     ADDED_FIELD("1", "1", "1"),
     /** The migration gives the added field a value, which the stored state lacks. */
     COMPUTED_FIELD("1", "1", "1"),
@@ -92,9 +92,13 @@ class MigrationTakeoverTest {
               ? ""
               : "@Migration(from = 1) static State migrateState(OldState old) { return new State(%s * old.units(), old.paid() $ARGUMENT); }"
                   .formatted(factor);
+      boolean addsField = this == ADDED_FIELD || this == COMPUTED_FIELD;
       String versions =
-          createLogic("1", "OldState", sourceUnit, "").replace("$ARGUMENT", "")
+          createLogic("1", "OldState", sourceUnit, "")
+                  .replace("$PAYOUT_ARGUMENT", "")
+                  .replace("$ARGUMENT", "")
               + createLogic("2", "State", targetUnit, migration)
+                  .replace("$PAYOUT_ARGUMENT", addsField ? ", Optional.of(1L)" : "")
                   .replace(
                       "$ARGUMENT",
                       switch (this) {
@@ -105,9 +109,7 @@ class MigrationTakeoverTest {
       return RELEASES.computeIfAbsent(
           SOURCE
               .replace("$VERSIONS", versions)
-              .replace(
-                  "$FIELD",
-                  this == ADDED_FIELD || this == COMPUTED_FIELD ? ", Optional<Long> peak" : ""),
+              .replace("$FIELD", addsField ? ", Optional<Long> peak" : ""),
           AccountReleases::compileRelease);
     }
 

@@ -207,6 +207,7 @@ class ResetTakeoverTest {
   void namedAddedFieldStaysEmpty() {
     storeHistory(History.TWO_RESETS);
 
+    assertRefused(deployRelease(Variant.UNREAD_FIELD), "peak", "(absent -> 100)");
     assertCompleted(deployRelease(Variant.UNREAD_FIELD, "peak"));
     assertCompleted(rollouts.finalizeTakeover());
     assertThat(payOut()).isEqualTo(100);
