@@ -37,8 +37,8 @@ final class StoredStateModel {
   }
 
   /**
-   * @param isLatest whether the rollback undid a finalized takeover, and is the last change of the
-   *     version's release
+   * @param isLatest whether the rollback undid a takeover without a shadow, and is the last change
+   *     of the version's release
    * @param generationIndex the index of the rollback in the generations
    */
   private record Withdrawal(ByteString withdrawnRelease, boolean isLatest, int generationIndex) {}
@@ -152,10 +152,14 @@ final class StoredStateModel {
   private Map<ByteString, Withdrawal> findWriters(int logicVersion) {
     List<GenerationRecord> history = generations.get();
     Map<ByteString, Withdrawal> writers = new HashMap<>();
+    // Only the last takeover's shadow runs. A rollback restores none, and the next takeover ends
+    // it.
+    boolean isLastTakeover = false;
     for (int index = 1; index < history.size(); index++) {
       GenerationRecord generation = history.get(index);
       List<VersionRelease> replaced = listReplacedReleases(List.of(generation), logicVersion);
       if (replaced.isEmpty()) {
+        isLastTakeover &= !isTakeover(generation);
         continue;
       }
       writers.replaceAll(
@@ -163,6 +167,9 @@ final class StoredStateModel {
               new Withdrawal(earlier.withdrawnRelease(), false, earlier.generationIndex()));
       VersionRelease previous = replaced.getFirst();
       boolean wasFinalized = !previous.getRelease().isEmpty() && previous.getShadowsCount() == 0;
+      boolean hadShadow = isLastTakeover && previous.getShadowsCount() > 0;
+      boolean servedAlone = !previous.getRelease().isEmpty() && !hadShadow;
+      isLastTakeover = isTakeover(generation);
       if (generation.getRequest().hasRollback()) {
         long target = generation.getRequest().getRollback().getToGeneration();
         if (target == 0) {
@@ -173,13 +180,12 @@ final class StoredStateModel {
         ByteString restored = undone.getFirst().getRelease();
         // A shadow has compared every state that its takeover stored.
         boolean restoresShadow =
-            previous.getShadowsCount() > 0
-                && previous.getShadowsList().getLast().getShadowRelease().equals(restored);
+            hadShadow && previous.getShadowsList().getLast().getShadowRelease().equals(restored);
         for (VersionRelease writer : restoresShadow ? List.<VersionRelease>of() : undone) {
           Withdrawal withdrawal =
               new Withdrawal(
-                  wasFinalized ? previous.getRelease() : writer.getRelease(),
-                  wasFinalized && !restored.isEmpty(),
+                  servedAlone ? previous.getRelease() : writer.getRelease(),
+                  servedAlone && !restored.isEmpty(),
                   index);
           if (writer.getRelease().equals(previous.getRelease())) {
             writers.put(writer.getRelease(), withdrawal);
@@ -194,6 +200,12 @@ final class StoredStateModel {
       }
     }
     return writers;
+  }
+
+  private static boolean isTakeover(GenerationRecord generation) {
+    return generation.getRequest().hasDeploy()
+        && generation.getPreviousReleasesList().stream()
+            .anyMatch(previous -> !previous.getRelease().isEmpty());
   }
 
   private static List<VersionRelease> listReplacedReleases(
