@@ -38,8 +38,9 @@ final class FaultyTenant {
   private final List<String> addresses;
   private final String streamType;
   private final int sizePercent;
-  private final long deadlineNanos;
   private final AtomicLong evidenceCount = new AtomicLong();
+  private volatile long deadlineNanos;
+  private volatile boolean isAwaitingEvidence;
   private long requestCount;
 
   FaultyTenant(
@@ -77,11 +78,18 @@ final class FaultyTenant {
 
   /**
    * Waits for the first stored failure of a crashing effect, which an earlier fix would prevent. It
-   * can take two starts of handler processes, which get little CPU time on busy cores.
+   * can take two starts of handler processes, which get little CPU time on busy cores. The clients
+   * continue meanwhile, and for {@code overlap} afterwards.
    */
-  void awaitEvidence(TenantFault fault) {
+  void awaitEvidence(TenantFault fault, Duration overlap) {
     if (fault == TenantFault.CRASHING_EFFECTS) {
-      Polling.waitUntil(() -> evidenceCount.get() > 0, FIRST_FAILURE_TIMEOUT);
+      isAwaitingEvidence = true;
+      try {
+        Polling.waitUntil(() -> evidenceCount.get() > 0, FIRST_FAILURE_TIMEOUT);
+        deadlineNanos = System.nanoTime() + overlap.toNanos();
+      } finally {
+        isAwaitingEvidence = false;
+      }
     }
   }
 
@@ -253,6 +261,10 @@ final class FaultyTenant {
 
   /** Returns whether time remains. */
   private boolean sleepUnlessFinished(long durationMs) {
+    if (isAwaitingEvidence) {
+      Polling.sleepFor(Duration.ofMillis(durationMs));
+      return true;
+    }
     if (durationMs > 0) {
       Polling.sleepFor(
           Duration.ofNanos(Math.min(durationMs * 1_000_000, deadlineNanos - System.nanoTime())));

@@ -78,7 +78,7 @@ public record IsolationTrial(
           CompletableFuture.supplyAsync(
               () -> {
                 Polling.sleepFor(duration);
-                faulty.awaitEvidence(fault);
+                faulty.awaitEvidence(fault, DEPLOY_OVERLAP);
                 return measureDeployMs(deploys, fix);
               },
               Thread::startVirtualThread);
